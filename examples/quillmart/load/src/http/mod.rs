@@ -20,6 +20,10 @@ pub use response::Response;
 
 /// How long a server that refused a connection is passed over, as a load balancer would.
 const AVOID_FOR: Micros = 250 * MILLISECOND;
+/// While replies keep coming, a thread naps between looks rather than wait on its sockets. On loopback the server's
+/// `send` would have to wake it, which in a virtual machine costs the server more than the rest of the call.
+const NAP: Micros = 100;
+const BUSY_FOR: Micros = 5 * MILLISECOND;
 
 pub enum Reply<'a> {
     Http(Response<'a>),
@@ -38,6 +42,7 @@ pub struct Pool<T> {
     limit_per_server: usize,
     failed: Vec<(T, Reply<'static>)>,
     scratch: Vec<u8>,
+    busy_until: Micros,
 }
 
 struct Server {
@@ -70,6 +75,7 @@ impl<T> Pool<T> {
             limit_per_server: limit.div_ceil(addresses.len()),
             failed: Vec::new(),
             scratch: vec![0; 64 << 10],
+            busy_until: 0,
         })
     }
 
@@ -106,7 +112,9 @@ impl<T> Pool<T> {
     }
 
     pub fn wait(&mut self, timeout: Micros, mut on_reply: impl FnMut(T, Reply)) -> io::Result<()> {
-        if timeout > 0 && self.failed.is_empty() {
+        if self.clock.now() < self.busy_until {
+            std::thread::sleep(Duration::from_micros(timeout.min(NAP)));
+        } else if timeout > 0 && self.failed.is_empty() {
             // `epoll_wait` counts in milliseconds, which would bunch arrivals together.
             let timeout = Duration::from_micros(timeout).try_into().map_err(io::Error::other)?;
             match rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) {
@@ -115,6 +123,9 @@ impl<T> Pool<T> {
             };
         }
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+        if !self.events.is_empty() {
+            self.busy_until = self.clock.now() + BUSY_FOR;
+        }
         let mut broken = Vec::new();
         for event in &self.events {
             let key = event.token().0;
