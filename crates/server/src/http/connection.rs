@@ -3,14 +3,15 @@
 use std::io;
 use std::net::Shutdown;
 
-use becalm_node::{SECOND, Time};
+use becalm_node::{MILLISECOND, SECOND, Time};
 
 use super::parse::{Manner, Parsed, Parser};
 use super::{Caller, Handler, Response};
 use crate::net::Socket;
 
 const IDLE_LIMIT: Time = 300 * SECOND;
-const IDLE_LIMIT_WHEN_CROWDED: Time = 2 * SECOND;
+/// A client that has just connected, or just been answered, is about to speak.
+const GRACE: Time = 100 * MILLISECOND;
 /// For a whole request to arrive, or a whole response to be taken.
 const TRANSFER_LIMIT: Time = 10 * SECOND;
 
@@ -41,6 +42,8 @@ pub struct Connection {
     pub caller: Caller,
     /// Whether it is on the server's list of ready connections.
     pub listed: bool,
+    /// There was no room for it: its first request is refused, and is its last.
+    pub surplus: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     state: State,
@@ -52,8 +55,8 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(now: Time, socket: Socket, caller: Caller) -> Connection {
-        let (parser, input) = (Parser::default(), Vec::new());
-        Connection { socket, caller, listed: false, held: 0, state: State::Idle, since: now, parser, input }
+        let (parser, input, surplus) = (Parser::default(), Vec::new(), caller.late);
+        Connection { socket, caller, listed: false, surplus, held: 0, state: State::Idle, since: now, parser, input }
     }
 
     /// An error means that the connection is over.
@@ -87,10 +90,19 @@ impl Connection {
         }
     }
 
-    pub fn is_overdue(&self, now: Time, crowded: bool) -> bool {
+    /// Since when its client has been silent, if it may be closed to make room for another.
+    pub fn idle_since(&self, now: Time) -> Option<Time> {
+        let idle = match self.state {
+            State::Handling(_) => false,
+            State::Lingering => true,
+            State::Idle | State::Receiving | State::Sending(_) => !self.listed && now > self.since + GRACE,
+        };
+        idle.then_some(self.since)
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
         let limit = match self.state {
             State::Handling(_) => return false,
-            State::Idle | State::Lingering if crowded => IDLE_LIMIT_WHEN_CROWDED,
             State::Idle => IDLE_LIMIT,
             State::Receiving | State::Sending(_) | State::Lingering => TRANSFER_LIMIT,
         };
@@ -122,7 +134,7 @@ impl Connection {
         self.input = rest.to_vec();
 
         let (manner, response) = match parsed {
-            Parsed::Request(manner, response) => (manner, response),
+            Parsed::Request(manner, response) => (Manner { close: manner.close || self.surplus, ..manner }, response),
             Parsed::Malformed(response) => (Manner::LAST, Some(response)),
             Parsed::Unfinished { awaits_leave } => {
                 self.enter(now, State::Receiving);

@@ -13,7 +13,7 @@ mod tests;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 
-use becalm_node::{Request, RequestId, SECOND, Time};
+use becalm_node::{MILLISECOND, Request, RequestId, SECOND, Time};
 use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpListener;
@@ -24,9 +24,13 @@ use connection::{Buffers, Connection};
 use queue::Queue;
 pub use response::Response;
 
+/// Finding the idle connections takes a look at all of them.
+const SEARCH_EVERY: Time = 10 * MILLISECOND;
+
 #[derive(Clone, Copy)]
 pub struct Limits {
-    /// Further connections wait to be accepted, and idle ones are closed to make room.
+    /// An eighth is kept for turning clients away. When the rest are taken, a new connection displaces the one that has
+    /// been idle longest, or if none is idle, is told that the server is overloaded.
     pub connections: usize,
     /// For all unfinished requests and unsent responses. A connection that goes beyond it is closed.
     pub buffered_bytes: usize,
@@ -53,6 +57,9 @@ pub struct Server {
     accepted: u32,
     /// The connections that may have something to do.
     ready: Vec<usize>,
+    /// Connections that were idle at the last search, and since when; the longest idle last.
+    idle: Vec<(Time, usize)>,
+    next_search: Time,
     queue: Queue,
     buffered_bytes: usize,
     buffers: Buffers,
@@ -69,6 +76,8 @@ impl Server {
             connections: Slab::new(),
             accepted: 0,
             ready: Vec::new(),
+            idle: Vec::new(),
+            next_search: 0,
             queue: Queue::default(),
             buffered_bytes: 0,
             buffers: Buffers::new(),
@@ -89,7 +98,8 @@ impl Server {
 
     /// When [`Server::receive`] has work even if no socket stirs.
     pub fn next_turn(&self) -> Time {
-        if self.ready.is_empty() { self.next_sweep.min(self.queue.next_turn()) } else { 0 }
+        let accept = if self.may_accept { self.next_search.max(1) } else { Time::MAX };
+        if self.ready.is_empty() { self.next_sweep.min(accept).min(self.queue.next_turn()) } else { 0 }
     }
 
     /// Takes at most one request from each connection.
@@ -98,16 +108,22 @@ impl Server {
             self.sweep(now);
         }
         self.accept(now, registry);
-        self.ready.drain(..).for_each(|slot| self.queue.push(now, slot));
+        let mut surplus = Vec::new();
+        for slot in self.ready.drain(..) {
+            match self.connections.get(slot) {
+                Some(connection) if connection.surplus => surplus.push((slot, true)),
+                _ => self.queue.push(now, slot),
+            }
+        }
         let mut admitted = 0;
         let mut counting = |caller, request: Request| {
             let response = handler(caller, request);
             admitted += usize::from(response.is_none());
             response
         };
-        for (slot, late) in self.queue.take(now) {
+        for (slot, late) in self.queue.take(now).into_iter().chain(surplus) {
             if let Some(connection) = self.connections.get_mut(slot) {
-                (connection.listed, connection.caller.late) = (false, late);
+                (connection.listed, connection.caller.late) = (false, late || connection.surplus);
                 let outcome = connection.advance(now, &mut self.buffers, &mut counting);
                 self.review(slot, outcome);
             }
@@ -127,13 +143,14 @@ impl Server {
     }
 
     fn accept(&mut self, now: Time, registry: &Registry) {
-        while self.may_accept && self.connections.len() < self.limits.connections {
+        let most = self.limits.connections;
+        while self.may_accept && (self.connections.len() < most || self.close_idlest(now)) {
             match self.listener.accept() {
                 Ok((stream, address)) => {
+                    let late = self.connections.len() >= most - most / 8 && !self.close_idlest(now);
                     let slot = self.connections.vacant_key();
                     self.accepted = self.accepted.wrapping_add(1);
-                    let caller =
-                        Caller { id: u64::from(self.accepted) << 32 | slot as u64, ip: address.ip(), late: false };
+                    let caller = Caller { id: u64::from(self.accepted) << 32 | slot as u64, ip: address.ip(), late };
                     if let Ok(socket) = Socket::new(stream, registry, self.source.token(slot)) {
                         self.connections.insert(Connection::new(now, socket, caller));
                     }
@@ -141,6 +158,22 @@ impl Server {
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // After anything but an empty queue, such as a lack of files, the next sweep tries again.
                 Err(_) => self.may_accept = false,
+            }
+        }
+    }
+
+    /// Whether there was an idle connection to close.
+    fn close_idlest(&mut self, now: Time) -> bool {
+        loop {
+            if self.idle.is_empty() && now >= self.next_search {
+                self.idle.extend(self.connections.iter().filter_map(|(slot, it)| Some((it.idle_since(now)?, slot))));
+                self.idle.sort_unstable_by(|a, b| b.cmp(a));
+                self.next_search = now + SEARCH_EVERY;
+            }
+            let Some((since, slot)) = self.idle.pop() else { return false };
+            if self.connections.get(slot).is_some_and(|connection| connection.idle_since(now) == Some(since)) {
+                self.buffered_bytes -= self.connections.remove(slot).held;
+                return true;
             }
         }
     }
@@ -159,8 +192,7 @@ impl Server {
     }
 
     fn sweep(&mut self, now: Time) {
-        let crowded = self.connections.len() >= self.limits.connections;
-        self.connections.retain(|_, connection| !connection.is_overdue(now, crowded));
+        self.connections.retain(|_, connection| !connection.is_overdue(now));
         self.buffered_bytes = self.connections.iter().map(|(_, connection)| connection.held).sum();
         self.may_accept = true;
         self.next_sweep = now + SECOND;

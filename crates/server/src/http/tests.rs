@@ -131,6 +131,9 @@ impl Rig {
             self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
             events.iter().for_each(|event| self.server.note(Source::of(event.token()).1, event));
             self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
+                if caller.late {
+                    return Some(Response::readiness(false));
+                }
                 self.later.extend((request.target == "/later").then_some(caller.id));
                 (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
             });
@@ -182,6 +185,31 @@ fn slow_and_idle_clients_make_way() {
     rig.now += 11 * SECOND;
     assert_eq!([rig.read(&slow, CLOSED), rig.read(&idle, CLOSED)], ["", ""]);
     assert!(rig.read(&third, "GET /third ").starts_with("HTTP/1.1 200"));
+}
+
+#[test]
+fn a_full_server_closes_the_longest_idle_or_refuses_at_once() {
+    const LATER: &str = "GET /later HTTP/1.1\r\n\r\n";
+    let mut rig = Rig::new(8, 1 << 20);
+    let _busy = [(); 5].map(|()| rig.client(LATER));
+    let [older, mut newer] = [(); 2].map(|()| {
+        let client = rig.client("GET /a HTTP/1.1\r\n\r\n");
+        rig.read(&client, "GET /a ");
+        rig.now += 150 * MILLISECOND;
+        client
+    });
+    let _newcomer = rig.client(LATER);
+    rig.run_until(|rig| rig.later.len() == 6);
+    assert_eq!(rig.read(&older, CLOSED), "");
+    newer.write_all(LATER.as_bytes()).unwrap();
+    rig.run_until(|rig| rig.later.len() == 7);
+
+    // These never hang up, and yet do not keep each other out.
+    for refused in &[(); 5].map(|()| rig.client(LATER)) {
+        assert!(rig.read(refused, CLOSED).starts_with("HTTP/1.1 503"));
+        rig.now += SEARCH_EVERY;
+    }
+    assert_eq!(rig.later.len(), 7);
 }
 
 #[test]
