@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use crate::clocks::Clocks;
 use crate::outbox::Outbox;
 use crate::{Config, Effect, NodeId, Schema, Settings, Shard, Table, TableId, Time, Trace};
 
@@ -11,6 +12,7 @@ pub type HashMap<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
 
 pub struct Env {
     pub now: Time,
+    pub clocks: Clocks,
     pub config: Config,
     pub schema: &'static Schema,
     pub settings: Rc<Settings>,
@@ -69,6 +71,7 @@ impl Env {
         }
         Env {
             now,
+            clocks: Clocks::default(),
             schema,
             settings: config.settings.clone().into(),
             outbox: Outbox::new(layout.nodes),

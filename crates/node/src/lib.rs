@@ -11,6 +11,7 @@
 mod api;
 mod bytes;
 mod client;
+mod clocks;
 mod disk;
 mod env;
 mod facts;

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::clocks::{Clocks, SavedClock};
 use crate::disk::{Disk, Record};
 use crate::env::Env;
 use crate::probe::{Bug, mark, planted};
@@ -25,6 +26,7 @@ pub struct Identity {
     pub had_group: bool,
     /// Its anchor showed that it had data which is gone, and it has not caught up since.
     pub bereft: bool,
+    pub clock: SavedClock,
 }
 
 pub struct Life {
@@ -58,6 +60,7 @@ pub fn slot_of(life: u64) -> usize {
 impl Life {
     pub fn new(env: &mut Env, disk: &Disk, identity: Identity) -> Life {
         let (shard, slot) = env.place_of(env.config.node).expect("a node with a disk is in a shard");
+        env.clocks = Clocks::resume(env.now, slot, identity.clock);
         Life {
             shard,
             slot,
@@ -109,7 +112,8 @@ impl Life {
     }
 
     /// Whether the peer remembers more of this life than the disk does.
-    pub fn hear_beat(&mut self, env: &Env, slot: usize, serving: bool, beat: &Beat) -> bool {
+    pub fn hear_beat(&mut self, env: &mut Env, slot: usize, serving: bool, beat: &Beat) -> bool {
+        env.clocks.hear(env.now, slot, beat.clock);
         let about_this_life = beat.your_life == self.own();
         let seen = &mut self.seen[slot];
         (seen.heard_at, seen.serving) = (env.now, serving);
@@ -148,6 +152,7 @@ impl Life {
                 your_life: self.identity.lives[slot],
                 your_progress: self.seen[slot].progress,
                 had_group: self.identity.had_group,
+                clock: env.clocks.own(env.now),
             };
             env.outbox.send_durably(node, &Message::Peer(PeerMessage::Beat(beat)));
         }

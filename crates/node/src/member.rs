@@ -238,13 +238,17 @@ impl Member {
         if self.life.may_found_group() {
             group.found(env, &mut self.disk, &mut self.life);
         }
+        if !group.resident.journals.is_empty() && env.clocks.save(env.now, &mut self.life.identity.clock) {
+            self.life.save(&mut self.disk);
+        }
         let applied = group.applied();
         self.follow_leadership(env, client);
         self.lead(env, client, |leader, parts| leader.advance(parts, applied));
     }
 
     fn follow_leadership(&mut self, env: &mut Env, client: &mut Client) {
-        let term = self.group.as_ref().and_then(Group::leading_term);
+        // A leader needs a second clock to time its calls by.
+        let term = self.group.as_ref().and_then(Group::leading_term).filter(|_| env.clocks.knows_a_peer());
         if self.leader.take_if(|leader| Some(leader.term) != term).is_some() {
             env.notice("no longer leads its shard");
             client.cancel_workflows();

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
 use crate::group::{Base, RaftMessage};
-use crate::{Bytes, Delivery, FactsRef, Outcome, Position, Shard, StepId, TableId};
+use crate::{Bytes, Delivery, FactsRef, Outcome, Position, Shard, StepId, TableId, Time};
 
 pub const MAX_REPLICAS: usize = 5;
 
@@ -236,6 +236,8 @@ pub struct Beat {
     pub your_progress: [Progress; 2],
     /// Whether the sender has ever held the state of the shard's consensus group.
     pub had_group: bool,
+    /// See [`crate::clocks`].
+    pub clock: Time,
 }
 
 /// A durable position, and the start of the process that reached it.

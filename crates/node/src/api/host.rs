@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bytes, Call, Checkpoint, Layout, NodeId, Op, Outcome, Reply, Request, Shard, StepId};
 
-/// Microseconds since 1970. It never goes back while a node runs. No answer is right only if clocks agree, except
-/// that retries of an outside call must stop before the service forgets their key.
+/// Microseconds since 1970. It never goes back while a node runs. Nothing needs it to be right, except that retries of
+/// an outside call must stop before the service forgets their key; `clocks` is about that.
 pub type Time = u64;
 pub const MILLISECOND: Time = 1_000;
 pub const SECOND: Time = 1_000_000;

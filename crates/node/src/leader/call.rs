@@ -2,6 +2,7 @@
 
 use sha2::{Digest, Sha256};
 
+use crate::clocks::Moment;
 use crate::env::Env;
 use crate::probe::{Bug, mark, planted};
 use crate::{Call, CallId, Effect, MILLISECOND, SECOND, StepId, StuckCall, Time};
@@ -13,17 +14,22 @@ pub struct Calling {
     pub call: Call,
     pub key: String,
     pub settles: fn(u16, &[u8]) -> bool,
-    pub since: Time,
-    /// From then on the service may have forgotten the key, and a retry could take effect a second time.
-    pub expires: Time,
+    pub since: Moment,
+    /// An earlier leader may have noted that moment.
+    pub inherited: bool,
+    /// At this age the service may have forgotten the key, and a retry could take effect a second time.
+    pub retry_for: Time,
     pub attempts: u32,
+    /// It stays so, even if the clock that showed it too old goes out of reach.
+    pub given_up: bool,
 }
 
 impl Calling {
     /// `None` if it is too late to try again.
     pub fn attempt(&mut self, env: &mut Env) -> Option<CallId> {
         self.attempts += 1;
-        if env.now >= self.expires {
+        self.given_up = self.age(env, env.now) >= self.retry_for;
+        if self.given_up {
             env.notice(format!(
                 "the call with the key {} is past its retries, and an operator must settle it",
                 self.key
@@ -41,15 +47,20 @@ impl Calling {
     }
 
     /// Doubles up to 2 s, and later grows with the call's age, up to a minute.
-    pub fn backoff(&self, now: Time) -> Time {
-        let longest = (now.saturating_sub(self.since) / 30).clamp(2 * SECOND, 60 * SECOND);
+    pub fn backoff(&self, env: &Env) -> Time {
+        let longest = (self.age(env, env.now) / 30).clamp(2 * SECOND, 60 * SECOND);
         (FIRST_BACKOFF << self.attempts.saturating_sub(1).min(16)).min(longest)
     }
 
-    pub fn stuck(&self, now: Time, workflow: u64) -> Option<StuckCall> {
-        let (age, expired) = (now.saturating_sub(self.since), now >= self.expires);
+    pub fn stuck(&self, env: &Env, now: Time, workflow: u64) -> Option<StuckCall> {
+        let age = self.age(env, now);
+        let expired = self.given_up || age >= self.retry_for;
         let stuck = StuckCall { workflow, idempotency_key: self.key.clone(), seconds: age / SECOND, expired };
         (age > STUCK_AFTER || expired).then_some(stuck)
+    }
+
+    fn age(&self, env: &Env, now: Time) -> Time {
+        if self.inherited { env.clocks.since(now, &self.since) } else { env.clocks.since_own(now, &self.since) }
     }
 }
 

@@ -4,10 +4,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode, decode_each};
+use crate::clocks::Moment;
 use crate::env::Env;
 use crate::group::Change;
 use crate::wire::Admission;
-use crate::{Bytes, Outcome, Run, StepId, Time, Trace};
+use crate::{Bytes, Outcome, Run, StepId, Trace};
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
@@ -22,7 +23,7 @@ pub enum Intent {
     /// The workflow has the key to itself, for this round.
     Seal { round: u64 },
     /// The body is kept because the settings, or the program's functions, may differ after a restart.
-    Call { body: Bytes, since: Time },
+    Call { body: Bytes, since: Moment },
 }
 
 /// The encoding of [`Note::Outcome`], without giving the outcome up.

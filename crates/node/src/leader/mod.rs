@@ -161,7 +161,7 @@ impl Leader {
     }
 
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
-        status.stuck_calls = self.workflows.stuck_calls(now);
+        status.stuck_calls = self.workflows.stuck_calls(env, now);
         let hot_keys =
             self.decider.hot_keys.iter().map(|((table, key), takes)| {
                 (env.schema.tables[*table as usize].name.to_string(), call::hex(key), *takes)

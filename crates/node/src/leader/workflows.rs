@@ -163,8 +163,8 @@ impl Workflows {
             || self.shared.journal_bytes >= factor * MAX_JOURNAL_BYTES
     }
 
-    pub fn stuck_calls(&self, now: Time) -> Vec<StuckCall> {
-        let mut stuck: Vec<_> = self.running.values().filter_map(|workflow| workflow.stuck_call(now)).collect();
+    pub fn stuck_calls(&self, env: &Env, now: Time) -> Vec<StuckCall> {
+        let mut stuck: Vec<_> = self.running.values().filter_map(|workflow| workflow.stuck_call(env, now)).collect();
         stuck.sort_unstable_by_key(|call| call.workflow);
         stuck
     }

@@ -38,7 +38,9 @@ pub type Tamper = Box<dyn FnMut(&mut Vec<u8>)>;
 
 #[derive(Default)]
 pub struct Cluster {
-    now: Time,
+    pub now: Time,
+    /// How far each node's clock is ahead. It may be set back only at a start.
+    pub fast: BTreeMap<NodeId, Time>,
     nodes: BTreeMap<NodeId, Node>,
     disks: BTreeMap<NodeId, Shared>,
     pub anchors: BTreeMap<NodeId, Anchor>,
@@ -53,6 +55,7 @@ pub struct Cluster {
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and the body of those that get no answer.
     pub calls: Vec<String>,
+    pub last_call: Time,
     pub stuck: Option<&'static str>,
     /// May change each packet on its way.
     pub tamper: Option<Tamper>,
@@ -79,10 +82,14 @@ impl Cluster {
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
         let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor };
         let started = match ROLES.get(node as usize / 3) {
-            Some(program) => Node::start(self.now, program, config, Some(found)),
-            None => Node::start(self.now, &GATEWAY, config, None),
+            Some(program) => Node::start(self.clock(node), program, config, Some(found)),
+            None => Node::start(self.clock(node), &GATEWAY, config, None),
         };
         self.nodes.insert(node, started);
+    }
+
+    fn clock(&self, node: NodeId) -> Time {
+        self.now + self.fast.get(&node).unwrap_or(&0)
     }
 
     pub fn kill(&mut self, node: NodeId) {
@@ -99,7 +106,7 @@ impl Cluster {
     }
 
     pub fn status(&self, node: NodeId) -> Status {
-        self.nodes[&node].status(self.now)
+        self.nodes[&node].status(self.clock(node))
     }
 
     /// A counter or a gauge.
@@ -145,7 +152,7 @@ impl Cluster {
 
     pub fn settle(&mut self) {
         self.run_until(|cluster| {
-            cluster.nodes.values().map(|node| node.status(cluster.now)).all(|it| it.settled && it.ready)
+            cluster.nodes.keys().map(|&node| cluster.status(node)).all(|it| it.settled && it.ready)
         });
     }
 
@@ -161,7 +168,8 @@ impl Cluster {
                     self.history.push((from, to, packet));
                 }
             } else {
-                let (at, node) = self.nodes.iter().map(|(&id, node)| (node.next_timer(), id)).min().unwrap();
+                let due = |id: NodeId| self.nodes[&id].next_timer().saturating_sub(self.clock(id) - self.now);
+                let (at, node) = self.nodes.keys().map(|&id| (due(id), id)).min().unwrap();
                 self.now = at.max(self.now + 1);
                 self.flush(node);
             }
@@ -169,14 +177,16 @@ impl Cluster {
     }
 
     fn input(&mut self, node: NodeId, input: Input) {
+        let now = self.clock(node);
         if let Some(running) = self.nodes.get_mut(&node) {
-            running.handle(self.now, input);
+            running.handle(now, input);
             self.flush(node);
         }
     }
 
     fn flush(&mut self, node: NodeId) {
-        self.nodes.get_mut(&node).unwrap().flush(self.now);
+        let now = self.clock(node);
+        self.nodes.get_mut(&node).unwrap().flush(now);
         while let Some(effect) = self.nodes.get_mut(&node).unwrap().poll_effect() {
             let disk = self.disks[&node].0.clone();
             match effect {
@@ -197,6 +207,7 @@ impl Cluster {
                 }
                 Effect::Call { id, idempotency_key, call } => {
                     self.calls.push(idempotency_key);
+                    self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| stuck.as_bytes() != &call.body[..]);
                     self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
                 }

@@ -257,7 +257,7 @@ impl Workflow {
             && !response.is_some_and(|(status, body)| self.hear_response(cx, shared, status, body))
             && let Doing::Calling(calling) = &self.doing
         {
-            self.wake_at = cx.env.now + calling.backoff(cx.env.now);
+            self.wake_at = cx.env.now + calling.backoff(cx.env);
         }
     }
 
@@ -314,9 +314,9 @@ impl Workflow {
         done
     }
 
-    pub fn stuck_call(&self, now: Time) -> Option<StuckCall> {
+    pub fn stuck_call(&self, env: &Env, now: Time) -> Option<StuckCall> {
         let Doing::Calling(calling) = &self.doing else { return None };
-        calling.stuck(now, self.number)
+        calling.stuck(env, now, self.number)
     }
 
     fn run(&self, shared: &Shared) -> Run {

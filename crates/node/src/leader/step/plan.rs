@@ -63,7 +63,7 @@ impl Workflow {
             Op::Seal { table, key } if !shared.locks.has(*table, key) || planted(Bug::NoSealLock) => {
                 Intent::Seal { round: shared.next_number() }
             }
-            Op::Call { call, .. } => Intent::Call { body: call.body.clone(), since: cx.env.now },
+            Op::Call { call, .. } => Intent::Call { body: call.body.clone(), since: cx.env.clocks.moment(cx.env.now) },
             _ => return None,
         };
         self.note(cx, shared, &encode(&Note::Intent(intent.clone())));
@@ -94,8 +94,9 @@ impl Workflow {
             ),
             (Op::Call { call, retry_seconds, settles }, Some(Intent::Call { body, since })) => {
                 let key = idempotency_key(&env.config.cluster, &self.name, step);
-                let expires = since.saturating_add(retry_seconds.saturating_mul(SECOND));
-                let calling = Calling { call: Call { body, ..*call }, key, settles, since, expires, attempts: 0 };
+                let (call, retry_for) = (Call { body, ..*call }, retry_seconds.saturating_mul(SECOND));
+                let inherited = self.inherited;
+                let calling = Calling { call, key, settles, since, inherited, retry_for, attempts: 0, given_up: false };
                 (Doing::Calling(Box::new(calling)), None)
             }
             (Op::Settle { holds }, _) => {
