@@ -40,7 +40,7 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 | A burst of large cuts made one entry too big for any packet, and the leader stuck. | Entries are closed at 4 MiB. |
 | **Wrong answers:** with every replica's data gone but the anchors kept (a volume not mounted), the shard served as if new. | It refuses to serve. (42413c4) |
 | An operator's word on a call, just after an election, could be acted on before it was logged. | Only a call that has begun can be settled. (42413c4) |
-| That fix added a field to a stored record and left the format's number alone, so an upgrade in place misread every log. | The number is raised (1196f59). No test would catch the next such slip. |
+| That fix added a field to a stored record and left the format's number alone, so an upgrade in place misread every log. | The number is raised (1196f59). `crates/server/tests/format.rs` now fails on such a slip. |
 | **A double charge:** a call begun on a clock that was hours fast was retried for those hours too long, after a change of leader or a restart. | It is [timed on every replica's clock](clocks.md), and none goes back. |
 
 Left, and in the README's limits or the manual: two lost anchors in one shard stop its group for good; a snapshot's base
