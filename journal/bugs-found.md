@@ -42,6 +42,7 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 | An operator's word on a call, just after an election, could be acted on before it was logged. | Only a call that has begun can be settled. (42413c4) |
 | That fix added a field to a stored record and left the format's number alone, so an upgrade in place misread every log. | The number is raised (1196f59). `crates/server/tests/format.rs` now fails on such a slip. |
 | **A double charge:** a call begun on a clock that was hours fast was retried for those hours too long, after a change of leader or a restart. | It is [timed on every replica's clock](clocks.md), and none goes back. |
+| Two lost disks or anchors in one shard stopped its group for good. | An operator can [refound](coming-back.md#when-two-are-lost) it. |
 
-Left, and in the README's limits or the manual: two lost anchors in one shard stop its group for good; a snapshot's base
+Left, and in the README's limits or the manual: a snapshot's base
 over 64 MiB (some 500 checkouts of full carts, all stuck) keeps a replaced member out until they end.

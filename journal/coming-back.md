@@ -37,3 +37,19 @@ a slow replica would be repaired. The unit is a bucket, about 150 keys at 40 mil
 A `watch` rule fires on a replica's own facts, and one of those may be on that replica alone. If its disk were then lost,
 the consequence would stay and the cause never appear, which the single program cannot do. So the forwarder first saves
 the key on a majority.
+
+## When two are lost
+The group then stopped for good, which is safe but left an operator nothing to do. `becalm refound` has the last member
+commit its whole log, followed by changes of membership, much as etcd's `--force-new-cluster` does. Four things were
+settled by reasoning before it was written:
+
+- **It is a command to a running node, not a flag.** A flag left in a unit file would act at every start, and a starting
+  node cannot know that the group is dead. A running one can: it refuses unless most voters' lives have ended and every
+  peer says that it has none of the group's state. So no second log exists to disagree with.
+- **The successors are added in the same step.** A group of one would acknowledge writes on one disk.
+- **The term jumps by 65,536,** since workflow numbers and fences follow from it, and the lost members may have had later ones.
+- **A snapshot now erases keys that its leader lacks.** Keys are never deleted, so it used only to overwrite. But a replica
+  that lost just its anchor keeps deliveries that the last member never saw, and would count them when it came to lead.
+
+Making it automatic was not considered for long: it forgets acknowledged writes. The simulator does not refound, since its
+oracle allows no loss; `crates/node/tests/protocols/refound.rs` and one test on real processes do.

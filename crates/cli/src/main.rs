@@ -10,6 +10,7 @@ mod fmt;
 mod fuzz;
 mod load;
 mod new;
+mod refound;
 mod run;
 mod settle;
 mod sim;
@@ -55,6 +56,8 @@ enum Command {
     Status(status::Args),
     /// Say what a stuck call to an outside service came to
     Settle(settle::Args),
+    /// Start a shard again from its last replica, after the others have lost their disks
+    Refound(refound::Args),
     /// Lay programs out in the standard way
     Fmt(fmt::Args),
     /// Serve an editor, on standard input and output
@@ -78,6 +81,7 @@ fn main() -> ExitCode {
         Command::Stop(args) => stop::run(args),
         Command::Status(args) => status::run(args),
         Command::Settle(args) => settle::run(args),
+        Command::Refound(args) => refound::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),
     };

@@ -51,6 +51,7 @@ struct Seen {
     progress: [Progress; 2],
     /// It has said, knowing of this node's life, that it has never had the group's state.
     fresh: bool,
+    has_group: bool,
 }
 
 pub fn slot_of(life: u64) -> usize {
@@ -117,6 +118,8 @@ impl Life {
         let about_this_life = beat.your_life == self.own();
         let seen = &mut self.seen[slot];
         (seen.heard_at, seen.serving) = (env.now, serving);
+        // A life never loses that state, whatever a late beat says.
+        seen.has_group |= beat.has_group;
         seen.fresh = about_this_life && !beat.had_group;
         match seen.progress.iter_mut().find(|known| known.boot == beat.progress.boot) {
             Some(known) => known.position = known.position.max(beat.progress.position),
@@ -138,7 +141,7 @@ impl Life {
         rolled_back
     }
 
-    pub fn flush(&mut self, env: &mut Env, disk: &Disk) {
+    pub fn flush(&mut self, env: &mut Env, disk: &Disk, has_group: bool) {
         if env.now >= self.probation_until {
             self.probation_until = 0;
         }
@@ -152,6 +155,7 @@ impl Life {
                 your_life: self.identity.lives[slot],
                 your_progress: self.seen[slot].progress,
                 had_group: self.identity.had_group,
+                has_group,
                 clock: env.clocks.own(env.now),
             };
             env.outbox.send_durably(node, &Message::Peer(PeerMessage::Beat(beat)));
@@ -176,6 +180,10 @@ impl Life {
 
     pub fn peer_is_serving(&self, now: Time, slot: usize) -> bool {
         self.seen[slot].serving && !self.is_silent(now, slot)
+    }
+
+    pub fn peers_have_no_group(&self, now: Time) -> bool {
+        self.peers.iter().all(|&(slot, _)| !self.is_silent(now, slot) && !self.seen[slot].has_group)
     }
 
     /// Only the first replica founds the group, and only once no earlier life of it can have done so to any effect.

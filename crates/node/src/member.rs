@@ -221,9 +221,17 @@ impl Member {
         }
     }
 
+    pub fn refound(&mut self, env: &mut Env) {
+        if let Some(group) = self.group.as_mut().filter(|group| group.is_last_member(env.now, &self.life)) {
+            env.notice("founds its shard's consensus group again, from its own log alone");
+            group.pump(env, &mut self.disk, &mut self.life);
+            group.refound(env, &mut self.disk, &self.life);
+        }
+    }
+
     /// The first half of a flush: timers, and whatever has been committed.
     pub fn advance(&mut self, env: &mut Env, client: &mut Client) {
-        self.life.flush(env, &self.disk);
+        self.life.flush(env, &self.disk, self.group.as_ref().is_some_and(Group::has_state));
         if self.life.on_probation() {
             return;
         }
@@ -308,6 +316,7 @@ impl Member {
         status.shard = env.place_of(env.config.node).map_or(Vec::new(), |(shard, _)| env.replicas(shard).to_vec());
         status.coordinated = group.is_some();
         status.leader = self.leader.is_some();
+        status.last_member = group.is_some_and(|group| group.is_last_member(now, &self.life));
         status.digest = replica.digest();
         status.settled &= status.ready
             && self.disk.is_idle()

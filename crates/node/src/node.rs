@@ -54,6 +54,7 @@ impl Node {
             (Input::Settle { workflow, status, body }, Kind::Member(member)) => {
                 member.lead(env, client, |leader, parts| leader.settle_call(parts, workflow, status, body));
             }
+            (Input::Refound, Kind::Member(member)) => member.refound(env),
             _ => {}
         }
         self.finish_jobs();

@@ -236,6 +236,8 @@ pub struct Beat {
     pub your_progress: [Progress; 2],
     /// Whether the sender has ever held the state of the shard's consensus group.
     pub had_group: bool,
+    /// Whether it holds some of that state in its present life.
+    pub has_group: bool,
     /// See [`crate::clocks`].
     pub clock: Time,
 }

@@ -49,15 +49,30 @@ impl<'a> Admin<'a> {
             found.with_context(|| format!("no node that answers has a stuck call with the key {key}"))?;
 
         let word = serde_json::json!({ "workflow": number, "status": status, "body": body });
-        let mut response = self.agent.post(self.url(node, "settle")).send(word.to_string())?;
-        match response.status().as_u16() {
-            200 => {}
-            403 => bail!("`{}` has that call: run this on its machine, `{}`", node.name, node.machine),
-            other => bail!("`{}` answered {other}: {}", node.name, response.body_mut().read_to_string()?),
-        }
+        self.tell(node, "settle", &word.to_string())?;
         let settled = workflow(&self.ask(node)?).is_none();
         ensure!(settled, "the call is still stuck: that status and body match no `answer` of the program's service");
         Ok(node)
+    }
+
+    /// Founds a stopped consensus group again from its last member.
+    pub fn refound(&self, node: &Node) -> Result<()> {
+        ensure!(
+            self.ask(node)?.last_member,
+            "`{}` is not the last member of a group that has stopped. Every other replica of its shard must be running, \
+             and have lost the group's state",
+            node.name
+        );
+        self.tell(node, "refound", "")
+    }
+
+    fn tell(&self, node: &Node, path: &str, body: &str) -> Result<()> {
+        let mut response = self.agent.post(self.url(node, path)).send(body)?;
+        match response.status().as_u16() {
+            200 => Ok(()),
+            403 => bail!("that is for `{}`: run this on its machine, `{}`", node.name, node.machine),
+            other => bail!("`{}` answered {other}: {}", node.name, response.body_mut().read_to_string()?),
+        }
     }
 
     fn ask(&self, node: &Node) -> Result<Status> {

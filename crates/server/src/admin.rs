@@ -1,4 +1,4 @@
-//! The admin port: what a node says of itself, and the operator's word on a stuck call.
+//! The admin port: what a node says of itself, and the operator's word on a stuck call or a stopped group.
 
 use std::fmt::Write;
 use std::net::IpAddr;
@@ -47,11 +47,12 @@ impl Admin {
                 ("GET", "/ready") => Response::readiness(node.status(now).ready),
                 ("GET", "/status") => Response::json(200, serde_json::to_vec(&status(node)).expect("plain data")),
                 ("GET", "/metrics") => Response::text(metrics(&status(node))),
-                ("POST", "/settle") if caller.ip.is_loopback() || caller.ip == self.own_ip => {
-                    settle(now, node, request.body.unwrap_or_default())
+                ("POST", _) if !caller.ip.is_loopback() && caller.ip != self.own_ip => {
+                    Response::problem(403, "forbidden", "Do this from the node's own machine.")
                 }
-                ("POST", "/settle") => Response::problem(403, "forbidden", "Settle from the node's own machine."),
-                _ => Response::problem(404, "not_found", "Try GET /status, /metrics or /ready, or POST /settle."),
+                ("POST", "/settle") => settle(now, node, request.body.unwrap_or_default()),
+                ("POST", "/refound") => refound(now, node),
+                _ => Response::problem(404, "not_found", "Try GET /status, /metrics or /ready."),
             })
         });
     }
@@ -66,6 +67,14 @@ fn settle(now: Time, node: &mut Node, body: &[u8]) -> Response<'static> {
     }
     tracing::warn!(workflow, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Settle { workflow, status, body: body.into_bytes() });
+    Response::json(200, &b"{}"[..])
+}
+
+fn refound(now: Time, node: &mut Node) -> Response<'static> {
+    if !node.status(now).last_member {
+        return Response::problem(409, "conflict", "This node is not the last member of a group that has stopped.");
+    }
+    node.handle(now, Input::Refound);
     Response::json(200, &b"{}"[..])
 }
 

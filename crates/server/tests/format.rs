@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (3, "420d2c49ba118297");
+const RECORDED: (u32, &str) = (4, "192f39431b48b39e");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];

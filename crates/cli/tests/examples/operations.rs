@@ -99,6 +99,30 @@ fn each_machine_in_turn_is_replaced_by_an_empty_one() {
 }
 
 #[test]
+fn a_shard_that_lost_two_machines_is_refounded_from_the_third() {
+    let fleet = Fleet::running();
+    send(&fleet, r#"PUT /desks/front/tickets {"count": 3}"#);
+    assert_eq!(send(&fleet, r#"POST /desks/front/draws {"id": 1}"#), true);
+    assert!(printed(&fleet.becalm("refound . desk-3 --accept-loss")).contains("is not the last member"));
+    // With the second away, the third must have whatever is acknowledged.
+    fleet.stop(2);
+    assert_eq!(send(&fleet, r#"POST /desks/front/draws {"id": 2}"#), true);
+    fleet.stop(1);
+    for machine in [1, 2] {
+        fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+        assert!(fleet.start(machine).status.success());
+    }
+    wait_for(|| (fleet.status()["shards"][0]["last_member"] == "desk-3").then_some(()));
+    assert!(!fleet.becalm("refound . desk-3").status.success());
+    fleet.ok("refound . desk-3 --accept-loss");
+    fleet.await_health();
+
+    fleet.stop(3);
+    let draws = [1, 2, 3, 4].map(|id| send(&fleet, &format!(r#"POST /desks/front/draws {{"id": {id}}}"#)));
+    assert_eq!(draws, [true, true, true, false]);
+}
+
+#[test]
 fn strangers_are_refused_with_a_reason() {
     let fleet = Fleet::running();
     let ours = fs::read_to_string(fleet.path("cluster.toml")).unwrap();

@@ -116,6 +116,8 @@ pub enum Input<'a> {
     Called { id: CallId, response: Option<(u16, Vec<u8>)> },
     /// An operator's word on what a stuck call came to. It is ignored unless it settles that call.
     Settle { workflow: u64, status: u16, body: Vec<u8> },
+    /// An operator accepts the loss of what only the others knew. It is ignored unless this is the `last_member`.
+    Refound,
 }
 
 pub enum Effect {

@@ -31,10 +31,10 @@ pub struct RaftMessage<'a> {
     pub(super) entries: Vec<RaftEntry<'a>>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftEntry<'a> {
     pub(super) index: u64,
-    term: u64,
+    pub(super) term: u64,
     /// Whether `data` is a [`Membership`](super::Membership).
     pub(super) membership: bool,
     #[serde(with = "serde_bytes")]

@@ -3,6 +3,7 @@
 mod log;
 mod message;
 mod recover;
+mod refound;
 mod state;
 mod transfer;
 mod vet;
@@ -236,6 +237,10 @@ impl Group {
     pub fn leader(&self) -> Option<(u64, u8)> {
         let raft = &self.raft.raft;
         (raft.leader_id != raft::INVALID_ID).then(|| (raft.term, slot_of(raft.leader_id) as u8))
+    }
+
+    pub fn has_state(&self) -> bool {
+        self.raft.raft.raft_log.last_index() > 0
     }
 
     pub fn is_member(&self) -> bool {

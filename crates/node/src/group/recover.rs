@@ -10,7 +10,7 @@ use crate::bytes::{decode, encode};
 use crate::disk::{Disk, Meta};
 
 /// Applied entries are not logged again: after a restart, raft hands them over once more.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum GroupRecord<'a> {
     /// A new life is a new member, which has promised nothing. Stored keys stay until a snapshot overwrites them.
     Reset,

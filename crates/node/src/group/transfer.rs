@@ -107,10 +107,15 @@ impl Group {
         let applied = self.applied();
         let Some(transfer) = &mut self.transfer else { return };
         let recent = transfer.base.as_ref().is_some_and(|base| as_of >= base.index.max(applied));
-        if !recent || (transfer.id, transfer.bucket, transfer.applied) != (id, buckets.start, applied) {
+        let within = buckets.start < buckets.end && buckets.end <= disk.keys.buckets();
+        if !recent || !within || (transfer.id, transfer.bucket, transfer.applied) != (id, buckets.start, applied) {
             return;
         }
-        for (key, value) in keys.iter().filter(|(key, _)| split(Space::Group, key).is_some()) {
+        // After a refounding, an earlier life may have stored keys that the group has forgotten.
+        let (mut forgotten, _) = disk.cache.scan(Space::Group, buckets.clone(), usize::MAX);
+        forgotten.retain(|(key, _)| keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
+        forgotten.iter_mut().for_each(|(_, value)| value.clear());
+        for (key, value) in forgotten.iter().chain(keys).filter(|(key, _)| split(Space::Group, key).is_some()) {
             disk.log(&Record::Group(GroupRecord::Put(key, value)));
             disk.cache.put(key, value);
         }

@@ -176,7 +176,7 @@ impl Cluster {
         }
     }
 
-    fn input(&mut self, node: NodeId, input: Input) {
+    pub fn input(&mut self, node: NodeId, input: Input) {
         let now = self.clock(node);
         if let Some(running) = self.nodes.get_mut(&node) {
             running.handle(now, input);

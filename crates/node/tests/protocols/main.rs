@@ -3,6 +3,7 @@
 mod clocks;
 mod cluster;
 mod program;
+mod refound;
 
 use becalm_node::SECOND;
 use cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};

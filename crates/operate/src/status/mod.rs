@@ -78,6 +78,8 @@ pub struct Shard {
     pub has_majority: bool,
     pub needs_leader: bool,
     pub leader: Option<String>,
+    /// If its consensus group has stopped for good, the replica that still has its state.
+    pub last_member: Option<String>,
     /// Those that answer us, but that a peer finds silent or far behind.
     pub lagging: Vec<String>,
 }
@@ -215,6 +217,9 @@ impl Shard {
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
             needs_leader: statuses().any(|status| status.coordinated),
             leader: replicas().find(|(_, node)| node.leader).map(name),
+            last_member: replicas()
+                .find(|(id, _)| answers[*id as usize].as_ref().is_ok_and(|it| it.last_member))
+                .map(name),
             lagging: replicas().filter(lags).map(name).collect(),
         }
     }

@@ -27,6 +27,11 @@ impl Display for Report {
             shards().filter(|it| !it.has_majority).map(|it| it.replicas.join(", ")),
         )?;
         list(out, "Shards without a leader", shards().filter(|it| it.lacks_leader()).map(|it| it.replicas.join(", ")))?;
+        list(
+            out,
+            "Last members of stopped shards (see `becalm refound`)",
+            shards().filter_map(|it| it.last_member.clone()),
+        )?;
         list(out, "Lagging", shards().flat_map(|shard| shard.lagging.clone()))?;
         if shards().count() <= LINES_SHOWN {
             list(out, "Leaders", shards().filter_map(|shard| shard.leader.clone()))?;
