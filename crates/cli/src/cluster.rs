@@ -18,7 +18,7 @@ pub struct Args {
     /// A file with `ADDRESS [ZONE]` on each line
     #[arg(long, value_name = "FILE")]
     machines: PathBuf,
-    /// The number of nodes of a role, or of `gateway` [default: one shard; 2 gateways]
+    /// The number of nodes of a role, of `gateway` or of `hub` [default: one shard; 2 gateways; hubs from 60 machines]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
     /// Give a setting its value. Not for secrets
@@ -36,6 +36,9 @@ pub struct Args {
     /// How long a busy node gathers input before it acts. Try 3 where packets are dear [default: 1]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u8>,
+    /// How long packets gather on their way to and through hubs, when these are busy [default: 4]
+    #[arg(long, value_name = "MS")]
+    hub_batch_ms: Option<u8>,
     /// Do without TLS: whoever can reach a peer port can then read and change everything
     #[arg(long)]
     trust_network: bool,
@@ -77,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
         version: 1,
         memory: args.memory,
         batch_ms: args.batch_ms,
+        hub_batch_ms: args.hub_batch_ms,
         tls: (!args.trust_network).then(|| "certificates".into()),
         trust_network: args.trust_network,
         settings: settings(&args, &loaded.program)?,

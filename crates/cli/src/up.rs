@@ -17,7 +17,7 @@ pub struct Args {
     /// Give a setting its value
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
-    /// The number of nodes of a role, or of `gateway` [default: as before, or to suit the cores]
+    /// The number of nodes of a role, of `gateway` or of `hub` [default: as before, or to suit the cores]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
     /// Each node's memory budget, such as 512MiB

@@ -2,7 +2,7 @@
 
 use becalm_node::{Layout, NodeId};
 
-use crate::{Cluster, Error, GATEWAY};
+use crate::{Cluster, Error, GATEWAY, HUB};
 
 impl Cluster {
     /// `roles` are the program's, in order: each one's name and number of replicas.
@@ -10,7 +10,7 @@ impl Cluster {
     /// A shard's replicas are always on different machines. They are in different zones if any grouping allows that,
     /// and otherwise each zone is spread over the shards as thinly as it can be.
     pub fn layout(&self, roles: &[(&str, usize)]) -> Result<Layout, Error> {
-        let known = || roles.iter().map(|&(name, _)| name).chain([GATEWAY]);
+        let known = || roles.iter().map(|&(name, _)| name).chain([GATEWAY, HUB]);
         if let Some(node) = self.nodes.iter().find(|node| !known().any(|role| node.has_role(role))) {
             let known = known().collect::<Vec<_>>().join(", ");
             return Err(Error::UnknownRole { node: node.name.clone(), role: node.role.clone(), known });

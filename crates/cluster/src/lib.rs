@@ -5,6 +5,7 @@
 //! version = 1
 //! memory = "1GiB"             # optional: each node's budget
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
+//! hub_batch_ms = 6            # optional: the same for what goes to and through hubs; 4 by default
 //! tls = "certificates"        # optional: a folder with ca.pem, and NODE.pem and NODE.key for each node
 //!
 //! [settings]
@@ -19,7 +20,7 @@
 //!
 //! [[node]]
 //! name = "gateway-1"
-//! role = "gateway"            # or a role of the program
+//! role = "gateway"            # or "hub", or a role of the program
 //! machine = "m1"
 //! peer_port = 7000
 //! admin_port = 7001
@@ -32,7 +33,7 @@
 //! BINARY --cluster FILE --name NODE [--data DIR --anchor FILE] [--restored] [--memory SIZE]
 //! ```
 //!
-//! All but gateways need `--data` and `--anchor`, and the anchor lies outside the data folder. A node listens on its
+//! All but gateways and hubs need `--data` and `--anchor`, and the anchor lies outside the data folder. A node listens on its
 //! machine's address and also connects from it, so a firewall rule on that address cuts it off. The admin port serves
 //! `GET /status`, `/metrics` and `/ready`, and, to its own machine alone, `POST /settle` with
 //! `{"workflow": 7, "status": 200, "body": "the service's answer"}`. Logs go to standard error.
@@ -40,6 +41,7 @@
 #[cfg(feature = "certificates")]
 mod certificates;
 mod error;
+mod hubs;
 mod layout;
 mod setting;
 mod size;
@@ -55,11 +57,14 @@ use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use error::Error;
+pub use hubs::suggested_hubs;
 pub use setting::SettingValue;
 pub use size::Size;
 
 /// The role of the nodes that serve HTTP and keep nothing.
 pub const GATEWAY: &str = "gateway";
+/// The role of the nodes that only carry others' packets. They run the gateway's binary.
+pub const HUB: &str = "hub";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,6 +80,9 @@ pub struct Cluster {
     /// The longest that a busy node gathers input before it acts. More suits a network whose packets are dear.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batch_ms: Option<u8>,
+    /// The time between a busy node's writes to its hub, and between a busy hub's turns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hub_batch_ms: Option<u8>,
     /// The folder of certificates for mutual TLS, which is required off loopback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<PathBuf>,
@@ -85,7 +93,7 @@ pub struct Cluster {
     pub settings: BTreeMap<String, SettingValue>,
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
-    /// A node's place in this list is its id, so new gateways go at the end.
+    /// A node's place in this list is its id, so new gateways and hubs go at the end.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
 }
@@ -104,7 +112,7 @@ pub struct Machine {
 #[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
-    /// [`GATEWAY`] or a role of the program, in either case of letters.
+    /// [`GATEWAY`], [`HUB`] or a role of the program, in either case of letters.
     pub role: String,
     pub machine: String,
     pub peer_port: u16,
@@ -171,6 +179,19 @@ impl Machine {
 impl Node {
     pub fn is_gateway(&self) -> bool {
         self.has_role(GATEWAY)
+    }
+
+    pub fn is_hub(&self) -> bool {
+        self.has_role(HUB)
+    }
+
+    pub fn keeps_data(&self) -> bool {
+        !self.is_gateway() && !self.is_hub()
+    }
+
+    /// The name of the binary that it runs.
+    pub fn binary(&self) -> String {
+        if self.is_hub() { GATEWAY.into() } else { self.role.to_lowercase() }
     }
 
     pub fn has_role(&self, role: &str) -> bool {

@@ -81,3 +81,25 @@ fn settings_are_checked_and_never_quoted() {
     assert!(!format!("{cluster:?}").contains("hunter2"));
     assert!(!Cluster::parse("[settings]\nkey = \"hunter2").unwrap_err().to_string().contains("hunter2"));
 }
+
+#[test]
+fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
+    let names: Vec<_> = (0..72).map(|n| format!("m{n}")).collect();
+    let places: Vec<_> = names.iter().zip(["a", "b", "c"].iter().cycle()).map(|(m, zone)| (&**m, *zone)).collect();
+    let mut cluster = cluster(&places);
+    assert!(cluster.hubs().is_empty());
+    cluster.nodes[30..60].iter_mut().for_each(|node| node.role = GATEWAY.into());
+    cluster.nodes[60..].iter_mut().for_each(|node| node.role = HUB.into());
+    let hubs = cluster.hubs();
+    for hub in 60..72 {
+        let leaves: Vec<_> = (0..60).filter(|&leaf| hubs[leaf].unwrap()[0] == hub).collect();
+        assert_eq!((leaves.len(), hubs[hub as usize]), (5, None));
+        for &leaf in &leaves {
+            let spare = hubs[leaf].unwrap()[1];
+            assert_eq!((leaf as u32 % 3, spare % 3, leaf < 30), (hub % 3, hub % 3, leaves[0] < 30));
+            assert_ne!(spare, hub);
+        }
+    }
+    cluster.nodes.truncate(61);
+    assert!(cluster.hubs()[..60].iter().all(|&hubs| hubs == Some([60, 60])));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, GATEWAY, Machine, Node};
+use becalm_cluster::{Cluster, GATEWAY, HUB, Machine, Node};
 use becalm_ir::Program;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,7 +14,7 @@ const FIRST_PORT: u16 = 17_000;
 const CORES_PER_SHARD: usize = 16;
 const MAX_NODES: usize = 1_000;
 
-/// The nodes of each role, in lower case. Gateways come last, so that their number can change.
+/// The nodes of each role, in lower case. Gateways and hubs come last, so that their numbers can change.
 pub struct Sizes(Vec<(String, usize)>);
 
 impl Sizes {
@@ -43,6 +43,7 @@ impl Sizes {
         let gateways = asked.remove(GATEWAY).or(had(GATEWAY)).unwrap_or((cores * 3 / 4).clamp(2, MAX_NODES));
         ensure!(gateways > 0, "there must be a gateway");
         sizes.push((GATEWAY.to_owned(), gateways));
+        sizes.push((HUB.to_owned(), asked.remove(HUB).or(had(HUB)).unwrap_or(0)));
         if let Some(unknown) = asked.keys().next() {
             let roles: Vec<_> = sizes.iter().map(|(role, _)| role.as_str()).collect();
             bail!("there is no role `{unknown}`; the roles are {}", roles.join(", "));

@@ -42,7 +42,7 @@ pub fn start(
     let (mut processes, mut listing) = (Vec::new(), Vec::new());
     for node in &cluster.nodes {
         let role = program.roles.iter().position(|role| node.has_role(&role.name)).unwrap_or(program.roles.len());
-        let data = (!node.is_gateway()).then(|| dir.join("data").join(&node.name));
+        let data = node.keeps_data().then(|| dir.join("data").join(&node.name));
         let mut argv = vec![binaries[role].clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
         argv.extend(["--name".into(), PathBuf::from(&node.name)]);
         if let Some(data) = &data {

@@ -133,7 +133,11 @@ impl Running {
         for role in nodes.chunk_by(|a, b| a.0.role == b.0.role) {
             let ((first, _), failed) = (role[0], role.iter().filter(|(_, process)| process.has_failed()).count());
             let bearable = if first.is_gateway() { !role[0].1.has_failed() } else { 2 * failed < role.len() };
-            ensure!(bearable, "the cluster cannot start: {failed} of its `{}` nodes failed", first.role);
+            ensure!(
+                bearable || first.is_hub(),
+                "the cluster cannot start: {failed} of its `{}` nodes failed",
+                first.role
+            );
         }
         Ok(())
     }

@@ -57,10 +57,10 @@ impl Starter {
             return Ok(None);
         }
         pid_file.set_len(0)?;
-        let binary = self.bin.join(node.role.to_lowercase());
+        let binary = self.bin.join(node.binary());
         let mut command = Command::new(&binary);
         command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
-        if !node.is_gateway() {
+        if node.keeps_data() {
             fs::create_dir_all(self.dir.join("anchors"))?;
             command.arg("--data").arg(self.dir.join("data").join(&node.name));
             command.arg("--anchor").arg(self.dir.join("anchors").join(&node.name));

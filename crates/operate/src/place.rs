@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, GATEWAY, Machine, Node};
+use becalm_cluster::{Cluster, GATEWAY, HUB, Machine, Node, suggested_hubs};
 
 /// A machine's first node takes `first` and `first + 1`, and its first gateway takes `http`. Later ones count up.
 #[derive(Clone, Copy)]
@@ -32,7 +32,7 @@ pub fn parse_machines(text: &str) -> Result<Vec<Machine>> {
 }
 
 /// Adds nodes to a cluster that has only machines. `roles` are the program's, each with its number of replicas, and
-/// `counts` says how many nodes each has, and how many gateways there are.
+/// `counts` says how many nodes each has, and how many gateways and hubs there are.
 ///
 /// Each replica goes to a zone that its shard lacks, if there is one, and there to the machine with the fewest nodes.
 pub fn place(cluster: &mut Cluster, roles: &[(&str, usize)], counts: &[(String, usize)], ports: Ports) -> Result<()> {
@@ -55,16 +55,20 @@ pub fn place(cluster: &mut Cluster, roles: &[(&str, usize)], counts: &[(String, 
         }
     }
 
-    let mut by_zone: BTreeMap<&str, usize> = cluster.machines.iter().map(|machine| (&*machine.zone, 0)).collect();
-    for number in 0..counts.remove(GATEWAY).unwrap_or(2) {
-        let crowding = |&index: &usize| (load[index].nodes, by_zone[&*cluster.machines[index].zone]);
-        let index = (0..load.len()).min_by_key(crowding).context("there are no machines")?;
-        *by_zone.entry(&cluster.machines[index].zone).or_default() += 1;
-        cluster.nodes.push(load[index].take(&cluster.machines[index], GATEWAY, number, ports)?);
+    let gateways = counts.remove(GATEWAY).unwrap_or(2);
+    let hubs = counts.remove(HUB).unwrap_or(suggested_hubs((cluster.nodes.len() + gateways).min(load.len())));
+    for (role, count) in [(GATEWAY, gateways), (HUB, hubs)] {
+        let mut by_zone: BTreeMap<&str, usize> = cluster.machines.iter().map(|machine| (&*machine.zone, 0)).collect();
+        for number in 0..count {
+            let crowding = |&index: &usize| (load[index].nodes, by_zone[&*cluster.machines[index].zone]);
+            let index = (0..load.len()).min_by_key(crowding).context("there are no machines")?;
+            *by_zone.entry(&cluster.machines[index].zone).or_default() += 1;
+            cluster.nodes.push(load[index].take(&cluster.machines[index], role, number, ports)?);
+        }
     }
     if let Some(unknown) = counts.keys().next() {
         let known: Vec<_> = roles.iter().map(|(role, _)| role.to_lowercase()).collect();
-        bail!("there is no role `{unknown}`; the roles are {}, {GATEWAY}", known.join(", "));
+        bail!("there is no role `{unknown}`; the roles are {}, {GATEWAY}, {HUB}", known.join(", "));
     }
     cluster.validate()?;
     Ok(cluster.layout(roles).map(drop)?)
@@ -117,7 +121,7 @@ mod tests {
     #[test]
     fn replicas_are_in_different_zones_and_machines_are_evenly_used() {
         for (machines, zones, counts) in
-            [(600, 3, [300, 120, 180]), (3, 3, [6, 3, 3]), (12, 4, [6, 3, 3]), (5, 5, [6, 6, 3])]
+            [(600, 3, [300, 120, 150]), (3, 3, [6, 3, 3]), (12, 4, [6, 3, 3]), (5, 5, [6, 6, 3])]
         {
             let cluster = placed(machines, zones, counts).unwrap();
             for shard in cluster.layout(&ROLES).unwrap().roles.concat() {

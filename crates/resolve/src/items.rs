@@ -85,9 +85,10 @@ impl Resolver {
         if !name.text.starts_with(|first: char| first.is_ascii_alphabetic()) {
             return self.fail(Diagnostic::new("a role's name must begin with a letter", name.span, ""));
         }
-        if own == b"gateway" {
+        if own == b"gateway" || own == b"hub" {
             let error = Diagnostic::new(format!("a role cannot be called `{}`", name.text), name.span, "taken");
-            return self.fail(error.explain("Every program gets a gateway role of its own, which serves HTTP."));
+            return self
+                .fail(error.explain("Every program gets gateways, which serve HTTP, and may get hubs to join them."));
         }
         if let Some(other) = self.program.roles.iter().find(|other| letters(&other.name) == own) {
             let error = Diagnostic::new("two roles have nearly the same name", name.span, "this one");

@@ -33,47 +33,53 @@ impl Admin {
         Ok(Admin { server, own_ip: place.ip })
     }
 
-    pub fn serve(&mut self, now: Time, registry: &Registry, node: &mut Node, peers: &Peers, shed: u64) {
-        let status = |node: &Node| {
-            let mut status = node.status(now);
-            status.counters.extend(peers.counts.named().map(|(name, count)| (name.into(), count)));
+    /// A hub has no node, and is ready as soon as it listens.
+    pub fn serve(&mut self, now: Time, registry: &Registry, mut node: Option<&mut Node>, peers: &Peers, shed: u64) {
+        let status = |node: Option<&Node>| {
+            let of_hub = || Status { ready: true, settled: true, ..Status::default() };
+            let mut status = node.map_or_else(of_hub, |node| node.status(now));
+            status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
             let (cpu, peak_memory) = os::usage();
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);
-            status.gauges.extend([("peak_memory_bytes".into(), peak_memory), ("peer_links".into(), peers.links())]);
+            status.gauges.push(("peak_memory_bytes".into(), peak_memory));
+            status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));
             status
         };
         self.server.receive(now, registry, &mut |caller, request| {
             Some(match (request.method, request.target) {
-                ("GET", "/ready") => Response::readiness(node.status(now).ready),
-                ("GET", "/status") => Response::json(200, serde_json::to_vec(&status(node)).expect("plain data")),
-                ("GET", "/metrics") => Response::text(metrics(&status(node))),
+                ("GET", "/ready") => Response::readiness(status(node.as_deref()).ready),
+                ("GET", "/status") => {
+                    Response::json(200, serde_json::to_vec(&status(node.as_deref())).expect("plain data"))
+                }
+                ("GET", "/metrics") => Response::text(metrics(&status(node.as_deref()))),
                 ("POST", _) if !caller.ip.is_loopback() && caller.ip != self.own_ip => {
                     Response::problem(403, "forbidden", "Do this from the node's own machine.")
                 }
-                ("POST", "/settle") => settle(now, node, request.body.unwrap_or_default()),
-                ("POST", "/refound") => refound(now, node),
+                ("POST", "/settle") => settle(now, node.as_deref_mut(), request.body.unwrap_or_default()),
+                ("POST", "/refound") => refound(now, node.as_deref_mut()),
                 _ => Response::problem(404, "not_found", "Try GET /status, /metrics or /ready."),
             })
         });
     }
 }
 
-fn settle(now: Time, node: &mut Node, body: &[u8]) -> Response<'static> {
+fn settle(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     let Ok(Settle { workflow, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow and status as numbers, and body as text.");
     };
-    if !node.status(now).stuck_calls.iter().any(|call| call.workflow == workflow) {
+    let Some(node) = node.filter(|node| node.status(now).stuck_calls.iter().any(|call| call.workflow == workflow))
+    else {
         return Response::problem(404, "not_found", "This node has no such stuck call. Ask its shard's leader.");
-    }
+    };
     tracing::warn!(workflow, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Settle { workflow, status, body: body.into_bytes() });
     Response::json(200, &b"{}"[..])
 }
 
-fn refound(now: Time, node: &mut Node) -> Response<'static> {
-    if !node.status(now).last_member {
+fn refound(now: Time, node: Option<&mut Node>) -> Response<'static> {
+    let Some(node) = node.filter(|node| node.status(now).last_member) else {
         return Response::problem(409, "conflict", "This node is not the last member of a group that has stopped.");
-    }
+    };
     node.handle(now, Input::Refound);
     Response::json(200, &b"{}"[..])
 }

@@ -10,8 +10,8 @@ Runs one node of a Becalm cluster.
 
   --cluster FILE   the cluster file
   --name NODE      which of its nodes this is
-  --data DIR       where the node keeps its data (not for gateways)
-  --anchor FILE    a small file outside DIR, which exposes old data (not for gateways)
+  --data DIR       where the node keeps its data (not for gateways or hubs)
+  --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
   --restored       DIR and the anchor may both come from a backup or a snapshot
   --memory SIZE    the memory budget, such as 512MiB
 

@@ -19,7 +19,7 @@ use crate::mailbox::{Mailbox, Report};
 use crate::net::Source;
 use crate::os;
 use crate::pace::Pace;
-use crate::peers::{Peers, Roster};
+use crate::peers::Peers;
 use crate::place::Place;
 
 /// A node with a smaller budget than this trades some speed for memory.
@@ -58,7 +58,7 @@ impl Driver {
         let node = Node::start(clock.now(), place.program, place.config(), recovered);
 
         // Only now does the node listen: while it recovers, others are better refused than kept waiting.
-        let peers = Peers::listen(Roster::new(place)?, registry)?;
+        let peers = Peers::start(place, registry)?;
         let admin = Admin::listen(place, registry)?;
         let gateway = place.node().http.map(|http| Gateway::listen(http, openapi, place.memory, spare_files, registry));
         let gateway = gateway.transpose()?;
@@ -135,7 +135,7 @@ impl Driver {
             bytes += gateway.receive(now, registry, &mut self.node);
         }
         let shed = self.gateway.as_ref().map_or(0, |gateway| gateway.shed);
-        self.admin.serve(now, registry, &mut self.node, &self.peers, shed);
+        self.admin.serve(now, registry, Some(&mut self.node), &self.peers, shed);
         bytes
     }
 

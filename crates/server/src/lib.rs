@@ -14,6 +14,7 @@ mod disk;
 mod driver;
 mod gateway;
 mod http;
+mod hub;
 mod mailbox;
 mod net;
 mod os;
@@ -51,7 +52,10 @@ pub fn main(program: &'static Program, openapi: Option<&'static str>) -> ExitCod
     };
     start_logging();
     os::exit_on_signals();
-    let Err(error) = Place::find(program, &args).and_then(|place| Driver::start(&place, &args, openapi)?.run());
+    let Err(error) = Place::find(program, &args).and_then(|place| match place.node().is_hub() {
+        true => hub::run(&place),
+        false => Driver::start(&place, &args, openapi)?.run(),
+    });
     tracing::error!(node = %args.name, "{error:#}");
     ExitCode::FAILURE
 }

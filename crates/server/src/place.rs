@@ -16,7 +16,7 @@ use crate::{net, os};
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
 /// Of the log, the store and the frames between peers. `tests/format.rs` says when it must be raised.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 pub struct Place {
     pub program: &'static Program,
@@ -50,7 +50,8 @@ impl Place {
             Part::Gateway { .. } => GATEWAY,
             Part::Role { role, .. } => schema.roles[role as usize].name,
         };
-        ensure!(node.has_role(role), "`{}` has the role `{}`, but this binary is for `{role}`", node.name, node.role);
+        let fits = node.binary().eq_ignore_ascii_case(role);
+        ensure!(fits, "`{}` has the role `{}`, but this binary is for `{role}`", node.name, node.role);
 
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
         let layout = Arc::new(cluster.layout(&roles)?);
@@ -70,6 +71,11 @@ impl Place {
 
     pub fn node(&self) -> &becalm_cluster::Node {
         &self.cluster.nodes[self.id as usize]
+    }
+
+    /// The replicas of this node's shard, if it is in one.
+    pub fn shard(&self) -> &[NodeId] {
+        self.layout.place_of(self.id).map_or(&[], |(shard, _)| self.layout.replicas(shard))
     }
 
     pub fn address(&self, port: u16) -> SocketAddr {

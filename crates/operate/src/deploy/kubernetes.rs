@@ -38,7 +38,7 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
     let mut groups = BTreeSet::new();
     for (node, id) in cluster.nodes.iter().zip(0..) {
         let shard = layout.place_of(id).map(|(shard, _)| format!("{}-shard-{}", label(&node.role), shard.index));
-        let group = shard.unwrap_or(GATEWAY.into());
+        let group = shard.unwrap_or_else(|| label(&node.role));
         manifests += &stateful_set(&cluster, node, &group, options);
         if groups.insert(group.clone()) {
             manifests += &fill(include_str!("group.yaml"), &[("group", &group)]);
@@ -74,9 +74,9 @@ fn in_pods(given: &Cluster, program: &Program) -> Result<Cluster> {
 }
 
 fn stateful_set(cluster: &Cluster, node: &Node, group: &str, options: &Options) -> String {
-    let (name, role) = (label(&node.name), node.role.to_lowercase());
+    let (name, role) = (label(&node.name), node.binary());
     let mut command = vec![&*role, "--cluster", "/etc/becalm/cluster.toml", "--name", &node.name];
-    if !node.is_gateway() {
+    if node.keeps_data() {
         command.extend(["--data", "/data/node", "--anchor", "/anchor/node"]);
     }
     let mut sources = "{ configMap: { name: cluster } }, { secret: { name: settings } }".to_owned();
@@ -92,10 +92,10 @@ fn stateful_set(cluster: &Cluster, node: &Node, group: &str, options: &Options) 
         ("admin_port", &ADMIN_PORT.to_string()),
         ("memory", &quantity(cluster.memory.unwrap_or(DEFAULT_MEMORY))),
         ("disk", &quantity(options.disk)),
-        ("mounts", if node.is_gateway() { "" } else { MOUNTS }),
+        ("mounts", if node.keeps_data() { MOUNTS } else { "" }),
         ("sources", &sources),
     ];
-    let replica = if node.is_gateway() { "" } else { include_str!("replica.yaml") };
+    let replica = if node.keeps_data() { include_str!("replica.yaml") } else { "" };
     fill(include_str!("node.yaml"), &values) + &fill(replica, &values)
 }
 

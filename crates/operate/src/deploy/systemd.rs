@@ -7,11 +7,11 @@ use super::{File, fill};
 pub fn files(cluster: &Cluster) -> Vec<File> {
     let unit = |node: &becalm_cluster::Node| {
         let name = &node.name;
-        let storage = match node.is_gateway() {
-            true => String::new(),
-            false => format!(" \\\n    --data /var/lib/becalm/data/{name} --anchor /var/lib/becalm/anchors/{name}"),
+        let storage = match node.keeps_data() {
+            false => String::new(),
+            true => format!(" \\\n    --data /var/lib/becalm/data/{name} --anchor /var/lib/becalm/anchors/{name}"),
         };
-        let role = node.role.to_lowercase();
+        let role = node.binary();
         let values = [("node", &**name), ("cluster", &cluster.name), ("role", &role), ("storage", &storage)];
         (format!("{}/becalm-{name}.service", node.machine), fill(include_str!("node.service"), &values))
     };

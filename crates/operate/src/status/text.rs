@@ -2,6 +2,8 @@
 
 use std::fmt::{Display, Formatter, Result};
 
+use becalm_cluster::HUB;
+
 use super::{Node, Numbers, Report, State, Stuck};
 
 /// Of any one list.
@@ -76,8 +78,9 @@ impl Report {
     fn write_traffic(&self, out: &mut Formatter) -> Result {
         let total = |name| get(&self.totals.counters, name);
         let cost = |per: f64| {
+            // The network's packets and bytes, so with every hop through a hub.
             let [messages, packets, bytes, cpu] =
-                ["messages_sent", "packets_sent", "bytes_sent", "cpu_microseconds"].map(|name| total(name) / per);
+                ["messages_sent", "peer_writes", "peer_bytes_sent", "cpu_microseconds"].map(|name| total(name) / per);
             format!("{messages:.2} messages, {packets:.2} packets, {bytes:.0} bytes and {cpu:.0} µs of CPU")
         };
         let span = self.seconds.map_or("Since the nodes started".into(), |seconds| format!("In {seconds:.1} s"));
@@ -91,7 +94,16 @@ impl Report {
             writeln!(out, "  each node, each second: {}", cost(seconds * self.nodes.len() as f64))?;
         }
         let [resends, dropped, refused] = ["resends", "peer_packets_dropped", "peer_links_refused"].map(total);
-        writeln!(out, "  between nodes: {resends} resends, {dropped} packets dropped, {refused} connections refused")
+        writeln!(out, "  between nodes: {resends} resends, {dropped} packets dropped, {refused} connections refused")?;
+        if self.roles.iter().any(|role| role.name == HUB) {
+            let [forwarded, detoured, probes, dials] =
+                ["peer_packets_forwarded", "peer_packets_detoured", "peer_probes_sent", "peer_dials"].map(total);
+            writeln!(
+                out,
+                "  hubs: {forwarded} packets forwarded, {detoured} sent around them, {probes} probes, {dials} dials"
+            )?;
+        }
+        Ok(())
     }
 }
 

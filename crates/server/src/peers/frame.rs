@@ -1,4 +1,4 @@
-//! Packets on a stream: each has its length and a checksum in front. TCP's own checksum is only 16 bits.
+//! Frames on a stream: each has its length and a checksum in front. TCP's own checksum is only 16 bits.
 
 use std::io;
 

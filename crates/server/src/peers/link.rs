@@ -12,7 +12,7 @@ use socket2::{Domain, SockRef, Type};
 use super::frame::{self, MAX_PACKET};
 use super::roster::{Hello, Roster};
 use super::tls::Session;
-use super::{Deliver, refusal};
+use super::{parcel, refusal};
 use crate::net::Socket;
 
 const MAX_HELLO: usize = 4096;
@@ -102,13 +102,13 @@ impl Link {
         }
     }
 
-    /// Reads once, and delivers the packets that are complete. Returns the peer's hello if this has opened the link.
+    /// Reads once, and delivers the frames that are complete. Returns the peer's hello if this has opened the link.
     pub fn read(
         &mut self,
         now: Time,
         buffer: &mut [u8],
         roster: &Roster,
-        deliver: &mut Deliver,
+        deliver: &mut dyn FnMut(NodeId, &[u8]) -> io::Result<()>,
     ) -> io::Result<Option<Hello>> {
         let mut fresh = self.socket.read(buffer)?;
         let mut kept = std::mem::take(&mut self.input);
@@ -129,11 +129,11 @@ impl Link {
             hello = Some(self.open(now, frame, roster)?);
         }
         if let Stage::Open(from) = self.stage {
-            while let Some(packet) = frame::take(&mut rest, MAX_PACKET)? {
-                deliver(from, packet);
+            while let Some(frame) = frame::take(&mut rest, MAX_PACKET + parcel::OVERHEAD)? {
+                deliver(from, frame)?;
             }
         }
-        // A long packet grows in place.
+        // A long frame grows in place.
         self.input = if rest.len() == kept.len() { kept } else { rest.to_vec() };
         Ok(hello)
     }

@@ -2,17 +2,25 @@
 //!
 //! The node's protocols expect loss and retry by themselves, so this layer prefers dropping a packet to delaying it. A
 //! connection is made when there is something to send, and is used in both directions, so that replies carry TCP's
-//! acknowledgements.
+//! acknowledgements. The `router` says which connection a packet takes; this module keeps the connections.
 
+mod allowance;
 mod brake;
+mod counts;
 pub mod frame;
+#[cfg(test)]
+mod hub_tests;
 mod link;
+mod parcel;
+mod queue;
+mod redial;
 mod roster;
+mod router;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod watch;
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
 use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
@@ -22,16 +30,22 @@ use mio::net::TcpListener;
 use slab::Slab;
 
 use crate::net::{self, LISTENER, Socket, Source};
+use crate::place::Place;
+use allowance::Allowance;
 use brake::Brake;
+use counts::Counts;
 use link::{Link, Stage};
-use roster::Hello;
-pub use roster::Roster;
+use redial::Redial;
+use roster::{Hello, Roster};
+use router::{Map, Router, Tie};
 
-/// A packet is dropped if this much is already queued for its peer, or when it has been queued for this long.
-const QUEUE_BYTES: usize = 8 << 20;
-const QUEUE_TIME: Time = 500 * MILLISECOND;
-/// Attempts to connect overlap, so a healed network is noticed this soon however long its round trip.
-const DIAL_EVERY: Time = 100 * MILLISECOND;
+/// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are dear.
+const DIAL_BURST: u64 = 64;
+const DIAL_GAP: Time = 3 * MILLISECOND;
+/// A leaf that has been quiet writes to its hub this many times without waiting for company.
+const HUB_BURST: u64 = 4;
+/// A link between two leaves of different shards is closed when it has carried nothing for one whole such period.
+const SWEEP_EVERY: Time = 5 * SECOND;
 /// The most that is read from a link in one turn, and about the most that is written in one call.
 const BUFFER_BYTES: usize = 256 << 10;
 /// Each reason for refusing a peer is logged this often. One limit for all would let one stranger hide another.
@@ -41,7 +55,7 @@ const MOST_WARNINGS: usize = 32;
 pub type Deliver<'a> = dyn FnMut(NodeId, &[u8]) + 'a;
 
 pub struct Peers {
-    pub counts: Counts,
+    router: Router,
     roster: Roster,
     listener: TcpListener,
     may_accept: bool,
@@ -51,46 +65,36 @@ pub struct Peers {
     opening: Vec<usize>,
     /// The links that may have something to do.
     ready: Vec<usize>,
-    /// The peers with packets queued.
-    waiting: Vec<NodeId>,
-    /// When a peer in `waiting` may next be dialed or written to.
+    /// When a waiting peer may next be dialed or written to.
     next_attempt: Time,
+    /// How many peers the last flush found to need a link.
+    unreached: usize,
+    dials: Allowance,
+    next_sweep: Time,
     /// The refusals that have been logged lately, each with its time.
     warnings: Vec<(Time, String)>,
     input: Vec<u8>,
     output: Vec<u8>,
 }
 
-#[derive(Default)]
 struct Peer {
     /// Open links: that dialed by the lower id, and that by the higher. If both exist, both sides send on the first.
     links: [Option<usize>; 2],
     process: u64,
-    queue: VecDeque<(Time, Vec<u8>)>,
-    queued_bytes: usize,
-    brake: Brake,
-    next_dial: Time,
+    pacing: Pacing,
+    redial: Redial,
+    /// Whether a link has carried anything since the last sweep.
+    in_use: bool,
 }
 
-#[derive(Default)]
-pub struct Counts {
-    packets_sent: u64,
-    bytes_sent: u64,
-    packets_dropped: u64,
-    links_opened: u64,
-    links_refused: u64,
-}
-
-impl Counts {
-    pub fn named(&self) -> [(&'static str, u64); 5] {
-        [
-            ("peer_packets_sent", self.packets_sent),
-            ("peer_bytes_sent", self.bytes_sent),
-            ("peer_packets_dropped", self.packets_dropped),
-            ("peer_links_opened", self.links_opened),
-            ("peer_links_refused", self.links_refused),
-        ]
-    }
+/// What holds back writes to a peer.
+enum Pacing {
+    /// From a leaf to a leaf.
+    Brake(Brake),
+    /// From a leaf to a hub. A brake would delay what is for a hundred others.
+    Batch(Allowance),
+    /// From a hub, whose turns are as long as a batch.
+    Free,
 }
 
 /// An error that is the other side's doing, and worth a line in the log. `reason` ends a sentence about it.
@@ -99,26 +103,51 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 }
 
 impl Peers {
-    pub fn links(&self) -> u64 {
-        self.links.len() as u64
+    pub fn start(place: &Place, registry: &Registry) -> anyhow::Result<Peers> {
+        let map = Map { hubs: place.cluster.hubs(), shard: place.shard().to_vec() };
+        Peers::listen(Roster::new(place)?, map, Time::from(place.cluster.hub_batch_ms()) * MILLISECOND, registry)
     }
 
-    pub fn listen(roster: Roster, registry: &Registry) -> anyhow::Result<Peers> {
+    fn listen(roster: Roster, map: Map, hub_batch: Time, registry: &Registry) -> anyhow::Result<Peers> {
+        let (own, nodes) = (roster.hello.id, roster.members.len());
+        let router = Router::new(own, nodes, map);
+        let peer = |id: NodeId| {
+            let pacing = match (router.is_hub(own), router.is_hub(id)) {
+                (true, _) => Pacing::Free,
+                (false, true) => Pacing::Batch(Allowance::new(hub_batch, HUB_BURST)),
+                (false, false) => Pacing::Brake(Brake::default()),
+            };
+            Peer { links: [None; 2], process: 0, pacing, redial: Redial::default(), in_use: false }
+        };
         Ok(Peers {
-            counts: Counts::default(),
             listener: net::listen(roster.address, registry, Source::Peers)?,
             may_accept: false,
-            peers: roster.members.iter().map(|_| Peer::default()).collect(),
+            peers: (0..nodes as NodeId).map(peer).collect(),
+            router,
             roster,
             links: Slab::new(),
             opening: Vec::new(),
             ready: Vec::new(),
-            waiting: Vec::new(),
             next_attempt: Time::MAX,
+            unreached: 0,
+            dials: Allowance::new(DIAL_GAP, DIAL_BURST),
+            next_sweep: Time::MAX,
             warnings: Vec::new(),
             input: vec![0; BUFFER_BYTES],
             output: Vec::new(),
         })
+    }
+
+    pub fn counts(&self) -> &Counts {
+        &self.router.counts
+    }
+
+    pub fn gauges(&self) -> [(&'static str, u64); 3] {
+        [
+            ("peer_links", self.links.len() as u64),
+            ("peer_hub_links_lost", self.router.lost(Tie::Trunk)),
+            ("peer_paths_lost", self.router.lost(Tie::Far)),
+        ]
     }
 
     pub fn note(&mut self, number: usize, event: &Event) {
@@ -134,7 +163,7 @@ impl Peers {
 
     /// When there is work even if no socket stirs.
     pub fn next_turn(&self) -> Time {
-        if self.ready.is_empty() { self.next_attempt } else { 0 }
+        if self.ready.is_empty() { self.next_attempt.min(self.next_sweep) } else { 0 }
     }
 
     pub fn receive(&mut self, now: Time, registry: &Registry, deliver: &mut Deliver) {
@@ -151,56 +180,60 @@ impl Peers {
 
     /// Queues a packet for [`Peers::flush`].
     pub fn send(&mut self, now: Time, to: NodeId, packet: Vec<u8>) {
-        let peer = &mut self.peers[to as usize];
-        if peer.queued_bytes >= QUEUE_BYTES || packet.len() > frame::MAX_PACKET {
-            self.counts.packets_dropped += 1;
-            return;
-        }
-        if peer.queue.is_empty() {
-            self.waiting.push(to);
-        }
-        peer.queued_bytes += packet.len();
-        peer.queue.push_back((now, packet));
+        self.router.send(now, to, &packet);
     }
 
     pub fn flush(&mut self, now: Time, registry: &Registry) {
         self.next_attempt = Time::MAX;
-        let mut waiting = std::mem::take(&mut self.waiting);
+        let (mut waiting, mut unreached) = (std::mem::take(&mut self.router.waiting), 0);
         waiting.retain(|&to| {
-            let peer = &mut self.peers[to as usize];
-            while peer.queue.front().is_some_and(|(queued, _)| now > queued + QUEUE_TIME) {
-                peer.pop();
-                self.counts.packets_dropped += 1;
+            self.router.counts.packets_dropped += self.router.contacts[to as usize].queue.expire(now);
+            self.write_if_due(now, to);
+            let contact = &mut self.router.contacts[to as usize];
+            contact.listed = contact.has_work(now);
+            if contact.listed && self.peers[to as usize].link().is_none() {
+                unreached += 1;
+                self.dial(now, to, registry);
             }
-            if peer.links != [None; 2] && now < peer.brake.next_write() {
-                self.next_attempt = self.next_attempt.min(peer.brake.next_write());
-                return !peer.queue.is_empty();
-            }
-            peer.brake.wrote(now);
-            while let Some(slot) = self.peers[to as usize].links.into_iter().flatten().next() {
-                match self.write(to, slot) {
-                    Ok(()) => return !self.peers[to as usize].queue.is_empty(),
-                    Err(error) => self.fail(now, slot, &error),
-                }
-            }
-            self.dial(now, to, registry);
-            !self.peers[to as usize].queue.is_empty()
+            self.router.contacts[to as usize].listed
         });
-        self.waiting = waiting;
+        (self.router.waiting, self.unreached) = (waiting, unreached);
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
     }
 
-    /// Packets leave the queue only when the system is taking them, so that those that must wait can still expire.
+    fn write_if_due(&mut self, now: Time, to: NodeId) {
+        let peer = &mut self.peers[to as usize];
+        if peer.link().is_none() || self.router.contacts[to as usize].queue.is_empty() {
+            return;
+        } else if now < peer.pacing.next_write() {
+            self.next_attempt = self.next_attempt.min(peer.pacing.next_write());
+            return;
+        }
+        peer.pacing.wrote(now);
+        peer.in_use = true;
+        while let Some(slot) = self.peers[to as usize].link()
+            && let Err(error) = self.write(to, slot)
+        {
+            self.fail(now, slot, &error);
+        }
+    }
+
+    /// Frames leave the queue only when the system is taking them, so that those that must wait can still expire.
     fn write(&mut self, to: NodeId, slot: usize) -> io::Result<()> {
-        let (peer, link) = (&mut self.peers[to as usize], &mut self.links[slot]);
-        while link.socket.flush()? && !peer.queue.is_empty() {
+        let (queue, counts) = (&mut self.router.contacts[to as usize].queue, &mut self.router.counts);
+        let link = &mut self.links[slot];
+        while link.socket.flush()? && !queue.is_empty() {
             self.output.clear();
             while self.output.len() < BUFFER_BYTES
-                && let Some(packet) = peer.pop()
+                && let Some(next) = queue.pop()
             {
-                frame::put(&mut self.output, &packet);
-                self.counts.packets_sent += 1;
+                frame::put(&mut self.output, &next.bytes);
+                counts.packets_sent += next.parcels;
             }
-            self.counts.bytes_sent += self.output.len() as u64;
+            counts.writes += 1;
+            counts.bytes_sent += self.output.len() as u64;
             link.write(&self.output)?;
         }
         self.output.clear();
@@ -209,16 +242,38 @@ impl Peers {
     }
 
     fn dial(&mut self, now: Time, to: NodeId, registry: &Registry) {
-        if now >= self.peers[to as usize].next_dial {
-            self.peers[to as usize].next_dial = now + DIAL_EVERY;
+        if now >= self.next_dial(to) {
+            self.peers[to as usize].redial.dialed(now);
             let token = Source::Peers.token(self.links.vacant_key());
             if !self.is_greeting(to)
                 && let Ok(link) = Link::dial(now, to, &mut self.roster, registry, token)
             {
+                self.dials.take(now);
+                self.router.counts.dials += 1;
                 self.opening.push(self.links.insert(link));
             }
         }
-        self.next_attempt = self.next_attempt.min(self.peers[to as usize].next_dial);
+        self.next_attempt = self.next_attempt.min(self.next_dial(to));
+    }
+
+    fn next_dial(&self, to: NodeId) -> Time {
+        let tie = self.router.contacts[to as usize].tie;
+        let turn = if let Tie::Direct | Tie::Far = tie { self.dials.next() } else { 0 };
+        self.peers[to as usize].redial.next(tie, self.unreached).max(turn)
+    }
+
+    /// Closes the links of detours that have ended.
+    fn sweep(&mut self, now: Time) {
+        self.next_sweep = Time::MAX;
+        for id in 0..self.peers.len() {
+            if self.router.contacts[id].tie != Tie::Far || self.peers[id].link().is_none() {
+                continue;
+            } else if std::mem::take(&mut self.peers[id].in_use) {
+                self.next_sweep = now + SWEEP_EVERY;
+            } else {
+                self.peers[id].links.into_iter().flatten().for_each(|slot| self.close(slot));
+            }
+        }
     }
 
     fn is_greeting(&self, to: NodeId) -> bool {
@@ -262,43 +317,54 @@ impl Peers {
         }
         let link = &mut self.links[slot];
         link.socket.flush()?;
-        let hello = link.read(now, &mut self.input, &self.roster, &mut |from, packet| {
-            self.peers[from as usize].brake.release();
-            deliver(from, packet);
+        let hello = link.read(now, &mut self.input, &self.roster, &mut |from, frame| {
+            self.peers[from as usize].heard();
+            self.router.receive(now, from, frame, &mut |sender, packet| {
+                // The answers to a detour may come through the hubs.
+                self.peers[sender as usize].pacing.heard();
+                deliver(sender, packet);
+            })
         })?;
         if link.socket.is_readable() {
             link.listed = true;
             self.ready.push(slot);
         }
         if let Some(hello) = hello {
-            self.adopt(slot, &hello);
+            self.adopt(now, slot, &hello);
         }
         Ok(())
     }
 
     /// Starts to use a link that has just opened, and closes those that it shows to be dead.
-    fn adopt(&mut self, slot: usize, hello: &Hello) {
-        self.counts.links_opened += 1;
+    fn adopt(&mut self, now: Time, slot: usize, hello: &Hello) {
+        self.router.counts.links_opened += 1;
         self.opening.retain(|&other| other != slot);
         let rank = usize::from(self.links[slot].dialed.is_some() != (self.roster.hello.id < hello.id));
         let peer = &mut self.peers[hello.id as usize];
-        peer.brake.release();
+        peer.heard();
+        peer.redial.opened();
         let restarted = std::mem::replace(&mut peer.process, hello.process) != hello.process;
         let dead = [peer.links[rank].replace(slot), peer.links[1 - rank].take_if(|_| restarted)];
         dead.into_iter().flatten().for_each(|slot| self.close(slot));
+        self.router.set_linked(hello.id, true);
+        if self.router.contacts[hello.id as usize].tie == Tie::Far {
+            self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
+        }
     }
 
     fn fail(&mut self, now: Time, slot: usize, error: &io::Error) {
         let link = &self.links[slot];
         if error.kind() == ErrorKind::InvalidData {
-            self.counts.links_refused += 1;
+            self.router.counts.links_refused += 1;
             let reason = error.to_string();
             self.warnings.retain(|(logged, _)| now < logged + WARN_EVERY);
             if self.warnings.len() < MOST_WARNINGS && self.warnings.iter().all(|(_, known)| *known != reason) {
                 tracing::error!(address = %link.remote, "refused a peer that {reason}");
                 self.warnings.push((now, reason));
             }
-        } else if let Stage::Open(id) = link.stage {
+        } else if let Stage::Open(id) = link.stage
+            && self.router.contacts[id as usize].tie != Tie::Far
+        {
             tracing::info!(peer = %self.roster.members[id as usize].name, %error, "lost a connection");
         }
         self.close(slot);
@@ -307,15 +373,46 @@ impl Peers {
     fn close(&mut self, slot: usize) {
         self.opening.retain(|&other| other != slot);
         if let Stage::Open(id) = self.links.remove(slot).stage {
-            self.peers[id as usize].links = self.peers[id as usize].links.map(|link| link.filter(|&it| it != slot));
+            let peer = &mut self.peers[id as usize];
+            peer.links = peer.links.map(|link| link.filter(|&it| it != slot));
+            if peer.link().is_none() {
+                self.router.set_linked(id, false);
+            }
         }
     }
 }
 
 impl Peer {
-    fn pop(&mut self) -> Option<Vec<u8>> {
-        let (_, packet) = self.queue.pop_front()?;
-        self.queued_bytes -= packet.len();
-        Some(packet)
+    fn link(&self) -> Option<usize> {
+        self.links[0].or(self.links[1])
+    }
+
+    fn heard(&mut self) {
+        self.in_use = true;
+        self.pacing.heard();
+    }
+}
+
+impl Pacing {
+    fn next_write(&self) -> Time {
+        match self {
+            Pacing::Brake(brake) => brake.next_write(),
+            Pacing::Batch(allowance) => allowance.next(),
+            Pacing::Free => 0,
+        }
+    }
+
+    fn heard(&mut self) {
+        if let Pacing::Brake(brake) = self {
+            brake.release();
+        }
+    }
+
+    fn wrote(&mut self, now: Time) {
+        match self {
+            Pacing::Brake(brake) => brake.wrote(now),
+            Pacing::Batch(allowance) => allowance.take(now),
+            Pacing::Free => {}
+        }
     }
 }

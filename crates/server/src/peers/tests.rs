@@ -7,6 +7,7 @@ use std::time::Duration;
 use becalm_cluster::{Cluster, Node};
 use mio::{Events, Poll};
 
+use super::router::QUEUE_BYTES;
 use super::tls::Tls;
 use super::*;
 use crate::place::Charter;
@@ -41,7 +42,7 @@ impl Host {
         let endpoint = other.map_or("127.0.0.1:1".into(), |other| other.address().to_string());
         let nodes = NAMES.into_iter().map(|name| (name.into(), endpoint.clone()));
         let (roster, poll) = (Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), charter, tls), Poll::new().unwrap());
-        Host { peers: Peers::listen(roster, poll.registry()).unwrap(), poll, received: Vec::new() }
+        Host { peers: Peers::listen(roster, Map::default(), 0, poll.registry()).unwrap(), poll, received: Vec::new() }
     }
 
     fn address(&self) -> SocketAddr {
@@ -125,9 +126,9 @@ fn strangers_are_refused() {
         let mut a = Host::new(0, Some(&b), charter, tls_a);
         a.peers.send(0, 1, vec![1]);
         run_until(0, &mut a, &mut b, |a, b| {
-            a.peers.counts.links_refused + b.peers.counts.links_refused > 0 && b.peers.links.is_empty()
+            a.peers.counts().links_refused + b.peers.counts().links_refused > 0 && b.peers.links.is_empty()
         });
-        assert_eq!((b.received.len(), b.peers.counts.links_opened), (0, 0));
+        assert_eq!((b.received.len(), b.peers.counts().links_opened), (0, 0));
     }
 }
 
@@ -149,12 +150,12 @@ fn a_restarted_peer_replaces_its_old_connection() {
 fn nothing_waits_for_ever_or_without_bound() {
     let mut a = Host::new(0, None, Charter::default(), None);
     (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
-    assert_eq!(a.peers.counts.packets_dropped, 12);
+    assert_eq!(a.peers.counts().packets_dropped, 12);
     let _silent = TcpStream::connect(a.address()).unwrap();
     while !a.peers.links.iter().any(|(_, link)| link.stage == Stage::Greeting) {
         a.turn(0);
     }
     a.turn(10 * SECOND);
     a.turn(20 * SECOND);
-    assert_eq!((a.peers.counts.packets_dropped, a.peers.links.len(), a.peers.next_turn()), (20, 0, Time::MAX));
+    assert_eq!((a.peers.counts().packets_dropped, a.peers.links.len(), a.peers.next_turn()), (20, 0, Time::MAX));
 }

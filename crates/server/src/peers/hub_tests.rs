@@ -1,0 +1,250 @@
+//! Leaves and hubs on loopback, with faults, under a clock that moves only when nothing more is on its way.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use mio::{Events, Poll};
+
+use super::router::LONGEST_BY_HUB;
+use super::*;
+use crate::place::Charter;
+
+/// `A` has the home `A1` and the spare `A2`, and so on. `B` and `MATE` form a shard.
+const A: NodeId = 0;
+const B: NodeId = 1;
+const MATE: NodeId = 2;
+const A1: NodeId = 3;
+const A2: NodeId = 4;
+const B1: NodeId = 5;
+const B2: NodeId = 6;
+const NODES: NodeId = 7;
+
+const STEP: Time = 20 * MILLISECOND;
+const BATCH: Time = 4 * MILLISECOND;
+const QUESTION: &[u8] = b"?";
+
+struct Net {
+    now: Time,
+    hosts: Vec<(Peers, Poll)>,
+    /// These take no turns, and keep their sockets.
+    paused: Vec<NodeId>,
+    /// What the first would write to the second is lost.
+    muted: Vec<(NodeId, NodeId)>,
+    /// From whom, to whom, and how long. Every question is answered, and is not listed.
+    received: Vec<(NodeId, NodeId, usize)>,
+}
+
+fn roster(id: NodeId, endpoints: &[String]) -> Roster {
+    let nodes = endpoints.iter().enumerate().map(|(id, endpoint)| (format!("n{id}"), endpoint.clone()));
+    Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), Charter::default(), None)
+}
+
+impl Net {
+    fn new() -> Net {
+        let hubs = vec![Some([A1, A2]), Some([B1, B2]), Some([B1, B2]), None, None, None, None];
+        let host = |id: NodeId| {
+            let map = Map { hubs: hubs.clone(), shard: if id == B || id == MATE { vec![B, MATE] } else { vec![] } };
+            let (roster, poll) = (roster(id, &vec![String::new(); NODES as usize]), Poll::new().unwrap());
+            (Peers::listen(roster, map, BATCH, poll.registry()).unwrap(), poll)
+        };
+        let mut hosts: Vec<_> = (0..NODES).map(host).collect();
+        let endpoints: Vec<_> = hosts.iter().map(|host| host.0.listener.local_addr().unwrap().to_string()).collect();
+        hosts.iter_mut().zip(0..).for_each(|(host, id)| host.0.roster = roster(id, &endpoints));
+        let mut net = Net { now: SECOND, hosts, paused: vec![], muted: vec![], received: vec![] };
+        assert_eq!(net.until_answered(), STEP);
+        net
+    }
+
+    fn peers(&mut self, id: NodeId) -> &mut Peers {
+        &mut self.hosts[id as usize].0
+    }
+
+    /// Whether it had anything to do.
+    fn turn(&mut self, id: NodeId) -> bool {
+        let ((peers, poll), mut events) = (&mut self.hosts[id as usize], Events::with_capacity(64));
+        poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| peers.note(Source::of(event.token()).1, event));
+        let (busy, writes, mut askers) = (!peers.ready.is_empty() || peers.may_accept, peers.counts().writes, vec![]);
+        peers.receive(self.now, poll.registry(), &mut |from, packet| match packet {
+            QUESTION => askers.push(from),
+            _ => self.received.push((from, id, packet.len())),
+        });
+        askers.into_iter().for_each(|asker| peers.send(self.now, asker, vec![]));
+        for &(_, to) in self.muted.iter().filter(|muted| muted.0 == id) {
+            while peers.router.contacts[to as usize].queue.pop().is_some() {}
+        }
+        peers.flush(self.now, poll.registry());
+        busy || peers.counts().writes > writes
+    }
+
+    fn step(&mut self, time: Time) {
+        self.now += time;
+        let running: Vec<_> = (0..NODES).filter(|id| !self.paused.contains(id)).collect();
+        let mut quiet_rounds = 0;
+        while quiet_rounds < 3 {
+            let busy = running.iter().filter(|&&id| self.turn(id)).count() > 0;
+            quiet_rounds = if busy { 0 } else { quiet_rounds + 1 };
+            std::thread::sleep(Duration::from_micros(50 * quiet_rounds));
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, packet: &[u8]) {
+        self.hosts[from as usize].0.send(self.now, to, packet.into());
+    }
+
+    /// `A` asks `B` at every step for so long. Returns how many answers came.
+    fn ask_for(&mut self, time: Time) -> u64 {
+        self.received.clear();
+        for _ in 0..time / STEP {
+            self.send(A, B, QUESTION);
+            self.step(STEP);
+        }
+        self.received.len() as u64
+    }
+
+    fn until_answered(&mut self) -> Time {
+        STEP * (1..500).find(|_| self.ask_for(STEP) > 0).expect("no answer came")
+    }
+
+    fn total(&self, count: fn(&Counts) -> u64) -> u64 {
+        self.hosts.iter().map(|host| count(host.0.counts())).sum()
+    }
+
+    fn linked(&mut self, id: NodeId) -> HashSet<NodeId> {
+        (0..NODES).filter(|&peer| self.peers(id).peers[peer as usize].link().is_some()).collect()
+    }
+
+    /// Ends all faults, and checks that everything goes by the two homes again, and that detours leave no link.
+    fn heal(&mut self) {
+        (self.paused, self.muted) = (vec![], vec![]);
+        self.ask_for(2 * SECOND);
+        let forwarded = |net: &mut Net| [A1, A2, B1, B2].map(|hub| net.peers(hub).counts().packets_forwarded);
+        let [a1, a2, b1, b2] = forwarded(self);
+        assert_eq!(self.ask_for(10 * STEP), 10);
+        assert_eq!(forwarded(self), [a1 + 20, a2, b1 + 20, b2]);
+        (0..3).for_each(|_| self.step(SWEEP_EVERY));
+        assert!(!self.linked(A).contains(&B));
+    }
+}
+
+#[test]
+fn packets_go_by_the_hubs_unless_they_stay_in_a_shard_or_are_long() {
+    let mut net = Net::new();
+    assert_eq!((net.linked(A), net.linked(B), net.linked(A1)), ([A1].into(), [B1].into(), [A, B1].into()));
+    net.received.clear();
+    net.send(B, MATE, &[0; 3]);
+    net.send(A, B, &vec![0; LONGEST_BY_HUB + 1]);
+    while net.received.len() < 2 {
+        net.step(0);
+    }
+    net.received.sort();
+    assert_eq!(net.received, [(A, B, LONGEST_BY_HUB + 1), (B, MATE, 3)]);
+    assert_eq!(net.total(|counts| counts.packets_forwarded), 4);
+    assert_eq!(net.ask_for(STEP), 1);
+    assert_eq!(net.total(|counts| counts.packets_detoured), 0);
+}
+
+#[test]
+fn a_busy_leaf_writes_to_its_hub_once_in_a_batch() {
+    let mut net = Net::new();
+    let before = net.peers(A).counts().writes;
+    net.received.clear();
+    for _ in 0..20 * BATCH / MILLISECOND {
+        [B, MATE].into_iter().for_each(|to| net.send(A, to, &[]));
+        net.step(MILLISECOND);
+    }
+    assert!(net.peers(A).counts().writes - before <= 20 + HUB_BURST);
+    net.step(BATCH);
+    assert_eq!(net.received.len(), 160);
+}
+
+#[test]
+fn an_idle_cluster_is_silent() {
+    let mut net = Net::new();
+    let writes = net.total(|counts| counts.writes);
+    (0..20).for_each(|_| net.step(SECOND));
+    assert_eq!(net.total(|counts| counts.writes), writes);
+    assert!(net.hosts.iter().all(|host| host.0.next_turn() == Time::MAX));
+}
+
+#[test]
+fn a_paused_hub_is_replaced_by_the_spare() {
+    for hub in [A1, B1] {
+        let mut net = Net::new();
+        net.paused.push(hub);
+        assert!(net.until_answered() < 700 * MILLISECOND);
+        assert_eq!(net.ask_for(SECOND), SECOND / STEP);
+        assert!(!net.linked(A).contains(&B));
+        net.heal();
+    }
+}
+
+#[test]
+fn a_hub_whose_links_close_is_replaced_at_once() {
+    let mut net = Net::new();
+    let slots: Vec<_> = net.peers(A1).links.iter().map(|(slot, _)| slot).collect();
+    slots.into_iter().for_each(|slot| net.peers(A1).close(slot));
+    net.paused.push(A1);
+    net.step(STEP);
+    assert_eq!(net.until_answered(), STEP);
+    net.heal();
+}
+
+#[test]
+fn any_broken_way_is_got_around_within_a_gateways_patience() {
+    let both_ways = |pairs: &[(NodeId, NodeId)]| pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect();
+    let across = [(A1, B1), (A1, B2), (A2, B1), (A2, B2)];
+    for (paused, muted) in [
+        (vec![A1, A2, B1, B2], vec![]),
+        (vec![A1, A2], vec![]),
+        (vec![B1, B2], vec![]),
+        (vec![], both_ways(&[(B, B1)])),
+        (vec![], both_ways(&[(A1, B1)])),
+        (vec![], both_ways(&across)),
+        (vec![], across.into()),
+        (vec![], across.map(|(a, b)| (b, a)).into()),
+        (vec![], vec![(B1, B), (B2, B)]),
+        (vec![], vec![(B, B1), (B, B2)]),
+    ] {
+        println!("paused: {paused:?}, muted: {muted:?}");
+        let mut net = Net::new();
+        (net.paused, net.muted) = (paused, muted);
+        assert!(net.until_answered() < 800 * MILLISECOND);
+        net.ask_for(SECOND);
+        assert_eq!(net.ask_for(3 * SECOND), 3 * SECOND / STEP);
+        net.heal();
+    }
+}
+
+#[test]
+fn a_silent_peer_costs_few_dials_and_no_detour() {
+    let mut net = Net::new();
+    net.paused.push(B);
+    net.ask_for(10 * SECOND);
+    let counts = net.peers(A).counts();
+    assert!(counts.dials < 15 && counts.packets_detoured == 0, "{} dials", counts.dials);
+    net.heal();
+}
+
+#[test]
+fn a_hub_holds_little_for_a_leaf_that_reads_nothing() {
+    let mut net = Net::new();
+    net.paused.push(B);
+    for _ in 0..200 {
+        net.send(A, B, &vec![0; LONGEST_BY_HUB]);
+        net.now += BATCH / 4;
+        [A, A1, B1].into_iter().for_each(|id| _ = net.turn(id));
+        assert!(net.peers(B1).router.contacts[B as usize].queue.bytes() < 3 << 20);
+    }
+}
+
+#[test]
+fn only_a_hub_may_speak_for_another() {
+    let mut net = Net::new();
+    let (now, forged) = (net.now, parcel::Parcel { kind: parcel::Kind::Packet, hops: 0, from: MATE, to: B, body: &[] });
+    net.received.clear();
+    net.peers(A).router.contacts[A1 as usize].queue.push(now, &forged);
+    net.send(A, B, &[]);
+    net.step(STEP);
+    assert_eq!((net.received.len(), net.peers(A1).counts().links_refused), (0, 1));
+}

@@ -1,0 +1,253 @@
+//! Which link each parcel takes. There are no sockets here.
+//!
+//! Among hundreds of nodes, each has too little for any one peer to fill a packet of the network. So a cluster may have
+//! *hubs*. Every other node, a *leaf*, has a home hub and a spare. What a leaf sends beyond its own shard goes to its
+//! home, from there to the other leaf's home, and so to that leaf, each time in the company of much else.
+//!
+//! Nothing depends on a hub. Whoever finds a link to or from one lost uses the spare. A leaf that finds the whole way
+//! lost makes a *detour*: it dials the other leaf, as if there were no hubs, until a probe gets through them again.
+//! Nodes agree on none of this, and need not, since any hub will carry anything.
+
+use std::io;
+
+use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+
+use super::frame::MAX_PACKET;
+use super::parcel::{Kind, Parcel};
+use super::queue::Queue;
+use super::watch::{LINK, PATH, Watch};
+use super::{Counts, Deliver, refusal};
+
+/// A parcel is dropped if this much is already queued for its link. A hub has a few dozen links.
+pub const QUEUE_BYTES: usize = 8 << 20;
+const HUB_QUEUE_BYTES: usize = 2 << 20;
+/// A longer packet gains nothing from company, and would hold up the rest. It goes directly.
+pub const LONGEST_BY_HUB: usize = 256 << 10;
+/// A detour is dialed for this long after a packet needed it.
+const WANTED_FOR: Time = 500 * MILLISECOND;
+/// How long the other end of a detour may take to find, as we did, that the hubs work again.
+const RETURN_TIME: Time = SECOND;
+
+/// The cluster's shape, as one node sees it.
+#[derive(Clone, Default)]
+pub struct Map {
+    /// By node: its home and its spare, or `None` for a hub. Empty if there are no hubs.
+    pub hubs: Vec<Option<[NodeId; 2]>>,
+    /// The replicas of this node's shard.
+    pub shard: Vec<NodeId>,
+}
+
+/// What another node is to this one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tie {
+    /// A replica of the same shard.
+    Mate,
+    /// Any other node, where there are no hubs.
+    Direct,
+    /// One of the two is a hub.
+    Trunk,
+    /// A leaf that this leaf reaches through the hubs.
+    Far,
+}
+
+pub struct Router {
+    pub counts: Counts,
+    pub contacts: Vec<Contact>,
+    /// The contacts with parcels queued, or a detour wanted.
+    pub waiting: Vec<NodeId>,
+    own: NodeId,
+    hubs: Vec<Option<[NodeId; 2]>>,
+    queue_bytes: usize,
+}
+
+pub struct Contact {
+    pub tie: Tie,
+    pub queue: Queue,
+    /// Whether it is in `waiting`.
+    pub listed: bool,
+    linked: bool,
+    /// Over the link if it is a trunk, and over the way through the hubs if it is far.
+    watch: Watch,
+    wanted_until: Time,
+    /// Until then, a packet that comes directly is no sign of trouble.
+    returning_until: Time,
+}
+
+impl Contact {
+    /// Whether it has anything to write, or a link to make.
+    pub fn has_work(&self, now: Time) -> bool {
+        !self.queue.is_empty() || (now < self.wanted_until && self.watch.is_lost() && !self.linked)
+    }
+}
+
+impl Router {
+    pub fn new(own: NodeId, nodes: usize, map: Map) -> Router {
+        let is_hub = |id: NodeId| map.hubs.get(id as usize) == Some(&None);
+        let contact = |id: NodeId| Contact {
+            tie: match () {
+                () if map.shard.contains(&id) => Tie::Mate,
+                () if map.hubs.is_empty() => Tie::Direct,
+                () if is_hub(own) || is_hub(id) => Tie::Trunk,
+                () => Tie::Far,
+            },
+            queue: Queue::default(),
+            listed: false,
+            linked: false,
+            watch: Watch::Sound,
+            wanted_until: 0,
+            returning_until: 0,
+        };
+        let contacts = (0..nodes as NodeId).map(contact).collect();
+        let queue_bytes = if is_hub(own) { HUB_QUEUE_BYTES } else { QUEUE_BYTES };
+        Router { counts: Counts::default(), contacts, waiting: Vec::new(), own, hubs: map.hubs, queue_bytes }
+    }
+
+    pub fn is_hub(&self, id: NodeId) -> bool {
+        self.hubs.get(id as usize) == Some(&None)
+    }
+
+    /// How many contacts with this tie were lost when they were last needed.
+    pub fn lost(&self, tie: Tie) -> u64 {
+        self.contacts.iter().filter(|contact| contact.tie == tie && contact.watch.is_lost()).count() as u64
+    }
+
+    /// Notes that a link to `peer` has opened, or that its last one has closed.
+    pub fn set_linked(&mut self, peer: NodeId, linked: bool) {
+        let contact = &mut self.contacts[peer as usize];
+        contact.linked = linked;
+        match contact.tie {
+            Tie::Trunk if linked => contact.watch = Watch::Sound,
+            Tie::Trunk => contact.watch.give_up(),
+            _ => {}
+        }
+    }
+
+    pub fn send(&mut self, now: Time, to: NodeId, packet: &[u8]) {
+        let parcel = Parcel { kind: Kind::Packet, hops: 0, from: self.own, to, body: packet };
+        if self.contacts[to as usize].tie != Tie::Far || packet.len() > LONGEST_BY_HUB {
+            return self.put(now, to, &parcel);
+        }
+        let probe = self.contacts[to as usize].watch.used(now, PATH);
+        let Some(hub) = self.own_hub(now) else { return self.detour(now, &parcel) };
+        if probe {
+            self.signal(now, hub, Kind::Probe, to);
+        }
+        let contact = &mut self.contacts[to as usize];
+        if contact.watch.is_lost() {
+            if contact.linked {
+                return self.detour(now, &parcel);
+            }
+            // The peer may be dead, or slow, and not the hubs at fault. Only a link that opens first shows otherwise.
+            contact.wanted_until = now + WANTED_FOR;
+            self.list(to);
+        }
+        self.put(now, hub, &parcel);
+    }
+
+    /// Takes a frame that came over the link to `peer`.
+    pub fn receive(&mut self, now: Time, peer: NodeId, mut frame: &[u8], deliver: &mut Deliver) -> io::Result<()> {
+        if self.contacts[peer as usize].tie == Tie::Trunk {
+            self.contacts[peer as usize].watch = Watch::Sound;
+        }
+        while !frame.is_empty() {
+            let parcel = Parcel::take(&mut frame)?;
+            if parcel.from != peer && !self.is_hub(peer) {
+                return Err(refusal("is no hub, but spoke for another node"));
+            } else if parcel.from.max(parcel.to) as usize >= self.contacts.len() {
+                // It was added to a newer cluster file than ours.
+                self.counts.packets_dropped += 1;
+            } else if parcel.to == self.own {
+                self.accept(now, peer, &parcel, deliver);
+            } else if self.is_hub(self.own) {
+                self.forward(now, parcel);
+            }
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, now: Time, peer: NodeId, parcel: &Parcel, deliver: &mut Deliver) {
+        let (contact, direct) = (&mut self.contacts[parcel.from as usize], parcel.from == peer);
+        match parcel.kind {
+            Kind::Packet => {
+                // This shows that only one direction works, which is not enough to end a detour.
+                if !(direct || contact.watch.is_lost() && contact.linked) {
+                    contact.watch = Watch::Sound;
+                }
+                // The other end has lost the way, and the fault may be in our direction.
+                let is_detour = direct && contact.tie == Tie::Far && parcel.body.len() <= LONGEST_BY_HUB;
+                if is_detour && now >= contact.returning_until {
+                    contact.watch.give_up();
+                }
+                deliver(parcel.from, parcel.body);
+            }
+            Kind::Probe => {
+                if let Some(link) = if direct { Some(peer) } else { self.own_hub(now) } {
+                    self.signal(now, link, Kind::Echo, parcel.from);
+                }
+            }
+            Kind::Echo => {
+                if std::mem::take(&mut contact.watch).is_lost() {
+                    contact.returning_until = now + RETURN_TIME;
+                }
+            }
+        }
+    }
+
+    /// The first hub passes a parcel to the leaf's home, or else its spare. A home that has lost its leaf tries the
+    /// spare too. The third hub has no choice, so nothing circles, even while cluster files differ.
+    fn forward(&mut self, now: Time, parcel: Parcel) {
+        let Some([home, spare]) = self.hubs[parcel.to as usize] else { return };
+        let choices = match parcel.hops {
+            0 | 1 if self.own == home => [parcel.to, spare],
+            0 => [home, spare],
+            _ => [parcel.to; 2],
+        };
+        match self.first_sound(now, choices.map(|id| if id == self.own { parcel.to } else { id })) {
+            Some(next) => {
+                self.counts.packets_forwarded += 1;
+                self.put(now, next, &Parcel { hops: parcel.hops + 1, ..parcel });
+            }
+            None => self.counts.packets_dropped += 1,
+        }
+    }
+
+    fn own_hub(&mut self, now: Time) -> Option<NodeId> {
+        self.first_sound(now, (*self.hubs.get(self.own as usize)?)?)
+    }
+
+    /// The first of two trunks that is not lost. One that is passed over is probed, so that it is used again.
+    fn first_sound(&mut self, now: Time, trunks: [NodeId; 2]) -> Option<NodeId> {
+        trunks.into_iter().find(|&peer| {
+            if self.contacts[peer as usize].watch.used(now, LINK) {
+                self.signal(now, peer, Kind::Probe, peer);
+            }
+            !self.contacts[peer as usize].watch.is_lost()
+        })
+    }
+
+    fn detour(&mut self, now: Time, parcel: &Parcel) {
+        self.counts.packets_detoured += 1;
+        self.put(now, parcel.to, parcel);
+    }
+
+    fn signal(&mut self, now: Time, link: NodeId, kind: Kind, to: NodeId) {
+        self.counts.probes_sent += u64::from(kind == Kind::Probe);
+        self.put(now, link, &Parcel { kind, hops: 0, from: self.own, to, body: &[] });
+    }
+
+    fn put(&mut self, now: Time, link: NodeId, parcel: &Parcel) {
+        let queue = &mut self.contacts[link as usize].queue;
+        if queue.bytes() >= self.queue_bytes || parcel.body.len() > MAX_PACKET {
+            self.counts.packets_dropped += 1;
+            return;
+        }
+        queue.push(now, parcel);
+        self.list(link);
+    }
+
+    fn list(&mut self, id: NodeId) {
+        if !std::mem::replace(&mut self.contacts[id as usize].listed, true) {
+            self.waiting.push(id);
+        }
+    }
+}
