@@ -43,6 +43,4 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 | That fix added a field to a stored record and left the format's number alone, so an upgrade in place misread every log. | The number is raised (1196f59). `crates/server/tests/format.rs` now fails on such a slip. |
 | **A double charge:** a call begun on a clock that was hours fast was retried for those hours too long, after a change of leader or a restart. | It is [timed on every replica's clock](clocks.md), and none goes back. |
 | Two lost disks or anchors in one shard stopped its group for good. | An operator can [refound](coming-back.md#when-two-are-lost) it. |
-
-Left, and in the README's limits or the manual: a snapshot's base
-over 64 MiB (some 500 checkouts of full carts, all stuck) keeps a replaced member out until they end.
+| A key or a snapshot's base over 64 MiB fitted no packet, so a replaced replica never caught up. | A packet may be as long as its frame can say, 4 GiB. On real processes with an 80 MB key, an empty replica was still catching up after 25 s before, and took 0.3 s after; with an 80 MB base, 0.9 s. Such a key is still slow, and took 1.4 GiB of memory. |

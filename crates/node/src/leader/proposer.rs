@@ -103,7 +103,7 @@ impl Proposer {
     }
 
     /// The changes so far make sense without those that follow. Workflows under way go on however full the leader is,
-    /// and an entry that outgrew a packet could never be committed.
+    /// and a huge entry would hold up the group's heartbeats.
     pub fn may_end_entry(&mut self, env: &Env) {
         if self.open.size() > ENTRY_CHUNKS * env.config.tuning.chunk_bytes {
             mark("large entry closed");

@@ -16,7 +16,7 @@ use crate::probe::{Bug, mark, planted};
 use crate::wire::{Admission, Floor, Tag};
 use crate::{CallId, Coroutine, Cx, NodeId, Outcome, Shard, StepId, StuckCall, Time, WorkflowFn};
 
-/// A snapshot's base must fit in one packet.
+/// Journals are in memory, and are copied whole into each checkpoint and each snapshot's base.
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
 
 pub struct Workflows {

@@ -93,6 +93,15 @@ fn tls(folder: &Path, name: &str) -> Option<Tls> {
 }
 
 #[test]
+fn a_packet_as_large_as_a_huge_key_arrives() {
+    let mut b = Host::new(1, None, Charter::default(), None);
+    let mut a = Host::new(0, Some(&b), Charter::default(), None);
+    a.peers.send(0, 1, vec![1; 70 << 20]);
+    run_until(0, &mut a, &mut b, |_, b| b.received.len() == 1);
+    assert_eq!(b.received[0].1.len(), 70 << 20);
+}
+
+#[test]
 fn one_connection_carries_packets_both_ways() {
     let folder = certificates();
     for (tls_a, tls_b) in [(None, None), (tls(folder.path(), "a"), tls(folder.path(), "b"))] {
