@@ -31,6 +31,8 @@ def arguments():
     add("--items", type=int, help="default: one for every 20 carts")
     add("--warm-up", type=int, default=30, metavar="SECONDS")
     add("--seconds", type=int, default=60)
+    add("--threads", type=int, help="of all the generators together (default: one for every 20,000/s, and two)")
+    add("--generators", type=int, default=1, help="processes, each with 16,000 connections (default: 1)")
     add("--faults", help="for Becalm, such as kill:cart.0@40+10; see `quillmart-load run --help`")
     add("--up", action="append", default=[], metavar="OPTION", help="for `becalm up`, such as --up=--nodes=Cart=6")
     add("--provider", action="append", default=[], metavar="OPTION", help="such as --provider=--instant")

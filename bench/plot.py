@@ -8,6 +8,7 @@ from pathlib import Path
 from matplotlib import pyplot, ticker
 
 OFF_THE_SCALE_MS = 10_000  # where a request with no final answer is drawn
+PLAIN = ticker.StrMethodFormatter("{x:,.10g}")
 
 
 def milliseconds(rows, key):
@@ -24,7 +25,9 @@ def worst_p99(trial):
 def latency_axis(axes, limit):
     axes.axhline(limit, color="grey", linewidth=1, linestyle=":", label=f"limit for p99, {limit} ms")
     axes.set(yscale="log", ylabel="latency, ms")
-    axes.yaxis.set_major_formatter(ticker.FormatStrFormatter("%g"))
+    axes.yaxis.set_major_locator(ticker.LogLocator(subs=(1, 2, 5)))
+    axes.yaxis.set_major_formatter(PLAIN)
+    axes.yaxis.set_minor_formatter(ticker.NullFormatter())
     axes.legend(frameon=False, loc="upper left", bbox_to_anchor=(1, 1))
 
 
@@ -41,7 +44,7 @@ def against_load(results, limit):
     title = f"Views, adds, removals and stock reads on {results[0]['cores']} cores (o passed, x missed)"
     axes.set(title=title, xlabel="requests a second")
     axes.set_xlim(left=0)
-    axes.xaxis.set_major_formatter(ticker.StrMethodFormatter("{x:,.0f}"))
+    axes.xaxis.set_major_formatter(PLAIN)
     latency_axis(axes, limit)
     return figure
 
@@ -59,6 +62,7 @@ def timeline(result, limit):
                 axes.axvspan(fault["from_s"], min(fault["to_s"], len(rows)), color="grey", alpha=0.15)
             rates.text(fault["from_s"], 0, fault["what"], rotation=90, fontsize=8, va="bottom")
     rates.set(ylabel="requests a second")
+    rates.yaxis.set_major_formatter(PLAIN)
     rates.legend(frameon=False)
     latencies.set(xlabel="seconds")
     latency_axis(latencies, limit)

@@ -32,26 +32,36 @@ def trial(system, rate, args):
 
         target = [*service.target, "--admin-token", ADMIN_TOKEN]
         sizes = ["--carts", args.carts] + (["--items", args.items] if args.items else [])
-        with running([LOAD, "fill", *target, *sizes], args.load_cores) as fill:
+        window = ["--window", max(2048, 256 * args.cores)]
+        with running([LOAD, "fill", *target, *sizes, *window], args.load_cores) as fill:
             if fill.wait():
                 sys.exit("the fill failed")
         os.sync()  # or the kernel would write the fill back in the middle of the run
 
-        command = [LOAD, "run", *target, "--provider", listen, *run_options(rate, args), "--json", folder / "run.json"]
-        # The history must not compete with the service for its disk.
-        run = stack.enter_context(running(command, args.load_cores, {"TMPDIR": "/dev/shm"}))
-        samples = sample(run, lambda: {**service.roles(up.pid), run.pid: "generator", provider.pid: "provider"})
-        if run.returncode not in VERDICTS:
+        report = ["--commit", args.commit, "--cores", args.cores, "--json", folder / "run.json"]
+        runs, summaries = [], [folder / f"{index}.summary" for index in range(args.generators)]
+        for index, summary in enumerate(summaries):
+            command = [LOAD, "run", *target, "--provider", listen, *run_options(rate, args), "--summary", summary]
+            command += ["--generator", f"{index}/{args.generators}", *(["--quiet"] if index else report)]
+            # The history must not compete with the service for its disk.
+            runs.append(stack.enter_context(running(command, args.load_cores, {"TMPDIR": "/dev/shm"})))
+        outside = {provider.pid: "provider", **{run.pid: "generator" for run in runs}}
+        samples = sample(runs, lambda: {**service.roles(up.pid), **outside})
+        if any(run.returncode not in VERDICTS for run in runs):
             sys.exit("the run failed")
+        if args.generators > 1:
+            with running([LOAD, "merge", *summaries, *report], args.load_cores) as merge:
+                if merge.wait() not in VERDICTS:
+                    sys.exit("the merge failed")
         result = json.loads((folder / "run.json").read_text())
     return {"system": system, **costs(samples, result), **result}
 
 
 def run_options(rate, args):
     # A busy thread falls behind its schedule, and that counts against the service.
-    threads = max(1, min(len(args.load_cores) - 1, 2 + rate // 10_000))
-    options = ["--rate", rate, "--warm-up", args.warm_up, "--seconds", args.seconds, "--threads", threads]
-    options += ["--commit", args.commit, "--cores", args.cores, *args.run_options]
+    threads = args.threads or max(1, min(len(args.load_cores) - 2, 2 + rate // 20_000))
+    options = ["--rate", rate, "--warm-up", args.warm_up, "--seconds", args.seconds, *args.run_options]
+    options += ["--threads", max(1, threads // args.generators)]
     return options + (["--faults", args.faults] if args.faults else []) + ([] if args.rate else ["--give-up"])
 
 
@@ -75,10 +85,10 @@ def wait_until_healthy(address, process):
     sys.exit(f"{process.args[3]} stopped before it was ready")
 
 
-def sample(run, roles):
-    """Twice a second until the run ends: the time, and each role's CPU seconds so far and resident bytes."""
+def sample(runs, roles):
+    """Twice a second until the runs end, or one fails: the time, and each role's CPU seconds so far and resident bytes."""
     samples, spent = [], {}
-    while run.poll() is None:
+    while None in (codes := {run.poll() for run in runs}) and codes <= {None, *VERDICTS}:
         resident = Counter()
         for pid, role in roles().items():
             if fields := stat(pid):
@@ -109,4 +119,5 @@ def costs(samples, result):
         "cpu_us_by_role": micros,
         "cpu_us_outside": outside,
         "resident_mib": {role: size >> 20 for role, size in sorted(resident.items())},
+        "peak_resident_mib": {role: max(each[2][role] for each in inside) >> 20 for role in sorted(resident)},
     }

@@ -1,5 +1,6 @@
 //! Stores the shop's items and carts, through the same routes as any client.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
@@ -50,12 +51,14 @@ pub fn fill(options: &Options) -> Result<()> {
     }
     let share = |thread: Share| target.generator.split(thread.index, thread.count);
     // Items go to few nodes, and a closed loop piles its whole window on the slowest of them.
-    let gentle = Client { window: client.window.div_ceil(12), ..client.clone() };
-    store(&gentle, target.threads(), |thread| {
-        share(thread).of(0..items.into()).flat_map(|item| item_writes(item as Item, AMPLE_STOCK))
-    })?;
-    store(&client, target.threads(), |thread| {
-        share(thread).of(0..shop.carts).flat_map(move |cart| cart_writes(shop, Cart(cart)))
+    let item_threads = target.threads().div_ceil(4);
+    let gentle = Client { window: options.window.div_ceil(12 * item_threads as usize), ..client.clone() };
+    let items = |thread| share(thread).of(0..items.into()).flat_map(|item| item_writes(item as Item, AMPLE_STOCK));
+    let carts = |thread| share(thread).of(0..shop.carts).flat_map(move |cart| cart_writes(shop, Cart(cart)));
+    // The two keep different nodes busy.
+    in_parallel([true, false], |of_items| match of_items {
+        true => store(&gentle, item_threads, items),
+        false => store(&client, target.threads(), carts),
     })?;
     notebook.note_filled(shop, target.generator)
 }
@@ -66,6 +69,25 @@ pub(crate) fn item_writes(item: Item, qty: u32) -> [(Cart, Op); 2] {
 
 pub(crate) fn cart_writes(shop: Shop, cart: Cart) -> impl Iterator<Item = (Cart, Op)> {
     shop.stored_lines(cart).map(move |line| (cart, Op::Add(line)))
+}
+
+/// The writes of many carts in turn. A whole window of writes to one big cart would queue for it, in a service that locks.
+pub(crate) fn interleaved_writes(
+    shop: Shop,
+    mut carts: impl Iterator<Item = Cart>,
+) -> impl Iterator<Item = (Cart, Op)> {
+    const AT_ONCE: usize = 256;
+    let mut begun = VecDeque::new();
+    std::iter::from_fn(move || {
+        loop {
+            begun.extend(carts.by_ref().take(AT_ONCE - begun.len()).map(|cart| cart_writes(shop, cart)));
+            let mut writes = begun.pop_front()?;
+            if let Some(write) = writes.next() {
+                begun.push_back(writes);
+                return Some(write);
+            }
+        }
+    })
 }
 
 /// Sends each thread's share of some writes, all of which must be acknowledged.

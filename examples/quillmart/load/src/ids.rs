@@ -6,6 +6,9 @@
 use std::fmt;
 
 const NUMBER_BITS: u64 = (1 << 62) - 1;
+const DIGITS: &[u8; 16] = b"0123456789abcdef";
+/// Where each byte's two digits are.
+const PLACES: [usize; 16] = [0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34];
 
 /// SplitMix64's finalizer, over two words.
 pub fn hash(key: u64, value: u64) -> u64 {
@@ -27,20 +30,20 @@ pub struct Ids {
 
 impl Ids {
     pub fn encode(self, number: u64) -> Uuid {
-        let bits = self.bits(number);
         let mut text = [b'-'; 36];
-        let digits = (0..36).filter(|place| ![8, 13, 18, 23].contains(place));
-        for (nibble, place) in digits.enumerate() {
-            text[place] = b"0123456789abcdef"[(bits >> (124 - 4 * nibble)) as usize & 15];
+        for (byte, place) in self.bits(number).to_be_bytes().into_iter().zip(PLACES) {
+            (text[place], text[place + 1]) = (DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]);
         }
         Uuid(text)
     }
 
     pub fn decode(self, text: &str) -> Option<u64> {
-        let mut digits = text.bytes().filter(|&byte| byte != b'-');
-        let bits = digits.try_fold(0u128, |bits, digit| Some(bits << 4 | char::from(digit).to_digit(16)? as u128))?;
+        let text: &[u8; 36] = text.as_bytes().try_into().ok()?;
+        // Anything but a digit gives some number whose id is not this text.
+        let value = |place: usize| ((text[place] & 15) + 9 * (text[place] >> 6)) & 15;
+        let bits = u128::from_be_bytes(PLACES.map(|place| value(place) << 4 | value(place + 1)));
         let number = (bits as u64 ^ hash(self.key, (bits >> 64) as u64)) & NUMBER_BITS;
-        (self.encode(number).0 == text.as_bytes()).then_some(number)
+        (self.encode(number).0 == *text).then_some(number)
     }
 
     fn bits(self, number: u64) -> u128 {
@@ -70,6 +73,8 @@ mod tests {
         assert!(text.starts_with("abcd0123-"));
         assert_eq!(ids.decode(&text), Some(NUMBER_BITS - 5));
         assert_eq!(Ids { key: 8, ..ids }.decode(&text), None);
-        assert_eq!(ids.decode(&text.replace('-', "")), None);
+        for garbled in [text.replace('-', ""), text.replace('-', "_"), text.to_uppercase()] {
+            assert_eq!(ids.decode(&garbled), None);
+        }
     }
 }

@@ -9,6 +9,9 @@ use quillmart_load::report::{self, Report};
 use quillmart_load::summary::Summary;
 use quillmart_load::{fill, provider, replay, run};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Load, and a check of every promise, for any service that speaks Quillmart's contract.
 ///
 /// `run` and `merge` exit with 0 for a pass, 3 for a missed limit and 4 for a broken promise.

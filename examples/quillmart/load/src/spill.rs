@@ -67,7 +67,8 @@ impl Spill {
     }
 
     pub fn recorder(&self) -> Recorder {
-        Recorder { parts: self.parts.clone(), buffers: vec![Vec::new(); self.parts.count], chunks: self.chunks.clone() }
+        let buffers = (0..self.parts.count).map(|_| chunk()).collect();
+        Recorder { parts: self.parts.clone(), buffers, chunks: self.chunks.clone() }
     }
 
     /// Waits until every recorder has been dropped and all is written.
@@ -95,8 +96,13 @@ impl Recorder {
 
     fn flush(&mut self, part: usize) {
         // If the writer has stopped, `finish` says why.
-        let _ = self.chunks.send((part, std::mem::take(&mut self.buffers[part])));
+        let _ = self.chunks.send((part, std::mem::replace(&mut self.buffers[part], chunk())));
     }
+}
+
+/// With room for the event that fills it.
+fn chunk() -> Vec<u8> {
+    Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 4)
 }
 
 impl Drop for Recorder {

@@ -20,10 +20,11 @@ pub use response::Response;
 
 /// How long a server that refused a connection is passed over, as a load balancer would.
 const AVOID_FOR: Micros = 250 * MILLISECOND;
-/// While replies keep coming, a thread naps between looks rather than wait on its sockets. On loopback the server's
-/// `send` would have to wake it, which in a virtual machine costs the server more than the rest of the call.
-const NAP: Micros = 100;
-const BUSY_FOR: Micros = 5 * MILLISECOND;
+/// While replies keep coming, a thread looks at its sockets this often, and naps in between. If it waited on them, then
+/// on loopback the server's `send` would have to wake it, which in a virtual machine costs more than the rest of the call.
+const LOOK_EVERY: Micros = 250;
+const BUSY_FOR: Micros = 2 * MILLISECOND;
+const REPLIES_PER_LOOK: usize = 256;
 
 pub enum Reply<'a> {
     Http(Response<'a>),
@@ -43,6 +44,7 @@ pub struct Pool<T> {
     failed: Vec<(T, Reply<'static>)>,
     scratch: Vec<u8>,
     busy_until: Micros,
+    next_look: Micros,
 }
 
 struct Server {
@@ -69,13 +71,14 @@ impl<T> Pool<T> {
         Ok(Pool {
             clock,
             poll: Poll::new()?,
-            events: Events::with_capacity(256),
+            events: Events::with_capacity(REPLIES_PER_LOOK),
             servers: addresses.iter().map(server).collect(),
             connections: Slab::new(),
             limit_per_server: limit.div_ceil(addresses.len()),
             failed: Vec::new(),
             scratch: vec![0; 64 << 10],
             busy_until: 0,
+            next_look: 0,
         })
     }
 
@@ -113,7 +116,7 @@ impl<T> Pool<T> {
 
     pub fn wait(&mut self, timeout: Micros, mut on_reply: impl FnMut(T, Reply)) -> io::Result<()> {
         if self.clock.now() < self.busy_until {
-            std::thread::sleep(Duration::from_micros(timeout.min(NAP)));
+            self.clock.sleep_until(self.next_look);
         } else if timeout > 0 && self.failed.is_empty() {
             // `epoll_wait` counts in milliseconds, which would bunch arrivals together.
             let timeout = Duration::from_micros(timeout).try_into().map_err(io::Error::other)?;
@@ -123,8 +126,10 @@ impl<T> Pool<T> {
             };
         }
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+        let now = self.clock.now();
+        self.next_look = now + LOOK_EVERY;
         if !self.events.is_empty() {
-            self.busy_until = self.clock.now() + BUSY_FOR;
+            self.busy_until = now + BUSY_FOR;
         }
         let mut broken = Vec::new();
         for event in &self.events {
@@ -243,6 +248,13 @@ pub fn call(address: SocketAddr, method: &str, path: &str, body: &str, timeout: 
             None => {}
         }
     }
+}
+
+/// Makes the kernel grow this process's table of files now. Each time it must do so later, every thread that opens a
+/// connection stalls for tens of milliseconds.
+pub fn reserve_files(count: usize) {
+    // It is only a matter of speed. The copy is closed at once, and the table never shrinks.
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), count.min(allow_many_connections() - 1) as i32);
 }
 
 /// Lifts the soft limit on open files to the hard one, and returns the limit in force.

@@ -25,7 +25,7 @@ use serde_json::json;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 
-use crate::http::allow_many_connections;
+use crate::http::reserve_files;
 use crate::target::cores;
 pub use ledger::{Decision, Entry, PAGES};
 use ledger::{Intent, Ledger};
@@ -108,7 +108,7 @@ struct State {
 
 impl Provider {
     pub fn start(options: &Options) -> Result<Provider> {
-        allow_many_connections();
+        reserve_files(1 << 16);
         let median_ms = if options.instant { 0.0 } else { options.median_ms };
         let plain = Behaviour { median_ms, declined: options.declined, lost: options.lost, ..Behaviour::STANDARD };
         let timed = if options.slow { plain.slow() } else { plain };

@@ -19,9 +19,9 @@ use crate::batch::{Client, in_parallel};
 use crate::check::{Promise, Violation};
 use crate::clock::{Clock, SECOND};
 use crate::faults::Nemesis;
-use crate::fill::{cart_writes, item_writes, store};
+use crate::fill::{cart_writes, interleaved_writes, item_writes, store};
 use crate::history::{Answer, Event, Op, Part};
-use crate::http::{self, allow_many_connections};
+use crate::http::{self, allow_many_connections, reserve_files};
 use crate::ids::hash;
 use crate::notebook::Notebook;
 use crate::shop::{AMPLE_STOCK, Cart, Contents, Item, Shop};
@@ -37,6 +37,7 @@ pub use traffic::Traffic;
 use worker::{Leftovers, Schedule, Worker};
 
 pub fn run(options: &Options) -> Result<Summary> {
+    reserve_files(2 * options.connections);
     let mut run = Run::new(options)?;
     let mut tally = run.prepare()?;
     let temporary = tempfile::tempdir()?;
@@ -183,7 +184,7 @@ impl<'a> Run<'a> {
         let (shop, mut tally) = (self.shop, Tally::default());
         if self.profile.own_carts.is_some() {
             self.say("storing carts");
-            let writes = |thread: Share| self.stored_carts(thread.index).flat_map(move |it| cart_writes(shop, it));
+            let writes = |thread: Share| interleaved_writes(shop, self.stored_carts(thread.index));
             store(&self.client, self.threads, writes)?;
         }
         let hot = self.hot_item().into_iter().flat_map(|item| item_writes(item, self.options.hot_stock));
@@ -255,8 +256,8 @@ impl<'a> Run<'a> {
                 worker.script(restock.at, cart, Op::Restock { item, id: 0, qty: restock.qty });
             }
         }
-        // Enough for the checkouts that are at the provider, and for a stall as long as the latency limit.
-        let spare = self.schedule.rate * (self.profile.mix.checkouts() * 0.1 + 0.02);
+        // Enough for the checkouts that are at the provider, and for a stall of twice the latency limit.
+        let spare = self.schedule.rate * (self.profile.mix.checkouts() * 0.6 + 0.04);
         worker.run(spare as usize)
     }
 
