@@ -1,7 +1,7 @@
 //! Ten nodes go through every protocol while the input damages their packets.
 //!
-//! Damage can also turn a message into a well-formed lie, such as that an entry is committed. A node trusts its peers,
-//! and stops when what they say breaks an invariant. Those stops are listed in [`LIES`]; any other panic is a bug.
+//! Damage can also turn a message into a well-formed lie, such as that an entry is committed. A node may then give a
+//! wrong answer, since it trusts its peers, but any panic is a bug.
 
 #![no_main]
 
@@ -12,20 +12,10 @@ mod cluster;
 mod program;
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::panic::{self, AssertUnwindSafe};
 
 use becalm_node::{MILLISECOND, SECOND};
 use cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use libfuzzer_sys::fuzz_target;
-
-const LIES: [&str; 4] = [
-    // Raft's own checks of what a leader claims.
-    "is out of range [last_index",
-    "conflict with committed entry",
-    // A follower stores a leader's journals and values unread, and finds them wrong only when it leads.
-    "a journal begins with its event",
-    "stored data is well formed",
-];
 
 /// Ten times as many as an undamaged run has. A lie can set two nodes arguing, and here packets take no time.
 const MOST_PACKETS: usize = 12_000;
@@ -50,7 +40,7 @@ unsafe impl GlobalAlloc for Modest {
 static ALLOCATOR: Modest = Modest;
 
 // Four bytes make an edit: how many packets to let by first, where, how, and with what.
-fuzz_target!(init: excuse_lies(), |bytes: &[u8]| {
+fuzz_target!(|bytes: &[u8]| {
     let mut edits: Vec<[u8; 4]> = bytes.as_chunks().0.iter().rev().copied().collect();
     let (mut cluster, mut packets) = (Cluster::new(), 0);
     cluster.tamper = Some(Box::new(move |packet| {
@@ -63,17 +53,8 @@ fuzz_target!(init: excuse_lies(), |bytes: &[u8]| {
         }
         edits.last_mut().into_iter().for_each(|[wait, ..]| *wait -= 1);
     }));
-    _ = panic::catch_unwind(AssertUnwindSafe(|| play(&mut cluster)));
+    play(&mut cluster);
 });
-
-fn excuse_lies() {
-    let abort = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        if !LIES.iter().any(|lie| panic.to_string().contains(lie)) {
-            abort(panic);
-        }
-    }));
-}
 
 fn damage(packet: &mut Vec<u8>, [_, at, how, byte]: [u8; 4]) {
     let at = (usize::from(at) + 256 * usize::from(how / 8)) % (packet.len() + 1);

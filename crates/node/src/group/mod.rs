@@ -98,7 +98,7 @@ impl Group {
 
     pub fn hear(&mut self, env: &mut Env, from: u64, message: &RaftMessage) {
         let fit = message.to == self.raft.raft.id && message.is_well_formed(env);
-        let Some(message) = message.to_raft(from).filter(|_| fit) else { return };
+        let Some(message) = message.to_raft(from).filter(|message| fit && self.is_possible(message)) else { return };
         match message.msg_type {
             MessageType::MsgSnapshot if message.term < self.raft.raft.term => {}
             MessageType::MsgSnapshot => self.hear_invitation(env, &message),

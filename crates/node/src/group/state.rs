@@ -94,6 +94,10 @@ impl Markers {
         self.senders.get(&sender).is_some_and(|sender| sender.markers.keys().any(|key| floor.has_ended(key.0)))
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Bytes> {
+        self.senders.values().flat_map(|sender| sender.markers.values())
+    }
+
     pub fn count(&self) -> usize {
         self.senders.values().map(|sender| sender.markers.len()).sum()
     }

@@ -7,9 +7,10 @@
 use raft::eraftpb::{Message, MessageType};
 
 use super::{Base, Group, GroupRecord};
-use crate::disk::key::{Space, split};
+use crate::disk::key::Space;
 use crate::disk::{Disk, Record};
 use crate::env::Env;
+use crate::leader::vet::is_stored;
 use crate::life::{Life, slot_of};
 use crate::probe::mark;
 use crate::wire::{self, Entries, PeerMessage};
@@ -108,14 +109,17 @@ impl Group {
         let Some(transfer) = &mut self.transfer else { return };
         let recent = transfer.base.as_ref().is_some_and(|base| as_of >= base.index.max(applied));
         let within = buckets.start < buckets.end && buckets.end <= disk.keys.buckets();
-        if !recent || !within || (transfer.id, transfer.bucket, transfer.applied) != (id, buckets.start, applied) {
+        let readable = keys.iter().all(|(key, value)| is_stored(env, key, value));
+        if !(recent && within && readable)
+            || (transfer.id, transfer.bucket, transfer.applied) != (id, buckets.start, applied)
+        {
             return;
         }
         // After a refounding, an earlier life may have stored keys that the group has forgotten.
         let (mut forgotten, _) = disk.cache.scan(Space::Group, buckets.clone(), usize::MAX);
         forgotten.retain(|(key, _)| keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
         forgotten.iter_mut().for_each(|(_, value)| value.clear());
-        for (key, value) in forgotten.iter().chain(keys).filter(|(key, _)| split(Space::Group, key).is_some()) {
+        for (key, value) in forgotten.iter().chain(keys) {
             disk.log(&Record::Group(GroupRecord::Put(key, value)));
             disk.cache.put(key, value);
         }

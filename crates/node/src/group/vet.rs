@@ -1,13 +1,29 @@
 //! Whether a peer's consensus message hangs together, judged before any of it is logged. A malformed entry that got
 //! into the log would stop the node at every start.
 //!
-//! Only the form is judged. A peer is trusted to tell the truth, and values in the log are not looked into.
+//! Only the form is judged. A peer is trusted to tell the truth, and the program's own values are not looked into.
+
+use raft::eraftpb::{Message, MessageType};
 
 use super::message::{RaftEntry, RaftMessage};
-use super::{Base, Change, Membership, Resident};
-use crate::disk::key::{Space, split};
+use super::{Base, Change, Group, Membership, Resident};
 use crate::env::Env;
+use crate::leader::vet::{is_marker, is_note, is_stored};
 use crate::life::slot_of;
+
+impl Group {
+    /// Raft panics at claims that no true member could make.
+    pub(super) fn is_possible(&self, message: &Message) -> bool {
+        let last = self.raft.raft.raft_log.last_index();
+        match message.msg_type {
+            // To raft, the term 0 matches any entry that it does not have.
+            MessageType::MsgAppend | MessageType::MsgSnapshot => message.log_term > 0,
+            MessageType::MsgHeartbeat => message.commit <= last,
+            MessageType::MsgAppendResponse => message.reject || message.index <= last,
+            _ => true,
+        }
+    }
+}
 
 impl RaftMessage<'_> {
     pub(super) fn is_well_formed(&self, env: &Env) -> bool {
@@ -18,6 +34,9 @@ impl RaftMessage<'_> {
 
 impl RaftEntry<'_> {
     fn is_well_formed(&self, env: &Env) -> bool {
+        if self.term == 0 {
+            return false;
+        }
         if self.membership {
             return matches!(
                 postcard::from_bytes(self.data),
@@ -37,19 +56,25 @@ impl RaftEntry<'_> {
 impl Change<'_> {
     fn is_well_formed(&self, env: &Env) -> bool {
         match self {
-            Change::Put(key, _) => split(Space::Group, key).is_some(),
-            Change::Mark(ticket, _) => env.config.layout.has(ticket.sender),
+            Change::Put(key, value) => is_stored(env, key, value),
+            Change::Mark(ticket, marker) => env.config.layout.has(ticket.sender) && is_marker(env, marker),
             Change::Floor(sender, _) => env.config.layout.has(*sender),
-            Change::Note(..) | Change::End(_) => true,
+            Change::Note(_, note) => is_note(note),
+            Change::End(_) => true,
         }
     }
 }
 
 impl Base {
     pub fn is_well_formed(&self, env: &Env) -> bool {
-        let is_known = |resident: Resident| resident.markers.senders().all(|shard| env.config.layout.has(shard));
+        let is_known = |Resident { markers, .. }| {
+            markers.senders().all(|shard| env.config.layout.has(shard)) && markers.all().all(|it| is_marker(env, it))
+        };
         let is_new = |(at, voter): (usize, &u64)| is_life(env, *voter) && !self.voters[..at].contains(voter);
-        self.voters.iter().enumerate().all(is_new) && postcard::from_bytes(&self.resident).is_ok_and(is_known)
+        self.term > 0
+            && (1..1 << 62).contains(&self.index)
+            && self.voters.iter().enumerate().all(is_new)
+            && postcard::from_bytes(&self.resident).is_ok_and(is_known)
     }
 }
 

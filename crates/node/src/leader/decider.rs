@@ -29,7 +29,7 @@ pub struct Decider {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Counter {
+pub(super) struct Counter {
     /// Delivered, and not taken for good.
     units: u128,
     /// Never more than `units`.
@@ -37,7 +37,7 @@ struct Counter {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Marker {
+pub(super) enum Marker {
     Held(TableId, Vec<(Bytes, u64)>),
     /// Also left by a release that overtook its take.
     Settled,
@@ -105,7 +105,7 @@ impl Decider {
                 for (key, amount) in amounts {
                     let ((key, Counter { units, held }), amount) = (counter(cx, table, &key), u128::from(amount));
                     let units = if commit { units.saturating_sub(amount) } else { units };
-                    cx.proposer.put(key, &Counter { units, held: held - amount });
+                    cx.proposer.put(key, &Counter { units, held: held.saturating_sub(amount) });
                 }
             }
             Some(_) => return Outcome::Done,

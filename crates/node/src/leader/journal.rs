@@ -8,7 +8,7 @@ use crate::clocks::Moment;
 use crate::env::Env;
 use crate::group::Change;
 use crate::wire::Admission;
-use crate::{Bytes, Outcome, Run, StepId, Trace};
+use crate::{Bytes, Op, Outcome, Run, StepId, Trace};
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
@@ -24,6 +24,18 @@ pub enum Intent {
     Seal { round: u64 },
     /// The body is kept because the settings, or the program's functions, may differ after a restart.
     Call { body: Bytes, since: Moment },
+}
+
+/// Whether a journal has the intent that a step which got this far must have.
+pub fn fits(op: &Op, intent: Option<&Intent>, outcome: Option<&Outcome>) -> bool {
+    match (op, intent) {
+        (Op::Seal { .. }, Some(Intent::Seal { round })) => (1..u64::MAX / 2).contains(round),
+        (Op::Call { .. }, Some(Intent::Call { .. })) => true,
+        (_, Some(_)) => false,
+        (Op::Seal { .. }, None) => !matches!(outcome, Some(Outcome::Cut(_))),
+        (Op::Call { .. }, None) => outcome.is_none(),
+        (_, None) => true,
+    }
 }
 
 /// The encoding of [`Note::Outcome`], without giving the outcome up.

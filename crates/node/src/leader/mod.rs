@@ -7,6 +7,7 @@ mod decider;
 mod journal;
 mod proposer;
 mod step;
+pub mod vet;
 mod workflows;
 
 use decider::Decider;

@@ -60,6 +60,10 @@ pub enum Name<'a> {
 }
 
 impl Name<'_> {
+    /// The first bytes of those variants.
+    pub const VALUE: u8 = 0;
+    pub const ANSWER: u8 = 2;
+
     pub fn key(&self, disk: &Disk, table: TableId) -> Key {
         disk.keys.key(Space::Group, table, &encode(self))
     }

@@ -27,6 +27,8 @@ pub struct Workflows {
     /// Holds stale entries too: a workflow's `wake_at` is the truth.
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     shared: Shared,
+    /// Only a faulty peer can have logged these. Other shards must go on keeping their markers.
+    unreadable: Vec<u64>,
 }
 
 impl Workflows {
@@ -38,12 +40,20 @@ impl Workflows {
         resident: &Resident,
     ) -> Workflows {
         let (running, by_name, shared) = (cx.env.new_map(), cx.env.new_map(), Shared::new(cx.env, shard, term));
-        let mut workflows = Workflows { code, running, by_name, timers: BinaryHeap::new(), shared };
+        let mut workflows =
+            Workflows { code, running, by_name, timers: BinaryHeap::new(), shared, unreadable: Vec::new() };
         for (&number, journal) in &resident.journals {
             mark("workflow picked up by a new leader");
             let mut notes = decode_each(journal);
-            let Some(Note::Admitted(admission)) = notes.next() else { unreachable!("a journal begins with its event") };
-            let mut workflow = workflows.create(cx, number, &admission).expect("the fingerprint covers workflows");
+            let created = match notes.next() {
+                Some(Note::Admitted(admission)) => workflows.create(cx, number, &admission),
+                _ => None,
+            };
+            let Some(mut workflow) = created else {
+                cx.env.notice(format!("workflow {number} has no event that this program knows, and is left as it is"));
+                workflows.unreadable.push(number);
+                continue;
+            };
             workflow.recall(&mut workflows.shared, notes.collect(), journal.len());
             workflows.running.insert(number, workflow);
         }
@@ -153,7 +163,7 @@ impl Workflows {
 
     /// One stuck workflow is one exception, and holds nothing else back.
     pub fn floor(&self) -> Floor {
-        let mut live: Vec<_> = self.running.keys().copied().collect();
+        let mut live: Vec<_> = self.running.keys().chain(&self.unreadable).copied().collect();
         live.sort_unstable();
         Floor { below: self.shared.last_number + 1, live }
     }

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cluster;
+mod damage;
 mod program;
 mod refound;
 

@@ -14,7 +14,7 @@ use plan::Doing;
 use smallvec::SmallVec;
 
 use super::Context;
-use super::journal::{Note, outcome_note};
+use super::journal::{Note, fits, outcome_note};
 use super::proposer::Then;
 use crate::client::{JobId, Owner, Work};
 use crate::disk::key::Key;
@@ -145,11 +145,13 @@ impl Workflow {
                 note => (None, Some(note)),
             };
             match (next, logged) {
-                (Next::Perform(step, op), None) => {
+                (Next::Perform(step, op), None) if fits(&op, intent.as_ref(), None) => {
                     self.trace_began(cx.env, shared, step, &op);
                     return self.plan(cx, shared, step, op, intent);
                 }
-                (Next::Perform(step, op), Some(Note::Outcome(logged, outcome))) if step == logged => {
+                (Next::Perform(step, op), Some(Note::Outcome(logged, outcome)))
+                    if step == logged && fits(&op, intent.as_ref(), Some(&outcome)) =>
+                {
                     self.plan_again(cx, shared, step, op, intent);
                     self.conclude(shared, &outcome);
                     next = self.resume(Some(outcome));

@@ -1,0 +1,35 @@
+//! A small, fixed share of what `fuzz/fuzz_targets/packets.rs` does: a peer's damaged packet never stops a node.
+
+use std::cell::Cell;
+
+use becalm_node::SECOND;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::{FLOWS, UNITS};
+use crate::stocked;
+
+#[test]
+fn no_node_panics_at_a_damaged_packet_or_at_what_it_logged_from_one() {
+    for seed in 0..300u64 {
+        let (mut cluster, packets) = (stocked(1), Cell::new(0));
+        cluster.stuck = Some("k");
+        cluster.tamper = Some(Box::new(move |packet| {
+            let random = xxh3_64(&(seed << 32 | packets.replace(packets.get() + 1)).to_le_bytes()) as usize;
+            // Damage can set two nodes arguing for ever, and here packets take no time.
+            if packets.get() > 5_000 {
+                packet.clear();
+            } else if packets.get() < 200 && random.is_multiple_of(5) {
+                // The header is left alone, or most of the damage would only end lives.
+                let at = (random >> 8) % (packet.len() - usize::from(packet[packet.len() - 1]));
+                packet[at] = [0, 1, packet[at].wrapping_add(1), (random >> 40) as u8][random >> 62];
+            }
+        }));
+        _ = ["buy k 1", "deliver u 2", "buy j 1"].map(|request| cluster.send(request));
+        cluster.wait(SECOND / 2);
+        cluster.kill(FLOWS[0]);
+        cluster.kill(UNITS[0]);
+        cluster.wait(2 * SECOND);
+        _ = ["buy j 1", "count u"].map(|request| cluster.send(request));
+        cluster.wait(SECOND / 2);
+    }
+}
