@@ -79,7 +79,7 @@ impl<'s> World<'s> {
         let excused = self.flows.is_waiting(attempt);
         let satisfied = is_definite(&reply) || excused;
         let gives_up = satisfied || !self.clients.all[client].request.persistent;
-        if !gives_up && !self.stormy && self.flows.limits.excuse(attempt, self.scenario, &self.stranded) {
+        if !gives_up && !self.stormy && self.flows.is_behind_a_limit(attempt, self.scenario, &self.stranded) {
             self.counts.add("world: merges at a limit that waited for a stranded replica", 1);
             self.clients.all[client].under_way -= 1;
             self.clients.parked.push(client);

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Call, Op, Outcome, RequestId, Run, Shard, StepId, Trace};
+use becalm_node::{Call, NodeId, Op, Outcome, RequestId, Run, Shard, StepId, Trace};
 
 use super::limits::Limits;
+use crate::scenario::Scenario;
 
 #[derive(Default)]
 pub struct Flows {
@@ -16,7 +17,7 @@ pub struct Flows {
     logged: BTreeMap<Run, BTreeMap<StepId, Outcome>>,
     /// Counts the entries in `logged`.
     pub progress: u64,
-    pub limits: Limits,
+    limits: Limits,
     /// Calls that workflows have begun. They tell which service a call is for.
     pub calls: Vec<(Run, StepId, Call)>,
 }
@@ -62,6 +63,10 @@ impl Flows {
     pub fn is_waiting(&self, attempt: RequestId) -> bool {
         self.waiting.contains_key(&Run::Request(attempt))
             || self.handed_on.contains(&attempt) && self.some_workflow_waits()
+    }
+
+    pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, stranded: &BTreeSet<NodeId>) -> bool {
+        self.limits.excuse(attempt, scenario, stranded, |run| self.waiting.contains_key(&run))
     }
 
     pub fn waiting_at(&self, shard: Shard) -> u64 {

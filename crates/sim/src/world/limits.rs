@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Bytes, NodeId, Op, Outcome, RequestId, Run, StepId, TableId, TableKind, Trace};
+use becalm_node::{Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, StepId, TableId, TableKind, Trace, Verdict};
 
 use crate::scenario::Scenario;
 
@@ -15,28 +15,40 @@ type Event = (StepId, Bytes, Bytes);
 
 #[derive(Default)]
 pub struct Limits {
-    /// The slots that have been sent to each key, and whether each has been acknowledged.
-    slots: BTreeMap<Cell, BTreeMap<Vec<u8>, bool>>,
+    /// The slots that have been sent to each key.
+    slots: BTreeMap<Cell, BTreeMap<Vec<u8>, Slot>>,
     /// The step that each run is at.
     doing: BTreeMap<Run, (StepId, Op)>,
-    /// The keys that each workflow has set out to seal.
-    sealing: BTreeSet<(Run, Cell)>,
+    /// The keys that workflows are fencing or holding, by the step of the seal.
+    sealing: BTreeMap<(Run, StepId), Cell>,
+    sealed: BTreeSet<Cell>,
     workflows: BTreeMap<Event, Run>,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// The merges of it that were not turned away, and so may have reached some replica.
+    merges: usize,
+    /// It has been acknowledged, or shown by a read.
+    is_on_majority: bool,
 }
 
 impl Limits {
     pub fn follow(&mut self, trace: &Trace) {
         match trace {
             Trace::Began { run, step, op } => {
-                self.note_slots(op, false);
-                if let Op::Seal { table, key } = op {
-                    self.sealing.insert((*run, (*table, key.clone())));
+                match op {
+                    Op::Merge { table, writes } => {
+                        writes.iter().for_each(|(key, facts)| self.change(*table, key, facts, |slot| slot.merges += 1))
+                    }
+                    Op::Seal { table, key } => _ = self.sealing.insert((*run, *step), (*table, key.clone())),
+                    _ => {}
                 }
                 self.doing.insert(*run, (*step, op.clone()));
             }
             Trace::Ended { run, outcome, .. } => {
-                if let (Some((_, op)), Outcome::Done) = (self.doing.remove(run), outcome) {
-                    self.note_slots(&op, true);
+                if let Some((step, op)) = self.doing.remove(run) {
+                    self.ended(*run, step, op, outcome);
                 }
             }
             Trace::Admitted { run, step, key, identity, .. } => {
@@ -46,17 +58,45 @@ impl Limits {
         }
     }
 
-    fn note_slots(&mut self, op: &Op, acknowledged: bool) {
-        let Op::Merge { table, writes } = op else { return };
-        for (key, facts) in writes {
-            let slots = self.slots.entry((*table, key.clone())).or_default();
-            facts.iter().for_each(|(slot, _)| *slots.entry(slot.to_vec()).or_default() |= acknowledged);
+    fn ended(&mut self, run: Run, step: StepId, op: Op, outcome: &Outcome) {
+        let on_majority = |slot: &mut Slot| slot.is_on_majority = true;
+        match (op, outcome) {
+            (Op::Merge { table, writes }, Outcome::Done) => {
+                writes.iter().for_each(|(key, facts)| self.change(table, key, facts, on_majority))
+            }
+            // Of several keys, some may have taken their facts.
+            (Op::Merge { table, writes }, Outcome::Full) if writes.len() == 1 => {
+                self.change(table, &writes[0].0, &writes[0].1, |slot| slot.merges -= 1)
+            }
+            (Op::Read { table, keys, .. }, Outcome::Facts(shown)) => {
+                keys.iter().zip(shown).for_each(|(key, facts)| self.change(table, key, facts, on_majority))
+            }
+            (Op::Seal { .. }, Outcome::Cut(_)) => {}
+            (Op::Seal { .. }, _) => _ = self.sealing.remove(&(run, step)),
+            (Op::Settle { holds }, _) => {
+                for (seal, verdict) in holds {
+                    self.sealed.extend(self.sealing.remove(&(run, seal)).filter(|_| verdict != Verdict::Release));
+                }
+            }
+            _ => {}
         }
     }
 
-    pub fn excuse(&self, attempt: RequestId, scenario: &Scenario, stranded: &BTreeSet<NodeId>) -> bool {
+    fn change(&mut self, table: TableId, key: &Bytes, facts: &Facts, change: impl Fn(&mut Slot)) {
+        let slots = self.slots.entry((table, key.clone())).or_default();
+        facts.iter().for_each(|(slot, _)| change(slots.entry(slot.to_vec()).or_default()));
+    }
+
+    /// `waits` says whether a workflow is at a threshold.
+    pub fn excuse(
+        &self,
+        attempt: RequestId,
+        scenario: &Scenario,
+        stranded: &BTreeSet<NodeId>,
+        waits: impl Fn(Run) -> bool,
+    ) -> bool {
         let at_limit = |run: Run| self.is_at_limit(run, scenario, stranded);
-        let frozen = |cell: Cell| self.sealing.iter().any(|(sealer, sealed)| *sealed == cell && at_limit(*sealer));
+        let frozen = |cell: Cell| self.sealing.iter().any(|((sealer, _), held)| *held == cell && at_limit(*sealer));
         let stuck = |run: Run| at_limit(run) || self.cells(run).into_iter().any(frozen);
         let Some((step, Op::Once { role, key, identity, .. })) = self.doing.get(&Run::Request(attempt)) else {
             return stuck(Run::Request(attempt));
@@ -66,23 +106,28 @@ impl Limits {
         {
             return true;
         }
-        // Or there is no room for it, because of those that are stuck.
+        // Or there is no room for it, even once all that can finish have.
         let home = scenario.layout.shard_of(*role, key);
         let there = |run: &Run| matches!(run, Run::Workflow { shard, .. } if *shard == home);
-        let mut under_way = self.workflows.values().copied().filter(|run| there(run) && self.doing.contains_key(run));
-        under_way.clone().count() >= scenario.tuning.max_workflows && under_way.any(stuck)
+        let under_way = self.workflows.values().copied().filter(|run| there(run) && self.doing.contains_key(run));
+        let mut staying = under_way.filter(|&run| stuck(run) || waits(run));
+        staying.clone().count() >= scenario.tuning.max_workflows && staying.any(stuck)
     }
 
-    /// Whether it is merging a new slot into a key that may be full, and that has a replica stranded.
+    /// Whether it is merging a new slot into an unsealed key that may be full, and that has a replica stranded.
     fn is_at_limit(&self, run: Run, scenario: &Scenario, stranded: &BTreeSet<NodeId>) -> bool {
         let Some((_, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
         let declared = &scenario.variant.gateway.schema.tables[usize::from(*table)];
         let TableKind::Lattice { limit: Some(limit) } = declared.kind else { return false };
         writes.iter().any(|(key, facts)| {
-            let slots = &self.slots[&(*table, key.clone())];
+            let cell = (*table, key.clone());
+            let slots = &self.slots[&cell];
+            let others = |new: &[u8]| {
+                slots.iter().filter(|(name, it)| *name != new && (it.merges > 0 || it.is_on_majority)).count()
+            };
             let replicas = scenario.layout.replicas(scenario.layout.shard_of(declared.role, key));
-            slots.len() > limit
-                && facts.iter().any(|(slot, _)| !slots[slot])
+            !self.sealed.contains(&cell)
+                && facts.iter().any(|(slot, _)| !slots[slot].is_on_majority && others(slot) >= limit)
                 && replicas.iter().any(|node| stranded.contains(node))
         })
     }
