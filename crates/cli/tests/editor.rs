@@ -79,6 +79,8 @@ impl Editor {
 
     fn quit(mut self) {
         self.request("shutdown", Value::Null);
+        // Neovim may still ask for hints.
+        self.request("textDocument/hover", Value::Null);
         self.notify("exit", Value::Null);
         assert!(self.server.wait().unwrap().success());
     }

@@ -10,9 +10,9 @@ use anyhow::Result;
 use document::Document;
 use lsp_server::{Connection, ErrorCode, Message, Notification, Request, Response};
 use lsp_types::notification::{
-    DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Notification as _, PublishDiagnostics,
+    DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Exit, Notification as _, PublishDiagnostics,
 };
-use lsp_types::request::{Formatting, GotoDefinition, HoverRequest, InlayHintRequest, Request as _};
+use lsp_types::request::{Formatting, GotoDefinition, HoverRequest, InlayHintRequest, Request as _, Shutdown};
 use lsp_types::{
     GotoDefinitionResponse, Location, OneOf, PublishDiagnosticsParams, ServerCapabilities, TextDocumentIdentifier,
     TextDocumentSyncKind, Uri,
@@ -26,7 +26,7 @@ pub fn serve() -> Result<()> {
     let mut server = Server::default();
     for message in &connection.receiver {
         match message {
-            Message::Request(request) if connection.handle_shutdown(&request)? => break,
+            Message::Notification(notification) if notification.method == Exit::METHOD => break,
             Message::Request(request) => connection.sender.send(server.answer(request).into())?,
             Message::Notification(notification) => {
                 if let Some(diagnostics) = server.update(notification) {
@@ -104,6 +104,8 @@ impl Server {
             Formatting::METHOD => {
                 respond::<Formatting>(request, |params| self.document(&params.text_document)?.format())
             }
+            // Not the library's `handle_shutdown`, which fails if an editor asks anything more before `exit`. Neovim does.
+            Shutdown::METHOD => Response::new_ok(request.id, ()),
             other => Response::new_err(request.id, ErrorCode::MethodNotFound as i32, format!("no method {other}")),
         }
     }
