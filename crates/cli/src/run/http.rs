@@ -10,6 +10,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
+use serde_json::Value;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
@@ -18,11 +19,11 @@ use super::events::Events;
 const PATIENCE: Duration = Duration::from_millis(1900);
 const PATIENCE_WITH_ONCE: Duration = Duration::from_millis(9500);
 
-pub async fn serve(listener: TcpListener, events: &'static Events) -> ! {
+pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'static Value) -> ! {
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let service = service_fn(move |request| respond(events, request));
+                let service = service_fn(move |request| respond(events, openapi, request));
                 tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
             }
             // Out of file descriptors, most likely, which passes.
@@ -31,7 +32,11 @@ pub async fn serve(listener: TcpListener, events: &'static Events) -> ! {
     }
 }
 
-async fn respond(events: &'static Events, request: Request<Incoming>) -> hyper::Result<Response<Full<Bytes>>> {
+async fn respond(
+    events: &'static Events,
+    openapi: &Value,
+    request: Request<Incoming>,
+) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
     let http = HttpRequest {
         method: head.method.as_str(),
@@ -40,6 +45,9 @@ async fn respond(events: &'static Events, request: Request<Incoming>) -> hyper::
         body: &read_body(body).await?,
     };
     let answer = match events.context.route(http) {
+        _ if (http.method, head.uri.path()) == ("GET", "/openapi.json") => {
+            Answer { status: 200, body: openapi.clone() }
+        }
         Err(answer) => answer,
         Ok(routed) => {
             let flow = &events.context.program.requests[routed.request].flow;

@@ -27,14 +27,16 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Events borrow these for as long as the process lives.
-    let program = Box::leak(Box::new(load(&args.path)?.program));
+    let loaded = load(&args.path)?;
+    let openapi = Box::leak(Box::new(becalm_emit::openapi(loaded.to_emit())));
+    let program = Box::leak(Box::new(loaded.program));
     let settings = becalm_interpret::settings(program, &args.settings)?.leak();
     let events = Box::leak(Box::new(events::Events::new(Context { program, settings })));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         println!("listening on http://{}", listener.local_addr()?);
-        http::serve(listener, events).await
+        http::serve(listener, events, openapi).await
     })
 }
 

@@ -39,7 +39,10 @@ fn quillmart(start: Start) {
 }
 
 fn play(scenario: fn(&Client), service: Service) {
-    scenario(&Client(service.address));
+    let client = Client(service.address);
+    let (status, document) = client.attempt("GET /openapi.json");
+    assert!(status == 200 && document["paths"].is_object());
+    scenario(&client);
 }
 
 mod interpreted {
