@@ -25,7 +25,7 @@ use proc_macro2::TokenStream;
 use quote::{format_ident, quote};
 
 pub use openapi::openapi;
-pub use parts::{method_name, parameters};
+pub use parts::parameters;
 
 use crate::names::Globals;
 use crate::parts::Part;

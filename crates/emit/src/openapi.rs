@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{End, Method, Program, Request, Segment, TextRule, Type, VarId};
+use becalm_ir::{End, Program, Request, Segment, TextRule, Type, VarId};
 use serde_json::{Map, Value, json};
 
 use crate::Source;
-use crate::parts::{method_name, parameters};
+use crate::parts::parameters;
 use crate::walk::Rest;
 
 pub fn openapi(Source { name, program, .. }: Source) -> Value {
@@ -19,7 +19,7 @@ pub fn openapi(Source { name, program, .. }: Source) -> Value {
     for request in &program.requests {
         let first = *spellings.entry(path(request, |_| "")).or_insert(request);
         let path = path(first, |id| &program.variables[id].name);
-        paths[path][method_name(request.method).to_lowercase()] = operation(program, request, &parameters(first).0);
+        paths[path][request.method.name().to_lowercase()] = operation(program, request, &parameters(first).0);
     }
     json!({
         "openapi": "3.1.0",
@@ -51,7 +51,7 @@ fn operation(program: &Program, request: &Request, spelled: &[VarId]) -> Value {
         .map(|(id, spelled)| schemas.parameter(&variable(spelled).name, "path", &variable(id).ty))
         .collect();
     let mut operation = json!({ "operationId": request.name, "responses": responses(program, request) });
-    if matches!(request.method, Method::Get | Method::Delete) {
+    if !request.method.has_body() {
         params.extend(others.iter().map(variable).map(|it| schemas.parameter(&it.name, "query", &it.ty)));
     } else if !others.is_empty() {
         let body = Type::Record(others.iter().map(variable).map(|it| (it.name.clone(), it.ty.clone())).collect());

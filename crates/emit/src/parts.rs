@@ -1,6 +1,6 @@
 //! Where the program is cut: what runs at the gateway, and what is sent on to a role.
 
-use becalm_ir::{Expr, Key, Method, Request, RoleId, Segment, Span, StateId, Step, VarId};
+use becalm_ir::{Expr, Key, Request, RoleId, Segment, Span, StateId, Step, VarId};
 use proc_macro2::{Ident, TokenStream};
 use quote::quote;
 
@@ -17,16 +17,6 @@ pub struct Part {
     pub workflows: Vec<TokenStream>,
     pub folds: Vec<TokenStream>,
     pub rules: Vec<TokenStream>,
-}
-
-pub fn method_name(method: Method) -> &'static str {
-    match method {
-        Method::Get => "GET",
-        Method::Post => "POST",
-        Method::Put => "PUT",
-        Method::Patch => "PATCH",
-        Method::Delete => "DELETE",
-    }
 }
 
 /// A request's parameters: those of its path in the path's order, and the others.
@@ -105,7 +95,7 @@ impl Emitter<'_> {
             Segment::Literal(literal) => quote!(Segment::Literal(#literal)),
             Segment::Param(id) => [quote!(Segment::Param), checked(id)].into_iter().collect(),
         });
-        let (method, bearer) = (method_name(request.method), option(request.bearer.map(number)));
+        let (method, bearer) = (request.method.name(), option(request.bearer.map(number)));
         let (durable, args) =
             (!Rest::of(&request.flow).workflows().is_empty(), params.iter().map(|_| quote!(input.take())));
         let route = quote! {

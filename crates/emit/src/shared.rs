@@ -5,7 +5,6 @@ use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
 use crate::names::{Case, Namespace, imports};
-use crate::parts::method_name;
 use crate::print::{number, option};
 use crate::scope::Kind;
 use crate::types::{Named, is_copy};
@@ -121,7 +120,7 @@ impl<'a> Emitter<'a> {
             let params: Vec<_> = service.params.iter().map(|it| this.parameter(*it)).collect();
             let (url, fields) = (this.owned(&service.url), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
-            let (method, retry) = (method_name(service.method), Literal::u64_unsuffixed(service.retry_seconds));
+            let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
             let bearer = option(service.bearer.map(number).map(|index| quote!(&cx.settings()[#index])));
             let send = match service.encoding {
                 Encoding::Json => quote!(send_json(cx, #step, &#body)),

@@ -27,7 +27,7 @@ pub use eval::{Fault, Scope};
 pub use event::{Event, Next, Resumed};
 pub use facts::{Fact, Facts, Leaf, Place};
 pub use json::Invalid;
-pub use route::{HttpRequest, MAX_BODY_BYTES, Routed, method_name};
+pub use route::{HttpRequest, MAX_BODY_BYTES, Routed};
 pub use rules::derive;
 pub use value::Value;
 pub use world::World;

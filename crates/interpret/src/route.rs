@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Method, Request, Segment, VarId};
+use becalm_ir::{Request, Segment, VarId};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value as Json, json};
 
@@ -29,16 +29,6 @@ pub struct Routed {
     pub args: Vec<Value>,
 }
 
-pub fn method_name(method: Method) -> &'static str {
-    match method {
-        Method::Get => "GET",
-        Method::Post => "POST",
-        Method::Put => "PUT",
-        Method::Patch => "PATCH",
-        Method::Delete => "DELETE",
-    }
-}
-
 impl Context<'_> {
     /// Gives an answer instead if the request never becomes an event: 404, 401, 413 or 400, tested in that order.
     pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
@@ -47,7 +37,7 @@ impl Context<'_> {
             return Err(Answer { status: 200, body: json!({}) });
         }
         let found = (self.program.requests.iter().enumerate())
-            .filter(|(_, request)| method_name(request.method) == http.method)
+            .filter(|(_, request)| request.method.name() == http.method)
             .find_map(|(index, request)| Some((index, request, path_params(&request.path, path)?)));
         let Some((index, request, in_path)) = found else {
             return Err(Answer::problem(404, "not_found", "There is no such route. Check the method and the path."));
@@ -81,7 +71,7 @@ impl Context<'_> {
             };
             let value = if let Some(segment) = in_path.get(param) {
                 from_url(segment)
-            } else if matches!(request.method, Method::Get | Method::Delete) {
+            } else if !request.method.has_body() {
                 let mut given = query.iter().filter(|(key, _)| percent_decode_str(key).eq(name.bytes()));
                 match (given.next(), given.next()) {
                     (None, _) => Value::from_json(&Json::Null, ty, self.program),

@@ -125,6 +125,25 @@ pub enum Method {
     Delete,
 }
 
+impl Method {
+    pub const ALL: [Method; 5] = [Method::Get, Method::Post, Method::Put, Method::Patch, Method::Delete];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Method::Get => "GET",
+            Method::Post => "POST",
+            Method::Put => "PUT",
+            Method::Patch => "PATCH",
+            Method::Delete => "DELETE",
+        }
+    }
+
+    /// If not, a request's parameters are in its query string.
+    pub fn has_body(self) -> bool {
+        !matches!(self, Method::Get | Method::Delete)
+    }
+}
+
 /// `request name(params) = METHOD "/path/{param}" [bearer setting]`, with the one flow that consumes it.
 ///
 /// A parameter that the path does not name is a field of the JSON body, or of the query string for `GET` and

@@ -1,7 +1,7 @@
 //! A valid request, for a program that suggests none of its own.
 
-use becalm_emit::{method_name, parameters};
-use becalm_ir::{Method, Program, Segment, TextRule, Type, VarId};
+use becalm_emit::parameters;
+use becalm_ir::{Program, Segment, TextRule, Type, VarId};
 use serde_json::{Value, json};
 
 use crate::demo::Request;
@@ -22,7 +22,7 @@ pub fn request(program: &Program) -> Request {
     let mut target = format!("/{}", segments.collect::<Vec<_>>().join("/"));
     let (mut fields, mut body) = (parameters(request).1, None);
     fields.retain(|&id| !matches!(program.variables[id].ty, Type::Option(_)));
-    if matches!(request.method, Method::Get | Method::Delete) {
+    if !request.method.has_body() {
         for (index, &id) in fields.iter().enumerate() {
             target += &format!("{}{}={}", if index == 0 { '?' } else { '&' }, program.variables[id].name, word(id));
         }
@@ -32,7 +32,7 @@ pub fn request(program: &Program) -> Request {
         );
     }
     let bearer = request.bearer.map(|setting| program.settings[setting].name.clone());
-    Request { request: format!("{} {target}", method_name(request.method)), bearer, body }
+    Request { request: format!("{} {target}", request.method.name()), bearer, body }
 }
 
 fn percent_encoded(byte: u8) -> String {

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use becalm_interpret::{Context, Outcome, OutsideCall, method_name};
+use becalm_interpret::{Context, Outcome, OutsideCall};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
 use hyper::body::Bytes;
@@ -58,7 +58,7 @@ impl Outside {
 
     async fn send(&self, call: &OutsideCall, key: &str) -> Result<(u16, Bytes), Box<dyn Error + Send + Sync>> {
         let mut request = Request::builder()
-            .method(method_name(call.method))
+            .method(call.method.name())
             .uri(&call.url)
             .header("content-type", call.content_type)
             .header("idempotency-key", key);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_interpret::{self as reference, Action, Answer, Facts, Held, Leaf, OutsideCall, Value, method_name};
+use becalm_interpret::{self as reference, Action, Answer, Facts, Held, Leaf, OutsideCall, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{Bytes, Call, Op, Outcome, Reply, Verdict};
 use serde_json::Value as Json;
@@ -156,8 +156,7 @@ fn is_same_call(expected: &OutsideCall, call: &Call) -> bool {
         _ => form_urlencoded::parse(&call.body).eq(form_urlencoded::parse(expected.body.as_bytes())),
     };
     same_body
-        && (call.method, &call.url, call.content_type)
-            == (method_name(expected.method), &expected.url, expected.content_type)
+        && (call.method, &call.url, call.content_type) == (expected.method.name(), &expected.url, expected.content_type)
         && call.bearer.as_ref().map(|token| format!("Bearer {token}")) == expected.authorization
 }
 

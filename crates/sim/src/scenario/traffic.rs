@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use becalm_interpret::{Value, method_name};
-use becalm_ir::{self as ir, Expr, ExprKind, Method, Op, Program, Segment, StateKind, TextRule, Type};
+use becalm_interpret::Value;
+use becalm_ir::{self as ir, Expr, ExprKind, Op, Program, Segment, StateKind, TextRule, Type};
 use becalm_node::{MAX_BODY, MILLISECOND, Time};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value as Json, json};
@@ -227,7 +227,7 @@ fn http(random: &mut Random, domains: &Domains, subject: &Subject, request: &ir:
     };
     let fields: serde_json::Map<_, _> = arguments.into_iter().filter_map(field).collect();
     let mut body = String::new();
-    if !matches!(request.method, Method::Get | Method::Delete) {
+    if request.method.has_body() {
         body = Json::Object(fields).to_string();
     } else if !fields.is_empty() {
         let mut query = form_urlencoded::Serializer::new(String::new());
@@ -237,7 +237,7 @@ fn http(random: &mut Random, domains: &Domains, subject: &Subject, request: &ir:
         target = format!("{target}?{}", query.finish());
     }
     let authorization = request.bearer.map(|secret| format!("Bearer {}", subject.settings[secret]));
-    Http { method: method_name(request.method), target, authorization, body }
+    Http { method: request.method.name(), target, authorization, body }
 }
 
 /// Makes a request invalid, most likely. Whether it is, is for the reference to say.

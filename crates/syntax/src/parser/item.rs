@@ -96,13 +96,8 @@ impl Parser<'_> {
     fn endpoint(&mut self) -> Parsed<Endpoint> {
         let (name, params) = (self.name()?, self.params()?);
         self.expect("=")?;
-        let method = match self.peek().text {
-            "GET" => Method::Get,
-            "POST" => Method::Post,
-            "PUT" => Method::Put,
-            "PATCH" => Method::Patch,
-            "DELETE" => Method::Delete,
-            _ => return self.expected("GET, POST, PUT, PATCH or DELETE"),
+        let Some(method) = Method::ALL.into_iter().find(|method| method.name() == self.peek().text) else {
+            return self.expected("GET, POST, PUT, PATCH or DELETE");
         };
         self.advance();
         Ok(Endpoint { name, params, method, target: self.text("an address in quotes")? })
