@@ -7,6 +7,7 @@
 **What it does.** A connection whose data goes unacknowledged for 500 ms, plus some round trips, is reset. Packets wait
 in our queue, not the kernel's, and expire after 500 ms. A new attempt to connect starts every 100 ms, and each lives
 for a second. Attempts that are merely short would never succeed on a link whose round trip is longer than they are.
+(The 100 ms now stretch when more than ten peers are out of reach; see [hubs.md](hubs.md#dials).)
 
 **Measured** with a firewall rule that cut two of a shard's three replicas off, and an add every 20 ms. From healing to
 the first acknowledged add, in two runs:

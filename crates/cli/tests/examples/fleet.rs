@@ -38,6 +38,11 @@ pub fn printed(output: &Output) -> String {
 impl Fleet {
     /// Machine N has the nodes `desk-N` and `gateway-N`. Nothing is started, and the mail service is never there.
     pub fn plan() -> Fleet {
+        Fleet::plan_with("")
+    }
+
+    /// With more options for `becalm cluster`.
+    pub fn plan_with(options: &str) -> Fleet {
         static FLEETS: AtomicU8 = AtomicU8::new(0);
         let network = format!("127.{}.{}", 1 + std::process::id() % 250, FLEETS.fetch_add(1, Ordering::Relaxed));
         let fleet = Fleet { dir: tempfile::tempdir().unwrap(), network };
@@ -46,7 +51,7 @@ impl Fleet {
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
         std::os::unix::fs::symlink(PROGRAM, fleet.path("program.calm")).unwrap();
         fleet.ok(&format!(
-            "cluster . --machines machines --nodes gateway=3 --memory 128MiB --first-port {PEER_PORT} \
+            "cluster . --machines machines --nodes gateway=3 {options} --memory 128MiB --first-port {PEER_PORT} \
              --http-port {HTTP_PORT} --set mail_url=http://127.0.0.1:1 --set-file admin_token=token --set-env mail_key=KEY"
         ));
         fleet.ok("certs .");

@@ -123,6 +123,34 @@ fn a_shard_that_lost_two_machines_is_refounded_from_the_third() {
 }
 
 #[test]
+fn hubs_carry_the_traffic_and_are_not_needed() {
+    let fleet = Fleet::plan_with("--nodes hub=3");
+    let start = || MACHINES.into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
+    let (mut notes, total) = (0..1000, |name: &str| fleet.status()["totals"]["counters"][name].as_u64().unwrap());
+    // How many packets the hubs forwarded for one more write, and how many went around them.
+    let mut write = || {
+        let counts = || ["peer_packets_forwarded", "peer_packets_detoured"].map(total);
+        let before = counts();
+        send(&fleet, &format!(r#"POST /desks/front/notes {{"number": {}}}"#, notes.next().unwrap()));
+        let after = counts();
+        (after[0] - before[0], after[1] - before[1])
+    };
+    start();
+    fleet.await_health();
+    wait_for(|| matches!(write(), (1.., 0)).then_some(()));
+    MACHINES.into_iter().for_each(|n| drop(fleet.ok(&format!("stop --dir m{n} --node hub-{n}"))));
+    assert!(matches!(write(), (0, 1..)));
+    start();
+    fleet.await_health();
+    wait_for(|| matches!(write(), (1.., 0)).then_some(()));
+
+    fleet.ok("deploy systemd . --out out");
+    fleet.ok("deploy kubernetes . --program . --image example/operated:1 --out out");
+    let manifests = fs::read_to_string(fleet.path("out/manifests.yaml")).unwrap();
+    assert!(manifests.contains(r#"["gateway","--cluster","/etc/becalm/cluster.toml","--name","hub-1"]"#));
+}
+
+#[test]
 fn strangers_are_refused_with_a_reason() {
     let fleet = Fleet::running();
     let ours = fs::read_to_string(fleet.path("cluster.toml")).unwrap();

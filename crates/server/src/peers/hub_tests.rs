@@ -227,6 +227,17 @@ fn a_silent_peer_costs_few_dials_and_no_detour() {
 }
 
 #[test]
+fn a_fault_that_healed_unnoticed_causes_no_dial_later() {
+    let mut net = Net::new();
+    net.muted = vec![(B1, B), (B2, B)];
+    net.until_answered();
+    net.muted.clear();
+    (0..3).for_each(|_| net.step(SWEEP_EVERY));
+    assert_eq!(net.until_answered(), STEP);
+    assert!(!net.linked(A).contains(&B));
+}
+
+#[test]
 fn a_hub_holds_little_for_a_leaf_that_reads_nothing() {
     let mut net = Net::new();
     net.paused.push(B);

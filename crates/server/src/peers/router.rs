@@ -127,7 +127,11 @@ impl Router {
         if self.contacts[to as usize].tie != Tie::Far || packet.len() > LONGEST_BY_HUB {
             return self.put(now, to, &parcel);
         }
-        let probe = self.contacts[to as usize].watch.used(now, PATH);
+        let contact = &mut self.contacts[to as usize];
+        if !contact.linked {
+            contact.watch.reconsider(now);
+        }
+        let probe = contact.watch.used(now, PATH);
         let Some(hub) = self.own_hub(now) else { return self.detour(now, &parcel) };
         if probe {
             self.signal(now, hub, Kind::Probe, to);

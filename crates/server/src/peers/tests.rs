@@ -156,6 +156,23 @@ fn a_restarted_peer_replaces_its_old_connection() {
 }
 
 #[test]
+fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
+    let nodes = (0..400).map(|id| (format!("n{id}"), "127.0.0.1:1".into()));
+    let (roster, poll) =
+        (Roster::of(nodes, 0, ([127, 0, 0, 1], 0).into(), Charter::default(), None), Poll::new().unwrap());
+    let mut peers = Peers::listen(roster, Map::default(), 0, poll.registry()).unwrap();
+    // It is never told what became of an attempt, as if the network had swallowed it.
+    for now in (0..500).map(|step| step * 20 * MILLISECOND) {
+        (1..400).for_each(|to| peers.send(now, to, vec![]));
+        peers.receive(now, poll.registry(), &mut |_, _| {});
+        peers.flush(now, poll.registry());
+        assert!(peers.links.len() < 400);
+    }
+    assert!(peers.counts().dials < 1500);
+    assert!(peers.peers[1..].iter().all(|peer| peer.redial.next(Tie::Mate, 0) > 5 * SECOND));
+}
+
+#[test]
 fn nothing_waits_for_ever_or_without_bound() {
     let mut a = Host::new(0, None, Charter::default(), None);
     (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));

@@ -4,7 +4,7 @@
 //! probed, and is lost when the probes go unanswered too. Only use moves this on: it has no timer, an idle cluster sends
 //! no probes, and a node that was itself paused does not blame the others.
 
-use becalm_node::{MILLISECOND, Time};
+use becalm_node::{MILLISECOND, SECOND, Time};
 
 /// The time between probes, for one link to or from a hub.
 pub const LINK: Time = 100 * MILLISECOND;
@@ -13,6 +13,7 @@ pub const LINK: Time = 100 * MILLISECOND;
 pub const PATH: Time = 180 * MILLISECOND;
 /// When this many have gone unanswered and another is due, the way is lost.
 const PROBES: u8 = 2;
+const OLD_NEWS: Time = 2 * SECOND;
 
 #[derive(Clone, Copy, Default)]
 pub enum Watch {
@@ -40,6 +41,15 @@ impl Watch {
         };
         *self = next;
         probe
+    }
+
+    /// Gives one more probe to a way that has not been used since it was in trouble, as it has probably healed.
+    pub fn reconsider(&mut self, now: Time) {
+        if let Watch::Waiting { probes: PROBES, next_probe } | Watch::Lost { next_probe } = *self
+            && now > next_probe + OLD_NEWS
+        {
+            *self = Watch::Waiting { probes: PROBES - 1, next_probe: now };
+        }
     }
 
     /// For when there is better evidence than silence.
