@@ -191,6 +191,15 @@ impl Member {
             (PeerMessage::Repair { number, entries }, _) => replica.hear_repair(env, disk, from.node, number, &entries),
             (PeerMessage::Repaired { number }, _) => replica.repair.hear_receipt(env, from.slot, number),
             (PeerMessage::Raft(message), Some(group)) => group.hear(env, their_life, &message),
+            // This says only that no vote has been cast in a later term, which no crash can make untrue.
+            (PeerMessage::Confirm { term, round }, Some(group)) if term == group.term() => {
+                env.outbox.send(from.node, &Message::Peer(PeerMessage::Confirmed { term, round }));
+            }
+            (PeerMessage::Confirmed { term, round }, Some(group)) => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+                    leader.hear_confirmed(life, group, their_life, round);
+                }
+            }
             (PeerMessage::Fetch { transfer, first }, Some(group)) => {
                 group.hear_fetch(env, disk, from.node, transfer, first)
             }
@@ -272,7 +281,7 @@ impl Member {
     pub fn end_batch(&mut self, env: &mut Env) {
         if let Some(group) = self.group.as_mut().filter(|_| !self.life.on_probation()) {
             if let Some(leader) = &mut self.leader {
-                leader.propose(env, group);
+                leader.end_batch(env, &self.life, group);
             }
             group.pump(env, &mut self.disk, &mut self.life);
         }

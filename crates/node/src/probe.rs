@@ -18,6 +18,7 @@ macro_rules! bugs {
 bugs! {
     AckOnOneCopy,
     AckBeforeSync,
+    ReadShowsUnsynced,
     RefuseAfterSending,
     FullOnOneReplica,
     ReadWithoutWriteBack,

@@ -203,6 +203,15 @@ pub enum PeerMessage<'a> {
         number: u64,
     },
     Raft(#[serde(borrow)] RaftMessage<'a>),
+    /// From a leader with reads to answer: is this still the latest term? And the answer, if it is.
+    Confirm {
+        term: u64,
+        round: u64,
+    },
+    Confirmed {
+        term: u64,
+        round: u64,
+    },
     /// A consensus snapshot in pieces: first its base, then the stored keys from bucket `first` on.
     Fetch {
         transfer: u64,

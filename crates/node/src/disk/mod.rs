@@ -6,7 +6,7 @@ pub mod key;
 use std::collections::VecDeque;
 
 pub use cache::{Cache, Checkpoint};
-use key::{Keys, Space};
+use key::{Keys, Space, hash_of};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ use crate::{Anchor, Bytes, Effect, FactsRef, Position, SECOND, Store, Time, Tuni
 
 /// With this much waiting to be synced, the node is overloaded.
 const MAX_UNSYNCED: usize = 16 << 20;
+
+/// Far more than the keys that are waiting for a sync.
+const RECENT_HASHES: usize = 8192;
 
 /// Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +73,9 @@ pub struct Disk {
     /// For each batch after `synced`: when it was handed over, and its size.
     unsynced: VecDeque<(Time, usize)>,
     unsynced_bytes: usize,
+    /// Where the keys with each hash were last logged, and the last record that bears on every key.
+    logged_at: Vec<Position>,
+    all_logged_at: Position,
     logged_since_checkpoint: usize,
     /// How much of its budget this checkpoint waits for. Replicas see the same writes, and would otherwise all be slow at
     /// the same moment.
@@ -95,6 +101,8 @@ impl Disk {
             synced: checkpoint,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
+            logged_at: vec![0; RECENT_HASHES],
+            all_logged_at: 0,
             logged_since_checkpoint: 0,
             percent: stagger(env.config.seed),
             checkpoint: Checkpointing::No,
@@ -113,6 +121,18 @@ impl Disk {
 
     pub fn log(&mut self, record: &Record) {
         put(&mut self.batch, record);
+        match record {
+            Record::Lattice { key, .. } => self.logged_at[hash_of(key) as usize % RECENT_HASHES] = self.position + 1,
+            Record::Nothing | Record::Identity(_) => self.all_logged_at = self.position + 1,
+            Record::Group(_) => {}
+        }
+    }
+
+    /// Whether this node can vouch now for what it holds under a lattice's key. It may say no for another key's sake.
+    pub fn is_durable(&self, now: Time, key: &[u8]) -> bool {
+        let logged_at = self.logged_at[hash_of(key) as usize % RECENT_HASHES].max(self.all_logged_at);
+        // A node whose disk hangs falls silent, so that callers stop counting on it for writes.
+        logged_at <= self.synced && !self.is_stalled(now)
     }
 
     /// The position at which everything logged so far will be durable.

@@ -243,6 +243,14 @@ impl Group {
         self.raft.raft.raft_log.last_index() > 0
     }
 
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn voters(&self) -> &[u64] {
+        &self.raft.store().voters
+    }
+
     pub fn is_member(&self) -> bool {
         self.raft.store().voters.contains(&self.raft.raft.id)
     }

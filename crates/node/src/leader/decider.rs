@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Context;
 use super::proposer::Name;
 use crate::bytes::{decode, encode};
+use crate::disk::Disk;
 use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
 use crate::group::{Change, Markers};
@@ -57,14 +58,6 @@ impl Decider {
             cx.proposer.put(receipt, &true);
         }
         Outcome::Done
-    }
-
-    pub fn peek(&self, cx: &mut Context, table: TableId, key: &Bytes) -> Outcome {
-        if cx.env.schema.tables[table as usize].kind == TableKind::Ordered {
-            return Outcome::Values(vec![value(cx, table, key).1]);
-        }
-        let counter = counter(cx, table, key).1;
-        Outcome::Units(vec![counter.units.saturating_sub(counter.held).try_into().unwrap_or(i64::MAX)])
     }
 
     /// A refusal leaves no marker. The workflow releases this ticket everywhere, which undoes a late duplicate.
@@ -184,6 +177,17 @@ impl Decider {
             }
         }
     }
+}
+
+/// Of what is committed, without this leader's later changes.
+pub fn peek(env: &Env, disk: &mut Disk, table: TableId, key: &Bytes) -> Outcome {
+    let key = Name::Value(key).key(disk, table);
+    let stored = Some(disk.cache.get(&key)).filter(|bytes| !bytes.is_empty());
+    if env.schema.tables[table as usize].kind == TableKind::Ordered {
+        return Outcome::Values(vec![stored.map(decode)]);
+    }
+    let counter: Counter = stored.map(decode).unwrap_or_default();
+    Outcome::Units(vec![counter.units.saturating_sub(counter.held).try_into().unwrap_or(i64::MAX)])
 }
 
 fn counter(cx: &mut Context, table: TableId, key: &Bytes) -> (Key, Counter) {

@@ -5,6 +5,7 @@
 mod call;
 mod decider;
 mod journal;
+mod peeks;
 mod proposer;
 mod step;
 pub mod vet;
@@ -12,6 +13,7 @@ mod workflows;
 
 use decider::Decider;
 pub use journal::trace_notes;
+use peeks::{Peek, Peeks};
 use proposer::{Proposer, Then};
 use workflows::Workflows;
 
@@ -19,6 +21,7 @@ use crate::client::{Client, Owner};
 use crate::disk::Disk;
 use crate::env::Env;
 use crate::group::Group;
+use crate::life::Life;
 use crate::probe::mark;
 use crate::wire::{Ask, Floor, Message, Tag};
 use crate::{CallId, FoldFn, NodeId, Outcome, Shard, Status, StepId, TableId, TableKind, Time, WorkflowFn};
@@ -27,6 +30,7 @@ pub struct Leader {
     pub term: u64,
     proposer: Proposer,
     decider: Decider,
+    peeks: Peeks,
     workflows: Workflows,
 }
 
@@ -64,7 +68,7 @@ impl Leader {
         let decider = Decider::new(parts.env, code.folds, group.resident.markers.clone());
         let workflows =
             Workflows::recover(&mut parts.with(&mut proposer), shard, term, code.workflows, &group.resident);
-        Leader { term, proposer, decider, workflows }
+        Leader { term, proposer, decider, peeks: Peeks::default(), workflows }
     }
 
     /// A question that goes unanswered is asked again.
@@ -86,7 +90,7 @@ impl Leader {
                 Some(decider.deliver(cx, table, &delivery))
             }
             Ask::Peek { table, key } if is(cx.env, table, bounded) || is(cx.env, table, ordered) => {
-                Some(decider.peek(cx, table, &key))
+                return self.peeks.push(Peek { from, tag, table, key });
             }
             Ask::Take { ticket, table, amounts } if is(cx.env, table, bounded) => {
                 decider.take(cx, ticket, table, amounts)
@@ -136,15 +140,25 @@ impl Leader {
                 }
             }
         }
+        while let Some(Peek { from, tag, table, key }) = self.peeks.take_confirmed() {
+            let outcome = decider::peek(cx.env, cx.disk, table, &key);
+            cx.env.outbox.send(from, &Message::Outcome(tag, outcome));
+        }
         self.workflows.fire_timers(cx);
         self.decider.fire_timers(cx.env);
     }
 
-    pub fn propose(&mut self, env: &Env, group: &mut Group) {
+    /// `member` is a life.
+    pub fn hear_confirmed(&mut self, life: &Life, group: &Group, member: u64, round: u64) {
+        self.peeks.hear(member, round, life.own(), group.voters());
+    }
+
+    pub fn end_batch(&mut self, env: &mut Env, life: &Life, group: &mut Group) {
+        self.peeks.ask(env, self.term, &life.peers);
         self.proposer.propose(env, group);
     }
 
-    /// The group's ticks are frequent enough for the decider.
+    /// The group's ticks are frequent enough for the decider and the peeks.
     pub fn next_timer(&self) -> Time {
         self.workflows.next_timer()
     }
@@ -158,7 +172,7 @@ impl Leader {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.proposer.is_idle()
+        self.proposer.is_idle() && self.peeks.is_empty()
     }
 
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {

@@ -1,7 +1,7 @@
 //! The leader's view of the group's state: what is committed, under its own changes that are not yet.
 //!
 //! Everything above is plain sequential code with one rule: nothing leaves the node until the changes before it are
-//! committed. That also proves that this node still led when it looked, so reads need no lease.
+//! committed. That also proves that this node still led when it looked.
 
 use std::collections::VecDeque;
 

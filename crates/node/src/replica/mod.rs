@@ -97,6 +97,8 @@ impl Replica {
         if catch_up.is_some() {
             return;
         }
+        let is_read = matches!(request, ToReplica::Read);
+        let durable = disk.is_durable(env.now, &key) || is_read && planted(Bug::ReadShowsUnsynced);
         let Cell { phase, note, facts } = Cell::stored(disk.cache.get(&key));
         let reply = match request {
             ToReplica::Announce { .. } => FromReplica::Stored(phase),
@@ -110,7 +112,8 @@ impl Replica {
             ToReplica::Merge { .. } if full => FromReplica::Full(phase),
             ToReplica::Merge { .. } => FromReplica::Stored(phase),
         };
-        env.outbox.send_durably(to, &Message::FromReplica(tag, reply));
+        let reply = Message::FromReplica(tag, reply);
+        if durable { env.outbox.send(to, &reply) } else { env.outbox.send_durably(to, &reply) }
     }
 
     fn absorb_entries(&mut self, disk: &mut Disk, entries: &Entries, source: Source) {

@@ -96,6 +96,13 @@ impl Cluster {
         self.nodes.remove(&node);
     }
 
+    /// The node hears nothing and does nothing, while `meanwhile` runs.
+    pub fn pause(&mut self, node: NodeId, meanwhile: impl FnOnce(&mut Cluster)) {
+        let paused = self.nodes.remove(&node).unwrap();
+        meanwhile(self);
+        self.nodes.insert(node, paused);
+    }
+
     pub fn data(&self, node: NodeId) -> Data {
         self.disks[&node].0.borrow().clone()
     }

@@ -265,3 +265,20 @@ fn a_shard_whose_replicas_have_all_lost_their_data_does_not_serve_as_if_new() {
     assert_eq!([cluster.ask("read k"), cluster.ask("buy k 1")], ["503", "503"]);
     assert_eq!(cluster.calls.len(), 1);
 }
+
+#[test]
+fn a_leader_that_was_replaced_in_its_sleep_answers_no_read() {
+    let mut cluster = Cluster::new();
+    let old = cluster.leader(UNITS);
+    cluster.pause(old, |cluster| {
+        cluster.wait(3 * SECOND);
+        assert_eq!(cluster.ask("deliver u a"), "Done");
+    });
+    cluster.cut_off.extend(UNITS.into_iter().filter(|&node| node != old));
+    cluster.start(GATE);
+    assert!(cluster.status(old).leader);
+    assert_eq!(cluster.ask("count u"), "503");
+    cluster.cut_off.clear();
+    cluster.settle();
+    assert_eq!(cluster.ask("count u"), "Units([1])");
+}

@@ -1,0 +1,86 @@
+//! Reads of counters and ordered values, which need no log entry and wait for no disk.
+//!
+//! Whatever anyone has been told is applied here already, unless a later leader told them. So a read only has to learn,
+//! after it came, that a majority has not moved on to a later term. One *round* of asking does for a whole batch.
+
+use std::collections::VecDeque;
+
+use crate::env::Env;
+use crate::life::slot_of;
+use crate::wire::{Lives, MAX_REPLICAS, Message, PeerMessage, Tag};
+use crate::{Bytes, MILLISECOND, NodeId, TableId, Time};
+
+/// Beyond this, reads are ignored; their callers ask again.
+const MAX_WAITING: usize = 4 << 20;
+const ASK_AGAIN: Time = 50 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Peeks {
+    /// Each with the first round that was asked for after it came.
+    waiting: VecDeque<(u64, Peek)>,
+    bytes: usize,
+    asked: u64,
+    asked_at: Time,
+    /// By slot: the last round that was answered, and by which life.
+    answered: [u64; MAX_REPLICAS],
+    answered_by: Lives,
+    confirmed: u64,
+}
+
+pub struct Peek {
+    pub from: NodeId,
+    pub tag: Tag,
+    pub table: TableId,
+    pub key: Bytes,
+}
+
+impl Peeks {
+    pub fn push(&mut self, peek: Peek) {
+        if self.bytes < MAX_WAITING {
+            self.bytes += peek.size();
+            self.waiting.push_back((self.asked + 1, peek));
+        }
+    }
+
+    /// A round that is lost is made good by any later one.
+    pub fn ask(&mut self, env: &mut Env, term: u64, peers: &[(usize, NodeId)]) {
+        if self.waiting.back().is_some_and(|(round, _)| *round > self.asked || env.now >= self.asked_at + ASK_AGAIN) {
+            (self.asked, self.asked_at) = (self.asked + 1, env.now);
+            let question = Message::Peer(PeerMessage::Confirm { term, round: self.asked });
+            peers.iter().for_each(|&(_, node)| env.outbox.send(node, &question));
+        }
+    }
+
+    /// `own` and `member` are lives, and so ids among the `voters`.
+    pub fn hear(&mut self, member: u64, round: u64, own: u64, voters: &[u64]) {
+        if !voters.contains(&member) {
+            return;
+        }
+        let slot = slot_of(member);
+        if self.answered_by[slot] != member || round > self.answered[slot] {
+            (self.answered_by[slot], self.answered[slot]) = (member, round);
+        }
+        let agrees = |&&voter: &&u64| {
+            voter == own || self.answered_by[slot_of(voter)] == voter && self.answered[slot_of(voter)] >= round
+        };
+        if voters.iter().filter(agrees).count() > voters.len() / 2 {
+            self.confirmed = self.confirmed.max(round.min(self.asked));
+        }
+    }
+
+    pub fn take_confirmed(&mut self) -> Option<Peek> {
+        let (_, peek) = self.waiting.pop_front_if(|(round, _)| *round <= self.confirmed)?;
+        self.bytes -= peek.size();
+        Some(peek)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
+impl Peek {
+    fn size(&self) -> usize {
+        size_of::<Peek>() + self.key.len()
+    }
+}
