@@ -23,11 +23,14 @@ const START_LIMIT: Time = 15 * SECOND;
 
 pub struct Gateway {
     route: RouteFn,
-    tasks: HashMap<RequestId, Box<Task>>,
+    /// Each with its deadline, so that a tick need not look into them.
+    tasks: HashMap<RequestId, (Time, Box<Task>)>,
     /// For each role, a count of the tasks that began by calling on it.
     lanes: Vec<Rc<()>>,
     /// Tasks that are waiting for a sign of life.
     probing: Vec<RequestId>,
+    /// And those that are waiting for the next tick.
+    resting: Vec<RequestId>,
     tick_at: Time,
     started_at: Time,
     ready: bool,
@@ -61,6 +64,7 @@ impl Gateway {
             tasks: env.new_map(),
             lanes: env.schema.roles.iter().map(|_| Rc::new(())).collect(),
             probing: Vec::new(),
+            resting: Vec::new(),
             tick_at: env.now,
             started_at: env.now,
             ready: false,
@@ -88,7 +92,7 @@ impl Gateway {
     }
 
     pub fn finish_step(&mut self, env: &mut Env, client: &mut Client, id: RequestId, outcome: Outcome) {
-        let Some(task) = self.tasks.remove(&id) else { return };
+        let Some((_, task)) = self.tasks.remove(&id) else { return };
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
         self.resume(env, client, id, task, Some(outcome));
     }
@@ -116,6 +120,7 @@ impl Gateway {
         task.waits = match op {
             Op::Again => {
                 task.waited = true;
+                self.resting.push(id);
                 Wait::Tick
             }
             Op::Read { .. } | Op::Peek { .. } => {
@@ -133,7 +138,7 @@ impl Gateway {
                 }
             }
         };
-        self.tasks.insert(id, task);
+        self.tasks.insert(id, (task.deadline, task));
     }
 
     /// Each role has places of its own, so that one which is down cannot take those of the others.
@@ -163,7 +168,7 @@ impl Gateway {
 
     fn end_probes(&mut self, env: &mut Env, client: &mut Client) {
         for id in std::mem::take(&mut self.probing) {
-            let Some(task) = self.tasks.get_mut(&id) else { continue };
+            let Some((_, task)) = self.tasks.get_mut(&id) else { continue };
             let Wait::Probe { work, until } = std::mem::replace(&mut task.waits, Wait::Tick) else {
                 unreachable!("a task leaves `probing` when its probe ends")
             };
@@ -183,7 +188,7 @@ impl Gateway {
 
     fn tick(&mut self, env: &mut Env, client: &mut Client) {
         let now = env.now;
-        for (id, task) in self.tasks.extract_if(|_, task| now >= task.deadline) {
+        for (id, (_, task)) in self.tasks.extract_if(|_, (deadline, _)| now >= *deadline) {
             if let Wait::Job(job) = task.waits {
                 client.cancel(job);
             }
@@ -193,8 +198,7 @@ impl Gateway {
             };
             respond(env, id, reply);
         }
-        let rested = self.tasks.iter().filter(|(_, task)| matches!(task.waits, Wait::Tick));
-        for id in rested.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in std::mem::take(&mut self.resting) {
             self.finish_step(env, client, id, Outcome::Done);
         }
         // The table is scanned at every tick, so it should not stay as large as a burst made it.

@@ -4,19 +4,20 @@
 //! answered. A job never gives up; its owner may cancel it.
 
 mod ask;
+mod jobs;
 mod peers;
 mod quorum;
 mod work;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
+use jobs::Jobs;
 pub use peers::{Peers, Reach};
 use quorum::Quorum;
 use work::Part;
 pub use work::Work;
 
-use crate::env::{Env, HashMap};
+use crate::env::Env;
 use crate::wire::{FromReplica, Header, KeyRef, Message, Tag, ToReplica};
 use crate::{MILLISECOND, NodeId, Outcome, RequestId, Time};
 
@@ -26,11 +27,7 @@ const LONGEST_BACKOFF: Time = 400 * MILLISECOND;
 
 pub struct Client {
     pub peers: Peers,
-    jobs: HashMap<JobId, Job>,
-    /// Starts at random, so that replies to an earlier process match nothing.
-    next_job: JobId,
-    /// Holds stale entries too: a job's `retry_at` is the truth.
-    timers: BinaryHeap<Reverse<(Time, JobId)>>,
+    jobs: Jobs,
     done: VecDeque<(Owner, Outcome)>,
 }
 
@@ -72,17 +69,15 @@ pub struct Reply<'a> {
 
 impl Client {
     pub fn new(env: &mut Env) -> Client {
-        let (peers, jobs, next_job) = (Peers::new(env), env.new_map(), env.random() >> 8);
-        Client { peers, jobs, next_job, timers: BinaryHeap::new(), done: VecDeque::new() }
+        Client { peers: Peers::new(env), jobs: Jobs::new(env.random()), done: VecDeque::new() }
     }
 
     pub fn begin(&mut self, env: &mut Env, owner: Owner, mut work: Work) -> JobId {
-        self.next_job += 1;
-        let job = self.next_job;
         if work.parts.is_empty() {
             self.done.push_back((owner, work.outcome()));
-            return job;
+            return self.jobs.spend_id();
         }
+        let job = self.jobs.next_id();
         for (part, index) in work.parts.iter_mut().zip(0..) {
             let tag = Tag { job, part: index };
             match part {
@@ -92,8 +87,7 @@ impl Client {
             }
         }
         let (backoff, retry_at) = (work.patience, env.now + work.patience);
-        self.timers.push(Reverse((retry_at, job)));
-        self.jobs.insert(job, Job { owner, unfinished: work.parts.len(), work, retry_at, backoff });
+        self.jobs.insert(Job { owner, unfinished: work.parts.len(), work, retry_at, backoff });
         job
     }
 
@@ -107,12 +101,12 @@ impl Client {
 
     /// What was sent may still take effect.
     pub fn cancel(&mut self, job: JobId) {
-        self.jobs.remove(&job);
+        self.jobs.remove(job);
     }
 
     pub fn cancel_workflows(&mut self) {
         let keep = |owner: &Owner| !matches!(owner, Owner::Step(_) | Owner::Chore { .. });
-        self.jobs.retain(|_, job| keep(&job.owner));
+        self.jobs.retain(|job| keep(&job.owner));
         self.done.retain(|(owner, _)| keep(owner));
     }
 
@@ -123,7 +117,7 @@ impl Client {
     pub fn hear_replica(&mut self, env: &mut Env, from: &Reply, tag: Tag, reply: FromReplica) {
         // One sealed replica is enough. That goes back as it came, since an outcome would say that a majority is up.
         if let FromReplica::Final(..) = reply
-            && let Some(&Job { owner: Owner::Relay(to, theirs), .. }) = self.jobs.get(&tag.job)
+            && let Some(&mut Job { owner: Owner::Relay(to, theirs), .. }) = self.jobs.get(tag.job)
         {
             self.cancel(tag.job);
             return env.outbox.send(to, &Message::FromReplica(theirs, reply));
@@ -153,7 +147,7 @@ impl Client {
         tag: Tag,
         hear: impl FnOnce(&mut Env, &Peers, &mut Part) -> Progress,
     ) {
-        let Some(job) = self.jobs.get_mut(&tag.job) else { return };
+        let Some(job) = self.jobs.get(tag.job) else { return };
         let Some(part) = job.work.parts.get_mut(tag.part as usize) else { return };
         if part.shard() != env.place_of(from.node).map(|place| place.0) {
             return;
@@ -162,14 +156,14 @@ impl Client {
             Progress::Waiting => {}
             Progress::RetryIn(delay) if env.now + delay < job.retry_at => {
                 job.retry_at = env.now + delay;
-                self.timers.push(Reverse((job.retry_at, tag.job)));
+                self.jobs.remind(env.now + delay, tag.job);
             }
             Progress::RetryIn(_) => {}
             Progress::Done(outcome) => {
                 *part = Part::Done(outcome);
                 job.unfinished -= 1;
                 if job.unfinished == 0
-                    && let Some(job) = self.jobs.remove(&tag.job)
+                    && let Some(job) = self.jobs.remove(tag.job)
                 {
                     self.done.push_back((job.owner, job.work.outcome()));
                 }
@@ -178,15 +172,11 @@ impl Client {
     }
 
     pub fn fire_timers(&mut self, env: &mut Env) {
-        while let Some(&Reverse((at, id))) = self.timers.peek() {
-            let job = self.jobs.get_mut(&id).filter(|job| job.retry_at == at);
-            if job.is_some() && at > env.now {
-                break;
-            }
-            self.timers.pop();
-            let Some(job) = job else { continue };
+        while let Some(id) = self.jobs.take_due(env.now)
+            && let Some(job) = self.jobs.get(id)
+        {
             if matches!(job.owner, Owner::Relay(..)) && job.backoff >= LONGEST_BACKOFF {
-                self.jobs.remove(&id);
+                self.jobs.remove(id);
                 continue;
             }
             env.counts.resends += 1;
@@ -198,14 +188,15 @@ impl Client {
                     Part::Done(_) => {}
                 }
             }
-            job.retry_at = env.now + job.backoff;
+            let retry_at = env.now + job.backoff;
+            job.retry_at = retry_at;
             job.backoff = (2 * job.backoff).min(LONGEST_BACKOFF).max(job.work.patience);
-            self.timers.push(Reverse((job.retry_at, id)));
+            self.jobs.remind(retry_at, id);
         }
     }
 
     pub fn next_timer(&self) -> Time {
-        self.timers.peek().map_or(Time::MAX, |timer| timer.0.0)
+        self.jobs.next_timer()
     }
 
     pub fn jobs(&self) -> usize {
