@@ -18,11 +18,12 @@ VERDICTS = (0, 3, 4)  # the exit codes of a run that came to its end
 
 
 def trial(system, rate, args):
+    shares, spare_cores = share_out(rate, args)
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillmart-", dir=args.dir)))
         listen = f"127.0.0.1:{free_port()}"
         command = [LOAD, "provider", "--listen", listen, "--key", PAYMENTS_KEY, *args.provider]
-        provider = stack.enter_context(running(command, args.load_cores))
+        provider = stack.enter_context(running(command, spare_cores))
         wait_until_healthy(listen, provider)
 
         service = SERVICES[system](folder, f"http://{listen}", args)
@@ -42,9 +43,10 @@ def trial(system, rate, args):
         runs, summaries = [], [folder / f"{index}.summary" for index in range(args.generators)]
         for index, summary in enumerate(summaries):
             command = [LOAD, "run", *target, "--provider", listen, *run_options(rate, args), "--summary", summary]
-            command += ["--generator", f"{index}/{args.generators}", *(["--quiet"] if index else report)]
+            command += ["--generator", f"{index}/{args.generators}", "--threads", len(shares[index])]
+            command += ["--quiet"] if index else report
             # The history must not compete with the service for its disk.
-            runs.append(stack.enter_context(running(command, args.load_cores, {"TMPDIR": "/dev/shm"})))
+            runs.append(stack.enter_context(running(command, shares[index] + spare_cores, {"TMPDIR": "/dev/shm"})))
         outside = {provider.pid: "provider", **{run.pid: "generator" for run in runs}}
         samples = sample(runs, lambda: {**service.roles(up.pid), **outside})
         if any(run.returncode not in VERDICTS for run in runs):
@@ -57,11 +59,17 @@ def trial(system, rate, args):
     return {"system": system, **costs(samples, result), **result}
 
 
+def share_out(rate, args):
+    """The cores of each generator's threads, and the rest. A late thread counts against the service, so each has its own."""
+    spare = 2 if len(args.load_cores) > 4 else 1
+    peak = rate * (3 if "--surge" in args.run_options else 1)
+    each = max(1, min(len(args.load_cores) - spare, args.threads or 2 + peak // 20_000) // args.generators)
+    shares = [args.load_cores[index * each :][:each] for index in range(args.generators)]
+    return shares, args.load_cores[each * args.generators :]
+
+
 def run_options(rate, args):
-    # A busy thread falls behind its schedule, and that counts against the service.
-    threads = args.threads or max(1, min(len(args.load_cores) - 2, 2 + rate // 20_000))
-    options = ["--rate", rate, "--warm-up", args.warm_up, "--seconds", args.seconds, *args.run_options]
-    options += ["--threads", max(1, threads // args.generators)]
+    options = ["--rate", rate, "--warm-up", args.warm_up, "--seconds", args.seconds, "--pin", *args.run_options]
     return options + (["--faults", args.faults] if args.faults else []) + ([] if args.rate else ["--give-up"])
 
 

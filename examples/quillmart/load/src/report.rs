@@ -95,6 +95,8 @@ pub struct TimelineRow {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub checkout_p99_ms: f64,
+    pub begun_checkout_p99_ms: f64,
+    pub lag_p99_ms: f64,
 }
 
 impl Percentiles {
@@ -118,8 +120,17 @@ impl Report {
         });
         let timeline = tally.timeline.iter().map(|second| {
             let [p50_ms, p99_ms, p999_ms] = [0.5, 0.99, 0.999].map(|it| second.quick.milliseconds_at(it));
-            let checkout_p99_ms = second.checkouts.milliseconds_at(0.99);
-            TimelineRow { counts: second.counts, p50_ms, p99_ms, p999_ms, checkout_p99_ms }
+            let [checkout_p99_ms, begun_checkout_p99_ms, lag_p99_ms] =
+                [&second.checkouts, &second.begun_checkouts, &second.lag].map(|it| it.milliseconds_at(0.99));
+            TimelineRow {
+                counts: second.counts,
+                p50_ms,
+                p99_ms,
+                p999_ms,
+                checkout_p99_ms,
+                begun_checkout_p99_ms,
+                lag_p99_ms,
+            }
         });
         Report {
             passed: misses.is_empty(),

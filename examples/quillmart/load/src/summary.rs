@@ -89,6 +89,9 @@ pub struct Second {
     /// Views, adds, removals and stock reads, by when they were scheduled.
     pub quick: Latencies,
     pub checkouts: Latencies,
+    /// The checkouts again, but only the attempt that was answered, by when it was sent.
+    pub begun_checkouts: Latencies,
+    pub lag: Latencies,
     pub counts: Counts,
 }
 
@@ -100,6 +103,8 @@ pub struct Counts {
     pub adds_saved: u64,
     pub confirmed: u64,
     pub refused: u64,
+    /// Attempts that waited a second for one of the generator's connections, and never left.
+    pub unsent: u64,
     pub unknown: u64,
 }
 
@@ -117,6 +122,7 @@ impl Tally {
         self.attempts += cart.events.len() as u64;
         for event in cart.events {
             match event.answer {
+                Answer::Refused if event.sent == event.answered => self.second(event.answered).counts.unsent += 1,
                 Answer::Refused => self.second(event.answered).counts.refused += 1,
                 Answer::Unknown => self.second(event.answered).counts.unknown += 1,
                 _ => {}
@@ -144,6 +150,9 @@ impl Tally {
             Kind::Checkout => second.checkouts.record(latency),
             Kind::Restock | Kind::Raced | Kind::DeadGateway => {}
         }
+        if kind == Kind::Checkout && event.answer.is_final() {
+            self.second(event.sent).begun_checkouts.record(Some((event.answered - event.sent).saturating_sub(paying)));
+        }
         let counts = &mut self.second(event.answered).counts;
         counts.good += good;
         counts.confirmed += confirmed;
@@ -160,6 +169,13 @@ impl Tally {
                 self.needless_rejections +=
                     u64::from(reason == Reason::Unavailable || reason == Reason::Contended && unopposed);
             }
+        }
+    }
+
+    pub fn note_lag(&mut self, scheduled: Micros, now: Micros, measured: &Range<Micros>) {
+        self.second(scheduled).lag.record(Some(now - scheduled));
+        if measured.contains(&scheduled) {
+            self.lag.record(Some(now - scheduled));
         }
     }
 
@@ -204,12 +220,15 @@ impl Second {
     fn absorb(&mut self, other: &Second) {
         self.quick.absorb(&other.quick);
         self.checkouts.absorb(&other.checkouts);
+        self.begun_checkouts.absorb(&other.begun_checkouts);
+        self.lag.absorb(&other.lag);
         let (ours, theirs) = (&mut self.counts, other.counts);
         ours.scheduled += theirs.scheduled;
         ours.good += theirs.good;
         ours.adds_saved += theirs.adds_saved;
         ours.confirmed += theirs.confirmed;
         ours.refused += theirs.refused;
+        ours.unsent += theirs.unsent;
         ours.unknown += theirs.unknown;
     }
 }

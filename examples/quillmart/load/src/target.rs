@@ -45,6 +45,20 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Keeps the calling thread on the `index`th of the cores that it may use. Only Linux can.
+pub fn pin(index: usize) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+        let (allowed, mut own) = (sched_getaffinity(None)?, CpuSet::new());
+        let core = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(index);
+        own.set(core.context("--pin needs a core for each thread")?);
+        Ok(sched_setaffinity(None, &own)?)
+    }
+    #[cfg(not(target_os = "linux"))]
+    anyhow::bail!("thread {index} cannot be pinned on this system")
+}
+
 pub fn address_of(url: &str) -> Result<SocketAddr> {
     let host = url.trim_start_matches("http://").trim_end_matches('/');
     let addresses = host.to_socket_addrs().with_context(|| format!("`{url}` is not like http://HOST:PORT"))?;

@@ -9,6 +9,8 @@ use httparse::Status;
 pub struct Response<'a> {
     pub status: u16,
     pub token: Option<&'a [u8]>,
+    /// In seconds.
+    pub retry_after: Option<u64>,
     pub body: Cow<'a, [u8]>,
     pub closes: bool,
 }
@@ -31,6 +33,7 @@ pub fn parse(bytes: &[u8]) -> io::Result<Option<Response<'_>>> {
     Ok(body.map(|body| Response {
         status: head.code.unwrap_or_default(),
         token: header("session-token"),
+        retry_after: header("retry-after").and_then(|value| str::from_utf8(value).ok()?.parse().ok()),
         body,
         closes: header("connection").is_some_and(|value| value.eq_ignore_ascii_case(b"close")),
     }))

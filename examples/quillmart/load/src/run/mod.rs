@@ -27,7 +27,7 @@ use crate::notebook::Notebook;
 use crate::shop::{AMPLE_STOCK, Cart, Contents, Item, Shop};
 use crate::spill::Spill;
 use crate::summary::{Conditions, Fault, Plan, Summary, Tally};
-use crate::target::{Cluster, Share, address_of};
+use crate::target::{Cluster, Share, address_of, pin};
 use crate::wire::Wire;
 use live::Live;
 pub use options::Options;
@@ -114,6 +114,7 @@ impl<'a> Run<'a> {
         let schedule = Schedule {
             rate: f64::from(options.rate) / f64::from(share.count * threads),
             surges: options.surges.clone(),
+            obedient: options.obedient,
             measured: options.warm_up * SECOND..(options.warm_up + options.seconds) * SECOND,
         };
         let (profile, stored) = (options.profile(), used..used);
@@ -241,6 +242,9 @@ impl<'a> Run<'a> {
     }
 
     fn work(&self, thread: u32, live: &Live, spill: &Spill) -> Result<Leftovers> {
+        if self.options.pin {
+            pin(thread as usize)?;
+        }
         let (first_new, hot) = (self.first_cart(Contents::Empty, thread), self.shop.hot_item(self.number));
         let shoppers = Shoppers::new(self.shop, self.profile, hot, self.stored_carts(thread), first_new);
         let connections =

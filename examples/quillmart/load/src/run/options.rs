@@ -35,6 +35,9 @@ pub struct Options {
     /// Multiply the rate for a while. May be repeated.
     #[arg(long = "surge", value_name = "FROM:SECONDS:FACTOR", help_heading = "Other traffic")]
     pub surges: Vec<Surge>,
+    /// After a 503, wait as long as `Retry-After` says. Otherwise clients come back after a second, whatever it says.
+    #[arg(long, help_heading = "Other traffic")]
+    pub obedient: bool,
     /// The units of the hot item at the start, for `flash` and `hot`.
     #[arg(long, default_value_t = AMPLE_STOCK, value_name = "UNITS", help_heading = "Other traffic")]
     pub hot_stock: u32,
@@ -57,6 +60,9 @@ pub struct Options {
     /// The most connections to open, over all threads and gateways.
     #[arg(long, default_value_t = 16_000, help_heading = "The generator")]
     pub connections: usize,
+    /// Give each thread a core, from the first that this process may use. Linux otherwise leaves two on one core at times.
+    #[arg(long, help_heading = "The generator")]
+    pub pin: bool,
     /// Keep the history in this folder, about 60 bytes a request. [default: a temporary one]
     #[arg(long, value_name = "DIR", help_heading = "The generator")]
     pub history: Option<PathBuf>,

@@ -32,6 +32,8 @@ const SHORTEST_SLEEP: Micros = 50;
 pub struct Schedule {
     pub rate: f64,
     pub surges: Vec<Surge>,
+    /// Whether a refused client waits as long as it is told to.
+    pub obedient: bool,
     pub measured: Range<Micros>,
 }
 
@@ -94,6 +96,8 @@ struct Answered {
     answer: Answer,
     token: Option<Box<str>>,
     silent: bool,
+    /// Before the next attempt, if there is one.
+    pause: Micros,
 }
 
 impl<'a> Worker<'a> {
@@ -172,9 +176,7 @@ impl<'a> Worker<'a> {
     }
 
     fn arrive(&mut self, scheduled: Micros, now: Micros) {
-        if self.schedule.measured.contains(&scheduled) {
-            self.leftovers.tally.lag.record(Some(now - scheduled));
-        }
+        self.leftovers.tally.note_lag(scheduled, now, &self.schedule.measured);
         let wish = self.shoppers.arrive(scheduled);
         if self.random.random_bool(DUPLICATED) {
             let copy = Wish { cart: wish.cart, op: wish.op.clone(), token: wish.token.clone(), session: None };
@@ -221,7 +223,8 @@ impl<'a> Worker<'a> {
             self.queue.pop_front();
             if timed_out {
                 let attempt = Attempt { request: key, number: self.requests[key].tries, sent: now, retry_at: now };
-                self.conclude(Answered { attempt, time: now, answer: Answer::Refused, token: None, silent: false });
+                let (answer, token) = (Answer::Refused, None);
+                self.conclude(Answered { attempt, time: now, answer, token, silent: false, pause: 0 });
             }
         }
         while let Some(&(_, key)) = self.delayed.first().filter(|(due, _)| *due <= now) {
@@ -277,16 +280,23 @@ impl<'a> Worker<'a> {
         self.pool.wait(timeout, |attempt, reply| {
             let (time, wish) = (self.client.clock.now(), &self.requests[attempt.request].wish);
             let answer = self.client.wire.decode(wish.cart, &wish.op, &reply);
+            // An attempt that merely failed is sent elsewhere at once.
+            let pause = match &reply {
+                Reply::Http(response) if answer == Answer::Refused => {
+                    response.retry_after.filter(|_| self.schedule.obedient).unwrap_or(1) * SECOND
+                }
+                _ => 0,
+            };
             let (token, silent) = match reply {
                 Reply::Http(response) => (response.token.map(|token| String::from_utf8_lossy(token).into()), false),
                 Reply::Unsent | Reply::Lost => (None, true),
             };
-            answers.push(Answered { attempt, time, answer, token, silent });
+            answers.push(Answered { attempt, time, answer, token, silent, pause });
         })?;
         Ok(())
     }
 
-    fn conclude(&mut self, Answered { attempt, time, answer, token, silent }: Answered) {
+    fn conclude(&mut self, Answered { attempt, time, answer, token, silent, pause }: Answered) {
         let (key, request) = (attempt.request, &mut self.requests[attempt.request]);
         request.pending -= 1;
         request.maybe_stored |= answer == Answer::Unknown && !request.wish.op.is_read();
@@ -310,9 +320,7 @@ impl<'a> Worker<'a> {
             self.shoppers.resume(cart, session, token.clone());
         }
         if retry {
-            // After a 503 a client honours `Retry-After`; an attempt that merely failed is sent elsewhere at once.
-            let refused = event.answer == Answer::Refused && !silent && attempt.sent < attempt.retry_at;
-            self.delay(key, time + if refused { SECOND } else { 0 });
+            self.delay(key, time + pause);
         } else if request.pending == 0 {
             self.requests.remove(key);
         }
