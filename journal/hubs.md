@@ -19,7 +19,7 @@ gateway, and about 2√N for a hub. Of the other ways, none was built or measure
 | Hubs inside the node | It already survives loss, repeats and reordering, which is all that a hub can do to it. |
 
 The price is machines that serve nothing (5% of 600), three times the bytes between shards, and waiting: at 4 ms a view's
-median is 13 ms, a stock read's 25 and a checkout's 65, where without hubs the view took under 1 ms. So the wait for a hub
+median is 13 ms, a stock read's 25 and a checkout's 65, where without hubs a view takes 1 or 2. So the wait for a hub
 (`hub_batch_ms`) is apart from the node's own turn (`batch_ms`), and a checkout's many hops inside shards do not pay it.
 
 A parcel's header is 4 to 9 bytes, and there is one checksum for each frame. A hub copies a parcel into the next link's
@@ -43,17 +43,26 @@ with every history checked. No request was refused or unknown in these faults, a
 
 | For 5 to 8 s | Worst second's p99, all requests (usually 27 ms) | Dials a second, whole cluster |
 | --- | --- | --- |
-| a hub killed | under 50 ms | 140 |
+| a hub killed | under 100 ms | 140 |
 | a hub paused | 422 ms | 5 |
 | a hub cut off | 221 ms | 150 |
 | every hub cut off | 840 ms, then 5 ms on direct links | 1,400 |
 | the hubs cut off from each other only | 1,065 ms | 600 |
 | a hub, and one replica of ten shards | 819 ms | 600 |
 
-Within 2 s of healing, all but 0.3% of the packets went through the hubs again. One run was overloaded by accident: other work
+Within 2 s of healing, all but 0.4% of the packets went through the hubs again. One run was overloaded by accident: other work
 left it under 3 cores, and the median reached 5 s. The nodes made one dial, and no detour.
 
-Connections, counting both ends, fell from 2,598 to 294.
+The same nodes at 30,000 requests a second, over 12 s, with and without the hubs. Packets and CPU include the hubs':
+
+| | connections, both ends | packets a request | bytes | CPU, µs | view p50, ms | checkout p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| no hubs | 2,588 | 5.4 | 770 | 258 | 2.4 | 12 |
+| 9 hubs | 308 | 2.4 | 1,110 | 185 | 14.5 | 74 |
+
+With hubs the packets hardly follow the load: 61,000 a second at 10,000 requests, and 75,000 at 30,000. The hubs together used
+0.38 of a core to forward 140,000 parcels a second, and 0.22 or more for 52,000. When the cores were starved (two runs, which
+we discard), both layouts made 2 to 2.7 packets a request, because a process that waits for a core batches by accident.
 
 ## Dials
 A node used to start an attempt every 100 ms for each peer that it could not reach, each living a second, which is how three
