@@ -33,7 +33,7 @@ impl Gateway {
 
     /// Hands the node the requests that have come, and returns their weight in bytes.
     pub fn receive(&mut self, now: Time, registry: &Registry, node: &mut Node) -> usize {
-        let mut requests = 0;
+        let (mut requests, retry_within) = (0, self.server.retry_within(now));
         self.server.receive(now, registry, &mut |caller, request| {
             let reads = matches!(request.method, "GET" | "HEAD");
             match (request.target.split_once('?').map_or(request.target, |(path, _)| path), self.openapi) {
@@ -41,7 +41,9 @@ impl Gateway {
                 ("/openapi.json", Some(openapi)) if reads => Some(Response::json(200, openapi.as_bytes())),
                 _ if caller.late => {
                     self.shed += 1;
-                    Some(Response::problem(503, "refused", OVERLOADED))
+                    let mut refusal = Response::problem(503, "refused", OVERLOADED);
+                    refusal.retry_after = 1 + self.shed % retry_within;
+                    Some(refusal)
                 }
                 _ => {
                     requests += 1;

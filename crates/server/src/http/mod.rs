@@ -24,6 +24,8 @@ use connection::{Buffers, Connection};
 use queue::Queue;
 pub use response::Response;
 
+/// A flood of new connections must leave time for serving.
+const ACCEPTS_PER_TURN: usize = 128;
 /// Finding the idle connections takes a look at all of them.
 const SEARCH_EVERY: Time = 10 * MILLISECOND;
 
@@ -131,6 +133,11 @@ impl Server {
         self.queue.admitted(now, admitted);
     }
 
+    /// Over how many seconds the clients that are refused now should come back.
+    pub fn retry_within(&self, now: Time) -> u64 {
+        self.queue.retry_within(now)
+    }
+
     pub fn respond(&mut self, now: Time, id: RequestId, response: &Response) {
         let slot = id as u32 as usize;
         if let Some(connection) = self.connections.get_mut(slot).filter(|connection| connection.caller.id == id) {
@@ -144,7 +151,10 @@ impl Server {
 
     fn accept(&mut self, now: Time, registry: &Registry) {
         let most = self.limits.connections;
-        while self.may_accept && (self.connections.len() < most || self.close_idlest(now)) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            if !self.may_accept || self.connections.len() >= most && !self.close_idlest(now) {
+                break;
+            }
             match self.listener.accept() {
                 Ok((stream, address)) => {
                     let late = self.connections.len() >= most - most / 8 && !self.close_idlest(now);

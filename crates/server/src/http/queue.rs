@@ -1,24 +1,34 @@
 //! Admission: which of the connections that have something to say are heard now, and which are turned away.
 //!
 //! A request that has not been read costs nothing, so that is where the excess waits. Work that has begun then always
-//! goes first, and the queues further in stay short. Once the wait is too long the newest are served, as their clients
-//! are still listening, and the oldest are refused. Refusing costs half as much as serving, so that is rationed too.
+//! goes first, and the queues further in stay short. A queue that a stall left behind is served in order. One that
+//! *stands* means overload: then the newest are served, and whatever has waited at all is refused.
+//!
+//! Refusing a request four times costs more than serving it. So clients are told to come back over a long time, and
+//! if they come back at once all the same, few more are refused.
 
 use std::collections::VecDeque;
 
 use becalm_node::{MILLISECOND, SECOND, Time};
 
 /// Between two looks at the answers that have come.
-const PER_TURN: usize = 512;
+const PER_TURN: usize = 256;
 /// At most this many requests are unanswered and younger than [`YOUNG`]. Older ones wait for something other than
 /// a core, such as an outside call or a shard that is down, and must not hold up the rest.
-const WINDOW: usize = 2048;
+const WINDOW: usize = 512;
 const YOUNG: Time = 50 * MILLISECOND;
-/// A refused client waits a second before it tries again, so a short stall is better sat out.
-const PATIENCE: Time = 200 * MILLISECOND;
-const REFUSALS_PER_MILLISECOND: u64 = 16;
-/// After this long a request is refused whatever the ration, to be answered in time.
+/// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
+const STANDING: Time = 500 * MILLISECOND;
+/// An overload is over when nobody has had to be refused for this long.
+const CALM: Time = 200 * MILLISECOND;
+/// How long a request may wait during an overload, and at any time.
+const PATIENCE: Time = 10 * MILLISECOND;
 const LONGEST_WAIT: Time = SECOND;
+/// Refusals for each four requests served; and the same once that has not shortened the queue for [`FUTILE`].
+const RATION: usize = 10;
+const LEAN_RATION: usize = 1;
+const FUTILE: Time = 2 * SECOND;
+const LONGEST_RETRY_AFTER: Time = 60 * SECOND;
 
 #[derive(Default)]
 pub struct Queue {
@@ -28,6 +38,16 @@ pub struct Queue {
     turns: VecDeque<(Time, usize)>,
     young: usize,
     last_turn: Time,
+    /// Since when every turn has left someone waiting for longer than [`PATIENCE`].
+    behind_since: Option<Time>,
+    peak_wait: Time,
+    overload: Option<Overload>,
+}
+
+#[derive(Clone, Copy)]
+struct Overload {
+    since: Time,
+    last_refusal: Time,
 }
 
 impl Queue {
@@ -41,17 +61,36 @@ impl Queue {
             self.turns.pop_front();
             self.young -= unanswered;
         }
-        let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
-        let (late, overdue) = (waited(PATIENCE), waited(LONGEST_WAIT));
-        let room = WINDOW.saturating_sub(self.young).min(PER_TURN).min(self.waiting.len());
-        let ration = (now / MILLISECOND - self.last_turn / MILLISECOND).min(10) * REFUSALS_PER_MILLISECOND;
         self.last_turn = now;
+        let behind_for = self.behind_since.map_or(0, |since| now - since);
+        let wait = self.waiting.front().map_or(0, |&(since, _)| now - since);
+        self.peak_wait = if behind_for == 0 { wait } else { self.peak_wait.max(wait) };
+        // A queue that is down to half of its peak gets twice as long.
+        let stands = behind_for * wait > STANDING * self.peak_wait;
+        let begins = stands.then_some(Overload { since: now, last_refusal: now });
+        self.overload = self.overload.filter(|overload| now < overload.last_refusal + CALM).or(begins);
 
-        let first = if late > 0 { self.waiting.len() - room } else { 0 };
+        let room = WINDOW.saturating_sub(self.young).min(PER_TURN).min(self.waiting.len());
+        let first = if self.overload.is_some() { self.waiting.len() - room } else { 0 };
         let mut turn: Vec<_> = self.waiting.drain(first..first + room).map(|(_, slot)| (slot, false)).collect();
-        let refused = late.min(ration as usize).max(overdue).min(self.waiting.len());
+
+        let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
+        let (late, mut refused) = (waited(PATIENCE), waited(LONGEST_WAIT));
+        if let Some(overload) = self.overload.as_mut().filter(|_| late > 0) {
+            let ration = if behind_for > FUTILE { LEAN_RATION } else { RATION };
+            refused = refused.max(late.min(room * ration / 4));
+            overload.last_refusal = now;
+        }
+        self.behind_since = (late > refused).then(|| self.behind_since.unwrap_or(now));
         turn.extend(self.waiting.drain(..refused).map(|(_, slot)| (slot, true)));
         turn
+    }
+
+    /// Over how many seconds those refused now should come back: ten times as long as the overload has lasted, so that
+    /// what was put off adds little to the traffic after it.
+    pub fn retry_within(&self, now: Time) -> u64 {
+        self.overload.map_or(0, |overload| 10 * (now - overload.since + STANDING)).clamp(SECOND, LONGEST_RETRY_AFTER)
+            / SECOND
     }
 
     /// This many of the turn's requests were not answered at once.
@@ -84,42 +123,68 @@ impl Queue {
 mod tests {
     use super::*;
 
-    /// Offers `rate` requests each millisecond for 3 s, to a service that answers `capacity` of them in order. Returns
-    /// how many were served and refused in the last second, and the longest that one of those waited.
-    fn offer(rate: usize, capacity: usize) -> (usize, usize, [Time; 2]) {
-        let (mut queue, mut inside) = (Queue::default(), VecDeque::new());
-        let (mut counts, mut longest) = ([0; 2], [0; 2]);
-        for now in (0..3 * SECOND).step_by(MILLISECOND as usize) {
-            inside.drain(..capacity.min(inside.len())).for_each(|admitted| queue.answered(admitted));
+    #[derive(Debug, Default, PartialEq)]
+    struct Fates {
+        count: usize,
+        longest_wait: Time,
+        first: Option<Time>,
+    }
+
+    /// Offers `rate` requests each millisecond for 4 s, to a service that answers in order, as many as `capacity` says
+    /// for that time. Returns the served and the refused; their number and wait are those of the last second.
+    fn offer(rate: usize, capacity: impl Fn(Time) -> usize) -> [Fates; 2] {
+        let (mut queue, mut inside, mut fates) = (Queue::default(), VecDeque::new(), <[Fates; 2]>::default());
+        for now in (0..4 * SECOND).step_by(MILLISECOND as usize) {
+            inside.drain(..capacity(now).min(inside.len())).for_each(|admitted| queue.answered(admitted));
             (0..rate).for_each(|_| queue.push(now, now as usize));
             for (arrived, late) in queue.take(now) {
                 if !late {
                     queue.admitted(now, 1);
                     inside.push_back(now);
                 }
-                if now >= 2 * SECOND {
-                    counts[usize::from(late)] += 1;
-                    longest[usize::from(late)] = longest[usize::from(late)].max(now - arrived as Time);
+                let fates = &mut fates[usize::from(late)];
+                fates.first.get_or_insert(now);
+                if now >= 3 * SECOND {
+                    fates.count += 1;
+                    fates.longest_wait = fates.longest_wait.max(now - arrived as Time);
                 }
             }
         }
-        (counts[0], counts[1], longest)
+        fates
     }
 
     #[test]
     fn what_can_be_served_does_not_wait() {
-        assert_eq!(offer(100, 100), (100_000, 0, [0, 0]));
+        let [served, refused] = offer(100, |_| 100);
+        assert_eq!((served.count, served.longest_wait, refused.first), (100_000, 0, None));
     }
 
     #[test]
-    fn the_excess_is_refused_in_time_and_the_rest_is_served_fresh() {
-        let (served, refused, [served_wait, refused_wait]) = offer(110, 100);
-        assert!(served == 100_000 && refused > 0 && served_wait <= PATIENCE && refused_wait < LONGEST_WAIT);
-        assert_eq!(offer(250, 100), (100_000, 150_000, [0, LONGEST_WAIT + MILLISECOND]));
+    fn a_stall_is_sat_out() {
+        let [served, refused] = offer(30, |now| if now < 200 * MILLISECOND { 0 } else { 45 });
+        assert_eq!((served.count, served.longest_wait, refused.first), (30_000, 0, None));
+    }
+
+    #[test]
+    fn the_excess_is_refused_early_and_the_rest_is_served_fresh() {
+        for rate in [110, 250] {
+            let [served, refused] = offer(rate, |_| 100);
+            assert_eq!((served.count, served.longest_wait), (100_000, 0));
+            assert_eq!((refused.count, refused.longest_wait), ((rate - 100) * 1000, PATIENCE + MILLISECOND));
+            assert!(refused.first.unwrap() < SECOND * 3 / 4);
+        }
+    }
+
+    #[test]
+    fn what_the_ration_leaves_is_still_refused_in_time() {
+        let [served, refused] = offer(900, |_| 100);
+        assert_eq!((served.count, served.longest_wait), (100_000, 0));
+        assert_eq!(refused.longest_wait, LONGEST_WAIT + MILLISECOND);
     }
 
     #[test]
     fn requests_that_hang_do_not_hold_up_others() {
-        assert_eq!(offer(30, 0), (30_000, 0, [0, 0]));
+        let [served, refused] = offer(10, |_| 0);
+        assert_eq!((served.count, served.longest_wait, refused.first), (10_000, 0, None));
     }
 }

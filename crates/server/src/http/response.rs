@@ -9,6 +9,8 @@ use super::parse::Manner;
 #[derive(Debug)]
 pub struct Response<'a> {
     pub status: u16,
+    /// In seconds, for a 503.
+    pub retry_after: u64,
     content_type: &'static str,
     body: Cow<'a, [u8]>,
 }
@@ -17,11 +19,16 @@ impl<'a> Response<'a> {
     /// Unless the status is 2xx, `body` is a problem document.
     pub fn json(status: u16, body: impl Into<Cow<'a, [u8]>>) -> Response<'a> {
         let content_type = if (200..300).contains(&status) { "application/json" } else { "application/problem+json" };
-        Response { status, content_type, body: body.into() }
+        Response { status, retry_after: 1, content_type, body: body.into() }
     }
 
     pub fn text(body: String) -> Response<'a> {
-        Response { status: 200, content_type: "text/plain; version=0.0.4", body: body.into_bytes().into() }
+        Response {
+            status: 200,
+            retry_after: 1,
+            content_type: "text/plain; version=0.0.4",
+            body: body.into_bytes().into(),
+        }
     }
 
     /// `detail` needs no escaping.
@@ -44,7 +51,9 @@ impl<'a> Response<'a> {
             put(&["Content-Length: ", itoa::Buffer::new().format(self.body.len()), "\r\n"]);
         }
         match status {
-            StatusCode::SERVICE_UNAVAILABLE => put(&["Retry-After: 1\r\n"]),
+            StatusCode::SERVICE_UNAVAILABLE => {
+                put(&["Retry-After: ", itoa::Buffer::new().format(self.retry_after), "\r\n"])
+            }
             StatusCode::UNAUTHORIZED => put(&["WWW-Authenticate: Bearer\r\n"]),
             _ => {}
         }
