@@ -115,6 +115,15 @@ impl<'a> FactsRef<'a> {
         std::iter::from_fn(move || take_fact(&mut rest))
     }
 
+    /// Each fact by itself.
+    pub(crate) fn singly(self) -> impl Iterator<Item = FactsRef<'a>> {
+        let mut rest = self.0;
+        std::iter::from_fn(move || {
+            let from = rest;
+            take_fact(&mut rest).map(|_| FactsRef(&from[..from.len() - rest.len()]))
+        })
+    }
+
     pub fn covers(self, other: FactsRef) -> bool {
         self.0 == other.0 || other.beyond(self).next().is_none()
     }

@@ -43,6 +43,8 @@ pub struct Tuning {
     pub retained_bytes: usize,
     /// Replicas compare `2^bucket_bits` digests. All replicas of a shard must agree on it, for good. 1 to 24.
     pub bucket_bits: u32,
+    /// From this size a key's facts are indexed, and digested one by one. Replicas must agree on this too, for good.
+    pub large_bytes: usize,
     /// The size that bulk transfers aim for, in each packet.
     pub chunk_bytes: usize,
     /// With this many shards in a role, a caller has too little for each to fill a packet. It then asks one replica to
@@ -60,6 +62,7 @@ impl Default for Tuning {
             log_bytes: 256 << 20,
             retained_bytes: 64 << 20,
             bucket_bits: 18,
+            large_bytes: 2048,
             chunk_bytes: 256 << 10,
             relay_from_shards: 4,
             max_requests: 50_000,

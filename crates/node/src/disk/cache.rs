@@ -113,6 +113,17 @@ impl Cache {
         }
     }
 
+    /// Replaces a part of a value that has just been got. The allocator rounds sizes up, so the rest seldom moves.
+    pub fn splice(&mut self, key: &[u8], part: Range<usize>, bytes: &[u8]) {
+        let (hash, at) = (hash_of(key), self.young.table_of(hash_of(key)));
+        let item = self.young.tables[at].find_mut(spread(hash), |item| item.is(hash, key)).expect("it was just got");
+        self.young.bytes = self.young.bytes + bytes.len() - part.len();
+        let mut data = std::mem::take(&mut item.data).into_vec();
+        data.reserve_exact(bytes.len().saturating_sub(part.len()));
+        data.splice(key.len() + part.start..key.len() + part.end, bytes.iter().copied());
+        (item.data, item.changed) = (data.into(), true);
+    }
+
     /// The entries of whole buckets from the start of the range, up to about `budget` bytes; and the bucket after them.
     pub fn scan(&self, space: Space, buckets: Range<u32>, budget: usize) -> (Entries, u32) {
         let (keys, mut end, mut size) = (self.keys, buckets.end, 0);

@@ -49,7 +49,13 @@ impl Keys {
     }
 
     pub fn digest(self, key: &[u8], value: &[u8]) -> u64 {
-        if value.is_empty() { 0 } else { xxh3_64_with_seed(value, xxh3_64_with_seed(key, self.seed)) }
+        self.digester(key)(value)
+    }
+
+    /// [`Keys::digest`], for many values under one key.
+    pub fn digester(self, key: &[u8]) -> impl Fn(&[u8]) -> u64 + use<> {
+        let seed = xxh3_64_with_seed(key, self.seed);
+        move |value| if value.is_empty() { 0 } else { xxh3_64_with_seed(value, seed) }
     }
 
     pub fn bucket_bits(self) -> u32 {

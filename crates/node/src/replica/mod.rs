@@ -3,16 +3,18 @@
 mod catch_up;
 mod cell;
 mod forward;
+mod large;
 mod repair;
 
 pub use catch_up::CatchUp;
 use cell::Cell;
 pub use forward::Forwarder;
+use large::{Index, Place};
 pub use repair::Repair;
 
 use crate::disk::key::{Space, split};
 use crate::disk::{Disk, Meta, Record};
-use crate::env::Env;
+use crate::env::{Env, HashMap};
 use crate::probe::{Bug, mark, planted};
 use crate::wire::{Entries, FromReplica, KeyRef, Message, Phase, Tag, ToReplica};
 use crate::{Bytes, FactsRef, NodeId, RuleFn, TableId, TableKind};
@@ -22,6 +24,9 @@ pub struct Replica {
     digests: Vec<u64>,
     pub repair: Repair,
     pub forwarder: Forwarder,
+    /// For large cells that have taken single facts since the last checkpoint, and so are in the cache.
+    indexes: HashMap<Vec<u8>, Index>,
+    large_bytes: usize,
     scratch: Vec<u8>,
 }
 
@@ -46,15 +51,17 @@ impl Replica {
             None => vec![0; disk.keys.buckets() as usize],
         };
         assert_eq!(digests.len(), disk.keys.buckets() as usize, "the number of buckets cannot be changed");
-        let repair = Repair::new(env, &digests);
-        Replica { digests, repair, forwarder: Forwarder::recover(env, disk, rules), scratch: Vec::new() }
+        let (repair, forwarder) = (Repair::new(env, &digests), Forwarder::recover(env, disk, rules));
+        let (indexes, large_bytes) = (env.new_map(), env.config.tuning.large_bytes);
+        Replica { digests, repair, forwarder, indexes, large_bytes, scratch: Vec::new() }
     }
 
     pub fn replay(&mut self, disk: &mut Disk, key: &[u8], phase: Phase, facts: FactsRef, note: &[u8]) {
         self.absorb(disk, key, Cell { phase, note, facts }, Source::Log);
     }
 
-    pub fn checkpoint(&self) -> [(Bytes, Bytes); 2] {
+    pub fn checkpoint(&mut self) -> [(Bytes, Bytes); 2] {
+        self.indexes.clear();
         let digests = Bytes(self.digests.iter().flat_map(|digest| digest.to_le_bytes()).collect());
         [Meta::Digests.entry(&digests), self.forwarder.checkpoint()]
     }
@@ -136,6 +143,10 @@ impl Replica {
             return Absorbed::Unchanged;
         }
         let phase = cell.phase.max(incoming.phase);
+        let large = large::is_large(stored, self.large_bytes);
+        if large && phase == cell.phase && incoming.facts.singly().next() == Some(incoming.facts) {
+            return self.absorb_one(disk, key, incoming.facts, source);
+        }
         let takes_facts = cell.phase.is_open()
             || phase.is_open()
             || phase == Phase::SEALED
@@ -155,10 +166,11 @@ impl Replica {
         }
         let unchanged = phase == cell.phase && Cell::stored(&self.scratch).facts == cell.facts;
         if !unchanged {
-            let bucket = keys.bucket(key);
-            let difference = keys.digest(key, &self.scratch).wrapping_sub(keys.digest(key, stored));
-            self.digests[bucket as usize] = self.digests[bucket as usize].wrapping_add(difference);
-            self.repair.changed(bucket);
+            let digests = [stored, &self.scratch].map(|cell| large::digest(keys, key, cell, self.large_bytes));
+            self.redigest(keys.bucket(key), digests);
+            if large {
+                self.indexes.remove(key);
+            }
             self.forwarder.changed(key, cell.facts, source == Source::Log);
             disk.cache.put(key, &self.scratch);
             if source != Source::Log {
@@ -170,6 +182,44 @@ impl Replica {
             (_, true) => Absorbed::Unchanged,
             _ => Absorbed::Changed,
         }
+    }
+
+    /// The same for one fact and a large, open cell, which is changed where it lies.
+    fn absorb_one(&mut self, disk: &mut Disk, key: &[u8], fact: FactsRef, source: Source) -> Absorbed {
+        let keys = disk.keys;
+        let stored = disk.cache.get(key);
+        let index = self.indexes.entry_ref(key).or_insert_with(|| Index::of(stored));
+        let Some(Place::Instead(replaced)) = fact.iter().next().map(|fact| index.place(stored, fact)) else {
+            return Absorbed::Unchanged;
+        };
+        if replaced.is_empty() && matches!(source, Source::Client { limit } if index.facts() >= limit) {
+            return Absorbed::Full;
+        }
+        mark("merged into a large cell");
+        let (part, Cell { phase, facts, .. }) = (index.bytes_of(&replaced), Cell::stored(stored));
+        index.replace(replaced, fact.bytes().len());
+        self.forwarder.changed(key, facts, source == Source::Log);
+        let stays_large = stored.len() - part.len() + fact.bytes().len() >= self.large_bytes;
+        let mut digests = match stays_large {
+            true => [&stored[part.clone()], fact.bytes()].map(keys.digester(key)),
+            false => [large::digest(keys, key, stored, self.large_bytes), 0],
+        };
+        disk.cache.splice(key, part, fact.bytes());
+        if !stays_large {
+            digests[1] = keys.digest(key, disk.cache.get(key));
+            self.indexes.remove(key);
+        }
+        self.redigest(keys.bucket(key), digests);
+        if source != Source::Log {
+            disk.log(&Record::Lattice { key, phase, facts: fact, note: &[] });
+        }
+        Absorbed::Changed
+    }
+
+    fn redigest(&mut self, bucket: u32, [before, after]: [u64; 2]) {
+        let digest = &mut self.digests[bucket as usize];
+        *digest = digest.wrapping_sub(before).wrapping_add(after);
+        self.repair.changed(bucket);
     }
 
     pub fn digest(&self) -> u64 {

@@ -142,7 +142,7 @@ fn climate(random: &mut Random) -> Climate {
 
 fn tuning(random: &mut Random) -> Tuning {
     let usual = Tuning::default();
-    Tuning {
+    let drawn = Tuning {
         cache_bytes: random.pick(&[0, 600, 6000, usual.cache_bytes]),
         log_bytes: random.pick(&[200, 3000, usual.log_bytes]),
         retained_bytes: random.pick(&[0, 500, usual.retained_bytes]),
@@ -151,7 +151,9 @@ fn tuning(random: &mut Random) -> Tuning {
         max_requests: if random.chance(0.05) { 3 } else { usual.max_requests },
         max_workflows: if random.chance(0.05) { 2 } else { usual.max_workflows },
         relay_from_shards: random.pick(&[1, usual.relay_from_shards]),
-    }
+        ..usual
+    };
+    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), ..drawn }
 }
 
 fn layout(random: &mut Random, variant: &Variant, options: &Options) -> (Layout, Vec<NodeId>) {
