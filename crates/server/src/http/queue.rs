@@ -5,7 +5,7 @@
 //! *stands* means overload: then the newest are served, and whatever has waited at all is refused.
 //!
 //! Refusing a request four times costs more than serving it. So clients are told to come back over a long time, and
-//! if they come back at once all the same, few more are refused.
+//! if they come back at once all the same, no more are refused than must be.
 
 use std::collections::VecDeque;
 
@@ -24,9 +24,8 @@ const CALM: Time = 200 * MILLISECOND;
 /// How long a request may wait during an overload, and at any time.
 const PATIENCE: Time = 10 * MILLISECOND;
 const LONGEST_WAIT: Time = SECOND;
-/// Refusals for each four requests served; and the same once that has not shortened the queue for [`FUTILE`].
-const RATION: usize = 10;
-const LEAN_RATION: usize = 1;
+/// Early refusals for each two requests served, until they have failed to clear the queue for [`FUTILE`].
+const RATION: usize = 5;
 const FUTILE: Time = 2 * SECOND;
 const LONGEST_RETRY_AFTER: Time = 60 * SECOND;
 
@@ -77,8 +76,8 @@ impl Queue {
         let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
         let (late, mut refused) = (waited(PATIENCE), waited(LONGEST_WAIT));
         if let Some(overload) = self.overload.as_mut().filter(|_| late > 0) {
-            let ration = if behind_for > FUTILE { LEAN_RATION } else { RATION };
-            refused = refused.max(late.min(room * ration / 4));
+            let ration = if behind_for > FUTILE { 0 } else { RATION };
+            refused = refused.max(late.min(room * ration / 2));
             overload.last_refusal = now;
         }
         self.behind_since = (late > refused).then(|| self.behind_since.unwrap_or(now));
