@@ -16,7 +16,7 @@ const PER_TURN: usize = 256;
 /// At most this many requests are unanswered and younger than [`YOUNG`]. Older ones wait for something other than
 /// a core, such as an outside call or a shard that is down, and must not hold up the rest.
 const WINDOW: usize = 512;
-const YOUNG: Time = 50 * MILLISECOND;
+const YOUNG: Time = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
 const STANDING: Time = 500 * MILLISECOND;
 /// An overload is over when nobody has had to be refused for this long.
@@ -183,7 +183,7 @@ mod tests {
 
     #[test]
     fn requests_that_hang_do_not_hold_up_others() {
-        let [served, refused] = offer(10, |_| 0);
-        assert_eq!((served.count, served.longest_wait, refused.first), (10_000, 0, None));
+        let [served, refused] = offer(19, |_| 0);
+        assert_eq!((served.count, served.longest_wait, refused.first), (19_000, 0, None));
     }
 }
