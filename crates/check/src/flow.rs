@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{
     Arm, Clause, End, Expr, Flow, Key, Op, Outcome, PathPart, Request, Span, StateId, StateKind, Step, StepId, VarId,
+    entry_keys,
 };
 use becalm_syntax::Diagnostic;
 
 use crate::growth::{Shape, Trend};
 use crate::holds::HoldState;
-use crate::merge::entry_keys;
 use crate::misuse::{Need, Origin, OriginKind};
 use crate::order::{Branch, Workflow};
 use crate::values::{Inputs, Snapshot};
-use crate::{Bound, Checker, Determinism, Order, StreamType, walk};
+use crate::{Bound, Checker, Determinism, Order, StreamType};
 
 /// What is known at one point of one path.
 #[derive(Clone)]
@@ -106,7 +106,7 @@ impl<'a> Checker<'a> {
                 self.require_fixed_clauses(clauses, Need::Amount);
                 self.require_fixed(amount, Need::Amount);
                 self.coordinated(step, key, path);
-                let inputs = self.values.inputs(clauses.iter().map(walk::input).chain([amount, &key.value]));
+                let inputs = self.values.inputs(clauses.iter().map(Clause::input).chain([amount, &key.value]));
                 self.results([*name], inputs)
             }
             Op::Fold { key, before, after, update, .. } => {
@@ -159,7 +159,7 @@ impl<'a> Checker<'a> {
             self.misuse(keys, culprit, Need::Key);
         }
         self.uncoordinated(key);
-        let mut inputs = self.values.inputs(clauses.iter().map(walk::input).chain([&key.value]));
+        let mut inputs = self.values.inputs(clauses.iter().map(Clause::input).chain([&key.value]));
 
         if let Some(lattice) = lattice {
             let value = Shape::of_lattice(lattice, name);
@@ -187,7 +187,7 @@ impl<'a> Checker<'a> {
                 .hint("merge what is waited for into a `Flag` or a `Max`, and wait on that");
             return self.errors.push(error);
         }
-        for variable in walk::variables(until).into_iter().filter(|variable| *variable != name) {
+        for variable in until.variables().filter(|variable| *variable != name) {
             self.misuse(self.values.growth.variable(variable).worst(), until.span, Need::ThresholdOperand);
         }
         match self.values.growth.shape(until).rank(until.span).tested(until.span) {

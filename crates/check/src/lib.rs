@@ -13,7 +13,6 @@ mod order;
 mod rules;
 mod stream;
 mod values;
-mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,31 +1,19 @@
 //! What may be merged: only facts that no later fact, and no retry, would take back.
 
-use becalm_ir::{BinaryOp, Expr, ExprKind, Lattice, Merge, PathPart, Program, Span, StateKind, Step};
+use becalm_ir::{BinaryOp, Clause, Expr, ExprKind, Lattice, Merge, Program, Span, StateKind, Step, entry_keys};
 use becalm_syntax::Diagnostic;
 
+use crate::Checker;
 use crate::flow::Path;
 use crate::growth::Trend;
 use crate::holds::Fate;
 use crate::misuse::Need;
 use crate::values::{Inputs, Snapshot};
-use crate::{Checker, walk};
-
-/// The keys of the maps that a path goes through.
-pub fn entry_keys(path: &[PathPart]) -> impl Iterator<Item = &Expr> {
-    path.iter().filter_map(|part| match part {
-        PathPart::Entry(key) => Some(key),
-        PathPart::Field(_) => None,
-    })
-}
 
 /// The lattice at the end of a merge's path. Adding to a `Bounded` is like adding to a counter.
 pub fn target<'a>(program: &'a Program, merge: &Merge) -> &'a Lattice {
     let StateKind::Lattice { lattice, .. } = &program.states[merge.state].kind else { return &Lattice::Counter };
-    merge.path.iter().fold(lattice, |lattice, part| match (lattice, part) {
-        (Lattice::Record(fields), PathPart::Field(index)) => &fields[*index].1,
-        (Lattice::Map(_, value), _) => value,
-        _ => lattice,
-    })
+    merge.path.iter().fold(lattice, Lattice::descend)
 }
 
 /// What says where a fact goes and which fact it is, apart from its value.
@@ -40,7 +28,7 @@ impl<'a> Checker<'a> {
             None => (path.request, "a client may send this any number of times"),
         };
         self.monotone(merge, step.span, duplicates);
-        let operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(walk::input));
+        let operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let inputs = self.values.inputs(operands);
 
         let by_data = inputs.snapshots.iter().map(|snapshot| (*snapshot, None));

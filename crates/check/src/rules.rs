@@ -10,11 +10,11 @@ use becalm_ir::{
 };
 use becalm_syntax::Diagnostic;
 
+use crate::Checker;
 use crate::growth::Shape;
 use crate::merge::{address, target};
 use crate::misuse::{Origin, OriginKind};
 use crate::values::Inputs;
-use crate::{Checker, walk};
 
 /// For each state, the states that its rules merge into.
 pub struct Feeds(Vec<BTreeSet<StateId>>);
@@ -112,8 +112,8 @@ impl Inventions {
 
     fn bind(&mut self, clauses: &[Clause]) {
         for clause in clauses {
-            if let Some(invention) = self.first_in(walk::input(clause)) {
-                self.variables.extend(walk::bound(clause).into_iter().map(|name| (name, invention)));
+            if let Some(invention) = self.first_in(clause.input()) {
+                self.variables.extend(clause.bound().into_iter().map(|name| (name, invention)));
             }
         }
     }
@@ -139,7 +139,7 @@ impl Inventions {
             _ => None,
         };
         // What is computed from constants alone is one more constant.
-        here.filter(|_| !walk::variables(expr).is_empty())
-            .or_else(|| walk::children(expr).into_iter().find_map(|child| self.first_in(child)))
+        here.filter(|_| expr.variables().next().is_some())
+            .or_else(|| expr.children().into_iter().find_map(|child| self.first_in(child)))
     }
 }

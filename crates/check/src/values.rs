@@ -6,7 +6,6 @@ use std::collections::{BTreeSet, HashMap};
 use becalm_ir::{Clause, Expr, ExprKind, Pattern, Program, Span, StateId, VarId};
 
 use crate::growth::{Growth, Loss, Shape, Trend};
-use crate::walk;
 
 /// A marked read or a seal: one moment's view of a state, which the next moment may contradict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,10 +103,10 @@ impl<'a> Values<'a> {
         for clause in clauses {
             let trend = all.join(self.growth.clauses(std::slice::from_ref(clause)));
             if trend != all {
-                (all, culprit) = (trend, Some(walk::input(clause).span));
+                (all, culprit) = (trend, Some(clause.input().span));
             }
-            for name in walk::bound(clause) {
-                self.snapshots[name] = self.snapshots(walk::input(clause));
+            for name in clause.bound() {
+                self.snapshots[name] = self.snapshots(clause.input());
             }
             if let Clause::Let(name, value) = clause {
                 self.remember(*name, value);
@@ -127,7 +126,7 @@ impl<'a> Values<'a> {
     }
 
     pub fn snapshots(&self, expr: &Expr) -> BTreeSet<Snapshot> {
-        walk::variables(expr).into_iter().flat_map(|variable| &self.snapshots[variable]).copied().collect()
+        expr.variables().flat_map(|variable| &self.snapshots[variable]).copied().collect()
     }
 
     pub fn inputs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Inputs {
@@ -166,7 +165,7 @@ impl<'a> Values<'a> {
             | ExprKind::TallyOf(..) => format!("{:p}", expr),
             other => format!("{:?}", std::mem::discriminant(other)),
         };
-        let parts = walk::children(expr).into_iter().map(|child| self.number(child)).collect();
+        let parts = expr.children().into_iter().map(|child| self.number(child)).collect();
         let next = self.numbers.len();
         *self.numbers.entry((head, parts)).or_insert(next)
     }

@@ -5,7 +5,6 @@ use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::Emitter;
-use crate::merge::descend;
 use crate::print::number;
 use crate::scope::Kind;
 
@@ -114,11 +113,11 @@ impl Emitter<'_> {
         match part {
             PathPart::Field(index) => {
                 let field = &self.types.named(&lattice.value_type()).members[*index];
-                self.identify(quote!(#place.#field), descend(lattice, part), rest, each)
+                self.identify(quote!(#place.#field), lattice.descend(part), rest, each)
             }
             PathPart::Entry(key) => {
                 let (key, entry) = (self.borrowed(key), self.temporary("entry"));
-                let inner = self.identify(quote!(#entry), descend(lattice, part), rest, each);
+                let inner = self.identify(quote!(#entry), lattice.descend(part), rest, each);
                 quote!(if let Some(#entry) = #place.get(#key) { #inner })
             }
         }

@@ -50,7 +50,7 @@ impl Emitter<'_> {
                     quote!(.entry(#key))
                 }
             });
-            lattice = descend(lattice, part);
+            lattice = lattice.descend(part);
         }
         let value = match lattice {
             Lattice::Flag | Lattice::Counter => self.owned(&merge.value),
@@ -95,13 +95,5 @@ impl Emitter<'_> {
         let part = &mut self.parts[host];
         part.items.extend([heading, item]);
         part.rules.push(quote!((#table, #function)));
-    }
-}
-
-pub fn descend<'l>(lattice: &'l Lattice, part: &PathPart) -> &'l Lattice {
-    match (lattice, part) {
-        (Lattice::Record(fields), PathPart::Field(index)) => &fields[*index].1,
-        (Lattice::Map(_, value), PathPart::Entry(_)) => value,
-        _ => unreachable!("a path fits its lattice"),
     }
 }

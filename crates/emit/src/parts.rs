@@ -8,7 +8,7 @@ use crate::Emitter;
 use crate::names::Case;
 use crate::print::{number, option};
 use crate::scope::Kind;
-use crate::walk::{self, Rest};
+use crate::walk::Rest;
 
 /// A role's functions, and the entries for them in its `PROGRAM`.
 #[derive(Default)]
@@ -147,7 +147,7 @@ impl Emitter<'_> {
         after: VarId,
         update: &Expr,
     ) -> TokenStream {
-        let (free, name) = (self.in_scope(walk::variables(update)), self.globals.states[state].clone());
+        let (free, name) = (self.in_scope(update.variables().collect()), self.globals.states[state].clone());
         let (function, heading) =
             (self.types.names.claim(&format!("fold {name}"), Case::Snake), self.heading(step.span));
         let item = self.function_scope(false, |this| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Debug};
 
-use becalm_ir::{Clause, Expr, ExprKind, Flow, Key, Lattice, Merge, Op, Outcome, Program, StateKind, Step};
+use becalm_ir::{Expr, ExprKind, Flow, Key, Lattice, Merge, Op, Outcome, Program, StateKind, Step};
 
 /// For each kind of thing and each thing of that kind, the number of programs that have it.
 #[derive(Debug, Default)]
@@ -101,14 +101,9 @@ impl Uses {
     fn merge(&mut self, merge: &Merge) {
         self.note("mechanisms", "merge");
         self.expr(&merge.value);
-        self.clauses(&merge.clauses);
-    }
-
-    fn clauses(&mut self, clauses: &[Clause]) {
-        for clause in clauses {
-            let (Clause::Each(_, of) | Clause::EachEntry(_, _, of) | Clause::If(of) | Clause::Let(_, of)) = clause;
+        for clause in &merge.clauses {
             self.note("clauses", clause);
-            self.expr(of);
+            self.expr(clause.input());
         }
     }
 
@@ -120,16 +115,8 @@ impl Uses {
             other => self.note("expressions", other),
         }
         if let ListOf(_, clauses) | MapOf(_, _, clauses) | TallyOf(_, _, clauses) = &expr.kind {
-            self.clauses(clauses);
+            clauses.iter().for_each(|clause| self.note("clauses", clause));
         }
-        let children: Vec<&Expr> = match &expr.kind {
-            Bool(_) | Int(_) | Text(_) | Var(_) | Setting(_) | Variant(_, None) => Vec::new(),
-            Format(all) | Record(all) | List(all) | Call(_, all) | Builtin(_, all) => all.iter().collect(),
-            Field(a, _) | Variant(_, Some(a)) | Not(a) | Negate(a) | ListOf(a, _) => vec![a],
-            Binary(_, a, b) | Let(_, a, b) | MapOf(a, b, _) | TallyOf(a, b, _) => vec![a, b],
-            If(a, b, c) => vec![a, b, c],
-            Match(subject, arms) => arms.iter().map(|(_, arm)| arm).chain([&**subject]).collect(),
-        };
-        children.into_iter().for_each(|child| self.expr(child));
+        expr.children().into_iter().for_each(|child| self.expr(child));
     }
 }

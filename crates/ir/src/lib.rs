@@ -6,10 +6,12 @@
 mod expr;
 mod flow;
 mod types;
+mod walk;
 
 pub use expr::*;
 pub use flow::*;
 pub use types::*;
+pub use walk::entry_keys;
 
 pub type SettingId = usize;
 pub type EnumId = usize;

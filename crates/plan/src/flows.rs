@@ -37,7 +37,7 @@ impl Planner<'_> {
             Segment::Param(param) => format!("/{{{}}}", self.program.variables[*param].name),
         };
         let path: String = request.path.iter().map(segment).collect();
-        let method = format!("{:?}", request.method).to_uppercase();
+        let method = request.method.name();
         let ty = StreamType::of_request(self.program, request);
         let mut flow = Flow {
             name: request.name.clone(),

@@ -1,6 +1,6 @@
 //! Which role holds each state and runs each piece of code.
 
-use becalm_ir::{Flow, Op, Program, StateId, StateKind, Step, StepId};
+use becalm_ir::{Op, Program, StateId, StateKind, StepId};
 use serde::Serialize;
 
 use crate::Role;
@@ -34,7 +34,7 @@ pub fn placement(program: &Program) -> Vec<Placement> {
         roles[state.role].states.push(id);
         roles[state.role].consensus |= !matches!(state.kind, StateKind::Lattice { .. });
     }
-    for step in program.requests.iter().flat_map(|request| steps(&request.flow)) {
+    for step in program.requests.iter().flat_map(|request| request.flow.all_steps()) {
         match step.op {
             Op::Once { role, .. } => {
                 roles[role].workflows.push(step.id);
@@ -48,16 +48,6 @@ pub fn placement(program: &Program) -> Vec<Placement> {
         roles[program.states[rule.state].role].rules.push(rule.id);
     }
     roles
-}
-
-/// Every step of a flow, those of its arms included.
-pub(crate) fn steps(flow: &Flow) -> Vec<&Step> {
-    let mut all = Vec::new();
-    for step in &flow.steps {
-        all.push(step);
-        all.extend(step.arms.iter().flat_map(|arm| steps(&arm.flow)));
-    }
-    all
 }
 
 pub(crate) fn roles(program: &Program, source: &Source) -> Vec<Role> {
@@ -83,7 +73,7 @@ fn duties(program: &Program, placement: &Placement, source: &Source) -> Vec<Stri
         duties.push(format!("holds {}, {kind}", state.name));
     }
     for request in &program.requests {
-        for step in steps(&request.flow) {
+        for step in request.flow.all_steps() {
             let line = source.line(step.span);
             if placement.workflows.contains(&step.id) {
                 duties.push(format!("runs {} from line {line} on", request.name));

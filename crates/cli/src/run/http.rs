@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES};
-use becalm_ir::{Flow, Op};
+use becalm_ir::Op;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
 use hyper::server::conn::http1;
@@ -51,7 +51,8 @@ async fn respond(
         Err(answer) => answer,
         Ok(routed) => {
             let flow = &events.context.program.requests[routed.request].flow;
-            let patience = if has_once(flow) { PATIENCE_WITH_ONCE } else { PATIENCE };
+            let has_once = flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
+            let patience = if has_once { PATIENCE_WITH_ONCE } else { PATIENCE };
             // As a task of its own, the event outlives both this wait and the connection.
             match timeout(patience, tokio::spawn(events.run(routed))).await {
                 Ok(Ok(answer)) => answer,
@@ -73,8 +74,4 @@ async fn read_body(mut body: Incoming) -> hyper::Result<Vec<u8>> {
         }
     }
     Ok(kept)
-}
-
-fn has_once(flow: &Flow) -> bool {
-    flow.steps.iter().any(|step| matches!(step.op, Op::Once { .. }) || step.arms.iter().any(|arm| has_once(&arm.flow)))
 }

@@ -1,0 +1,77 @@
+//! The parts of expressions and flows, for the stages that treat most kinds of them alike.
+
+use crate::{Clause, Expr, ExprKind, Flow, Lattice, PathPart, Step, VarId};
+
+impl Expr {
+    pub fn children(&self) -> Vec<&Expr> {
+        use ExprKind::*;
+        match &self.kind {
+            Bool(_) | Int(_) | Text(_) | Var(_) | Setting(_) | Variant(_, None) => Vec::new(),
+            Field(inner, _) | Not(inner) | Negate(inner) | Variant(_, Some(inner)) => vec![inner],
+            Format(parts) | Record(parts) | List(parts) | Call(_, parts) | Builtin(_, parts) => parts.iter().collect(),
+            Binary(_, left, right) | Let(_, left, right) => vec![left, right],
+            If(condition, then, otherwise) => vec![condition, then, otherwise],
+            Match(value, arms) => std::iter::once(&**value).chain(arms.iter().map(|(_, arm)| arm)).collect(),
+            ListOf(item, clauses) => clauses.iter().map(Clause::input).chain([&**item]).collect(),
+            MapOf(key, value, clauses) | TallyOf(key, value, clauses) => {
+                clauses.iter().map(Clause::input).chain([&**key, &**value]).collect()
+            }
+        }
+    }
+
+    /// This expression, and all that are inside it.
+    pub fn subexpressions(&self) -> impl Iterator<Item = &Expr> {
+        let mut pending = vec![self];
+        std::iter::from_fn(move || pending.pop().inspect(|expr| pending.extend(expr.children())))
+    }
+
+    /// Every use of a variable, whether or not it is bound inside this expression.
+    pub fn variables(&self) -> impl Iterator<Item = VarId> {
+        self.subexpressions().filter_map(|expr| if let ExprKind::Var(id) = expr.kind { Some(id) } else { None })
+    }
+}
+
+impl Clause {
+    /// The expression that it evaluates.
+    pub fn input(&self) -> &Expr {
+        let (Clause::Each(_, expr) | Clause::EachEntry(_, _, expr) | Clause::If(expr) | Clause::Let(_, expr)) = self;
+        expr
+    }
+
+    /// The variables that it binds.
+    pub fn bound(&self) -> Vec<VarId> {
+        match *self {
+            Clause::Each(name, _) | Clause::Let(name, _) => vec![name],
+            Clause::EachEntry(key, value, _) => vec![key, value],
+            Clause::If(_) => Vec::new(),
+        }
+    }
+}
+
+impl Flow {
+    /// In the order of their ids, those of its arms included.
+    pub fn all_steps(&self) -> Vec<&Step> {
+        let mut all = Vec::new();
+        for step in &self.steps {
+            all.push(step);
+            all.extend(step.arms.iter().flat_map(|arm| arm.flow.all_steps()));
+        }
+        all
+    }
+}
+
+/// The keys of the maps that a path goes through.
+pub fn entry_keys(path: &[PathPart]) -> impl Iterator<Item = &Expr> {
+    path.iter().filter_map(|part| if let PathPart::Entry(key) = part { Some(key) } else { None })
+}
+
+impl Lattice {
+    /// The lattice that one part of a path leads to.
+    pub fn descend(&self, part: &PathPart) -> &Lattice {
+        match (self, part) {
+            (Lattice::Record(fields), PathPart::Field(index)) => &fields[*index].1,
+            (Lattice::Map(_, value), PathPart::Entry(_)) => value,
+            _ => unreachable!("a path fits its lattice"),
+        }
+    }
+}
