@@ -180,9 +180,16 @@ class World:
         return all(any(sound(state, *pair) for pair in combinations(shard, 2))
                    for state in self.during(start, end) for shard in self.shards[role])
 
+    def touched(self, start, end):
+        return {node for state in self.during(start, end)
+                for node in state["down"] + state["unsure"] + sum(state["cuts"], [])}
+
     def untouched(self, role, start, end):
-        return not any(self.roles[node] == role for state in self.during(start, end)
-                       for node in state["down"] + state["unsure"] + sum(state["cuts"], []))
+        return not any(self.roles[node] == role for node in self.touched(start, end))
+
+    def had_quiet_spell(self, start, end):
+        return any(state["name"] == "calm" and min(end, state["to"]) - max(start, state["from"]) >= RECOVERY
+                   for state in self.during(start, end))
 
 
 class History:

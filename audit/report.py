@@ -74,8 +74,9 @@ def doctor(folder, pool, honest):
 def report(folder, with_doctor):
     """The exit status: 1 for anything wrong, else 2 for timed findings, else 0."""
     timeline = json.loads((folder / "timeline.json").read_text())
-    # A pool ends its workers with SIGTERM. The handler that they would inherit does not run while they wait for a lock.
-    with Pool(8, signal.signal, (signal.SIGTERM, signal.SIG_DFL)) as pool:
+    # A pool ends its workers with SIGTERM. One that inherited a handler could miss it, and never end.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    with Pool(8) as pool:
         results = pool.starmap(check_record, [(folder, path.stem) for path in sorted(folder.glob("w*.jsonl"))])
         findings = [finding for result in results for finding in result[0]]
         (folder / "findings.jsonl").write_text("".join(json.dumps(f._asdict()) + "\n" for f in findings))

@@ -36,18 +36,22 @@ def deadlines(history):
 def may_hold(history, checkout, a):
     """Whether the contract lets this checkout be in the way of this request."""
     world = history.world
-    if checkout.start > a["t1"] or (checkout.end < a["t0"] and world.calm(checkout.start, checkout.end)):
+    late = min(a["t1"], a["t0"] + 1 + history.own_delay(a["t0"], a["t1"]))
+    if checkout.start > late or (checkout.end < a["t0"] and world.calm(checkout.start, checkout.end)):
         return False
     if not world.quorate("checkout", a["t0"] - 10, a["t1"]):
         # A hold may outlast its answer until its replicas have had a quiet spell.
-        return checkout.end > a["t0"] or not world.untouched("checkout", checkout.start, checkout.end + 10)
+        return checkout.end > a["t0"] or not (world.untouched("checkout", checkout.start, checkout.end + 10)
+                                              or world.had_quiet_spell(checkout.end, a["t0"]))
     if checkout.end < a["t0"]:
         return checkout.start > a["t0"] - 10 or checkout.end > a["t0"] - 1
     # Any attempt may be the one that got through, and one sent to a paused gateway gets through late.
-    if any(a["t0"] - 10 < attempt["t0"] < a["t1"] for attempt in checkout.live):
-        return True
-    if not world.untouched("gateway", a["t0"] - 10, a["t1"]):
-        return True
+    # But a call to the provider shows that one had got through by then.
+    if not any(call["t"] < a["t0"] - 10 for call in checkout.calls):
+        failing = world.touched(a["t0"] - 10, a["t1"])
+        if any(attempt["t0"] < late and (attempt["t0"] > a["t0"] - 10 or attempt["gateway"] in failing)
+               for attempt in checkout.live):
+            return True
     last = checkout.calls[-1] if checkout.calls else None
     return bool(last) and (last["event"] != "told" or last["t"] > a["t0"] - 1)
 

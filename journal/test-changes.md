@@ -92,3 +92,13 @@ later. But "new fact, full key" is judged loosely:
 
 With 2, 3 and 4 closed, `crates/sim-tests/tests/examples.rs` passes, with its 1,000 seeds of Quillmart. 1 and 5 were not
 tried: the first needs to know what each replica holds.
+
+### Both have been narrowed
+By someone other than that reviewer. Each now excuses a subset of what it did; no limit, workload or seed was touched.
+
+- **`may_hold`**, all four gaps. Only a fault of a gateway that the checkout used counts. Once the provider has been called,
+  a retry no longer restarts the 10 s. An answered checkout is not excused after 5 calm seconds. A checkout that began over
+  1 s after the write excuses nothing. One `audit/run` (seed 1, 764,896 attempts) had no finding of either kind.
+- **`world/limits.rs`**, gaps 2 to 5, and part of 1: a slot that was answered `full` no longer counts towards the limit, but
+  one whose merge is unanswered does, since it may have landed. For 5, the stuck and those at thresholds must fill the shard
+  by themselves. 10,000 seeds of Quillmart (710 use the excuse) and 4,000 of oddments (224) pass.
