@@ -44,3 +44,18 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 | **A double charge:** a call begun on a clock that was hours fast was retried for those hours too long, after a change of leader or a restart. | It is [timed on every replica's clock](clocks.md), and none goes back. |
 | Two lost disks or anchors in one shard stopped its group for good. | An operator can [refound](coming-back.md#when-two-are-lost) it. |
 | A key or a snapshot's base over 64 MiB fitted no packet, so a replaced replica never caught up. | A packet may be as long as its frame can say, 4 GiB. On real processes with an 80 MB key, an empty replica was still catching up after 25 s before, and took 0.3 s after; with an 80 MB base, 0.9 s. Such a key is still slow, and took 1.4 GiB of memory. |
+
+## Found by reading the compiler, and by running the tools
+| What could go wrong | Fix |
+| --- | --- |
+| **A client could steer an outside call.** A parameter went into a service's address as it was, so `../x` sent the call and its token to another path, and a space made a call that could never be sent. | Texts in the path and query are percent-encoded. |
+| A service that answers 204 could never settle a call, since an empty body is not JSON. | It counts as `{}`. |
+| A setting's range was checked by `run` and `up`, but not by a node reading a cluster file. | Each setting carries its own check. |
+| A key made from a global fold, such as the next ticket number, was rejected as a constant. | A fold's result depends on the event. |
+| An `Ordered` state whose initial value is a fault, such as `1 / 0`, passed `check` and then panicked `becalm run`. | It is an error. |
+| `becalm lsp` exited with an error when Neovim asked for hints between `shutdown` and `exit`. | It answers until `exit`. |
+| The TextMate grammar ended an expression in a text at the first `}`, and both grammars took a match arm's `first` for a step. | Mended. |
+| `audit/run` could hang at its end: pool workers inherited a handler for SIGTERM. A loop of pools hung at the third. Resetting the handler in each worker still hung, at the 1,174th. | It is reset before the fork. |
+
+Six programs written to be awkward (values of no bytes, roles called `Std` and `Core`, a workflow of 240 steps, types 30
+deep, no roles, no requests) then passed 200 seeds each.

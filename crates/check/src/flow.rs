@@ -112,7 +112,8 @@ impl<'a> Checker<'a> {
             Op::Fold { key, before, after, update, .. } => {
                 self.coordinated(step, key, path);
                 self.require_fixed(update, Need::Update);
-                let inputs = self.values.inputs([&key.value, update]);
+                // Each event finds what the one before it left, so even `before + 1` differs from event to event.
+                let inputs = Inputs { event: true, ..self.values.inputs([&key.value, update]) };
                 self.results([*before, *after], inputs)
             }
             Op::Call { args, name, .. } => {

@@ -1,7 +1,7 @@
 //! `becalm cluster`: writes a cluster file, and prints where each node is.
 
 use crate::load::load;
-use crate::up::{count, pair};
+use crate::up::{count, pairs};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, SettingValue, Size};
 use becalm_ir::{Program, Type};
@@ -96,11 +96,7 @@ pub fn run(args: Args) -> Result<()> {
 fn settings(args: &Args, program: &Program) -> Result<BTreeMap<String, SettingValue>> {
     let mut settings = BTreeMap::new();
     let mut add = |given: &[String], value: fn(String) -> SettingValue| {
-        // Not left to clap, which would quote a malformed secret.
-        let pairs = given.iter().map(|it| pair(it).context("a setting is given as NAME=..."));
-        pairs
-            .collect::<Result<Vec<_>>>()
-            .map(|pairs| settings.extend(pairs.into_iter().map(|(name, it)| (name, value(it)))))
+        pairs(given).map(|pairs| settings.extend(pairs.into_iter().map(|(name, it)| (name, value(it)))))
     };
     add(&args.values, SettingValue::Text)?;
     add(&args.files, |file| SettingValue::File { file: file.into() })?;

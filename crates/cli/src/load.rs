@@ -1,7 +1,8 @@
 //! From a path on the command line to a checked program.
 
 use anyhow::{Context, Result, anyhow, bail};
-use becalm_ir::Program;
+use becalm_interpret::Scope;
+use becalm_ir::{Program, StateKind};
 use becalm_syntax::{Diagnostic, Style, render};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
@@ -23,7 +24,22 @@ pub fn load(path: &Path) -> Result<Loaded> {
     let source = Source::read(path)?;
     let program = becalm_resolve::resolve(&source.text).map_err(|errors| source.reject(&errors))?;
     let checked = becalm_check::check(&program).map_err(|errors| source.reject(&errors))?;
-    Ok(Loaded { source, program, checked })
+    match faulty_initial_values(&program) {
+        errors if errors.is_empty() => Ok(Loaded { source, program, checked }),
+        errors => Err(source.reject(&errors)),
+    }
+}
+
+/// Only running them can tell, so the checker does not. They use no variable and no setting.
+fn faulty_initial_values(program: &Program) -> Vec<Diagnostic> {
+    let mut scope = Scope::new(becalm_interpret::Context { program, settings: &[] });
+    let faulty = program.states.iter().filter_map(|state| match &state.kind {
+        StateKind::Ordered { initial, .. } => scope.eval(initial).is_err().then_some(initial.span),
+        _ => None,
+    });
+    faulty
+        .map(|span| Diagnostic::new("this initial value is a fault", span, "it overflows, or divides by zero"))
+        .collect()
 }
 
 impl Loaded {

@@ -22,7 +22,7 @@ pub fn run(Args { name: folder }: Args) -> anyhow::Result<()> {
     let shown = folder.display();
     fs::create_dir(&folder).with_context(|| format!("cannot make the folder {shown}"))?;
     fs::write(folder.join(format!("{name}.calm")), PROGRAM)?;
-    fs::write(folder.join(".gitignore"), ".becalm/\ndist/\n")?;
+    fs::write(folder.join(".gitignore"), ".becalm/\n")?;
     println!(
         "Made {shown}/{name}.calm. Next:
 

@@ -26,15 +26,19 @@ pub struct Args {
 }
 
 pub fn run(Args { build, listen, settings, nodes, memory }: Args) -> Result<()> {
-    // Not left to clap, which would quote a malformed secret.
-    let settings = settings.iter().map(|it| pair(it).context("--set takes NAME=VALUE")).collect::<Result<_>>()?;
+    let settings = pairs(&settings)?;
     let loaded = load(&build.path)?;
     let folder = loaded.source.path.with_file_name(".");
     let options = becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, memory };
     becalm_launch::up(loaded.to_emit(), &options)
 }
 
-pub fn pair(text: &str) -> Option<(String, String)> {
+/// Not left to clap, which would quote a malformed secret.
+pub fn pairs(settings: &[String]) -> Result<Vec<(String, String)>> {
+    settings.iter().map(|it| pair(it).context("a setting is given as NAME=VALUE")).collect()
+}
+
+fn pair(text: &str) -> Option<(String, String)> {
     text.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned()))
 }
 

@@ -45,3 +45,11 @@ fn fmt_writes_only_when_asked_and_only_what_parses() {
         assert_eq!(fs::read_to_string(&file).unwrap(), after);
     }
 }
+
+#[test]
+fn an_initial_value_must_not_be_a_fault() {
+    let home = tempfile::tempdir().unwrap();
+    let program = "role R by k: Int, replicas 3\nstate share at R: Ordered<Int> = 60 / 0\n";
+    fs::write(home.path().join("a.calm"), program).unwrap();
+    assert!(becalm(home.path(), "check .").unwrap_err().contains("this initial value is a fault"));
+}

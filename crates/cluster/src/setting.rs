@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use becalm_node::{Setting, SettingKind};
+use becalm_node::Setting;
 use serde::{Deserialize, Serialize};
 
 use crate::{Cluster, Error};
@@ -24,7 +24,7 @@ pub enum SettingValue {
 }
 
 impl Cluster {
-    /// The value of each of the program's settings, checked against its kind.
+    /// The value of each of the program's settings, checked against its type.
     pub fn resolve_settings(&self, declared: &[Setting]) -> Result<Vec<String>, Error> {
         if let Some(name) = self.settings.keys().find(|name| !declared.iter().any(|setting| setting.name == *name)) {
             return Err(Error::UnknownSetting(name.clone()));
@@ -40,12 +40,7 @@ impl Cluster {
             Some(value) => value.read()?,
             None => setting.default.ok_or("has no default, so the cluster file must give it")?.into(),
         };
-        match setting.kind {
-            SettingKind::Int if value.parse::<i64>().is_err() => Err("must be a whole number".into()),
-            SettingKind::Bool if value.parse::<bool>().is_err() => Err("must be `true` or `false`".into()),
-            SettingKind::Secret if value.is_empty() => Err("is a secret, and must not be empty".into()),
-            _ => Ok(value),
-        }
+        (setting.check)(&value).map(|()| value)
     }
 }
 

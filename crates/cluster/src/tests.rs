@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use becalm_node::{Setting, SettingKind};
+use becalm_node::Setting;
 
 use crate::*;
 
@@ -71,13 +71,19 @@ fn mistakes_are_refused() {
 #[test]
 fn settings_are_checked_and_never_quoted() {
     let declared = [
-        Setting { name: "limit", kind: SettingKind::Int, default: Some("3") },
-        Setting { name: "key", kind: SettingKind::Secret, default: None },
+        Setting {
+            name: "limit",
+            check: |value| value.parse::<u8>().map(drop).map_err(|_| "must be small".into()),
+            default: Some("3"),
+        },
+        Setting { name: "key", check: |_| Ok(()), default: None },
     ];
     let mut cluster = three();
     assert!(cluster.resolve_settings(&declared).unwrap_err().to_string().contains("`key` has no default"));
     cluster.settings.insert("key".into(), SettingValue::Text("hunter2".into()));
     assert_eq!(cluster.resolve_settings(&declared).unwrap(), ["3", "hunter2"]);
+    cluster.settings.insert("limit".into(), SettingValue::Int(300));
+    assert!(cluster.resolve_settings(&declared).unwrap_err().to_string().contains("`limit` must be small"));
     assert!(!format!("{cluster:?}").contains("hunter2"));
     assert!(!Cluster::parse("[settings]\nkey = \"hunter2").unwrap_err().to_string().contains("hunter2"));
 }

@@ -106,16 +106,11 @@ fn parse_word(shape: &Shape, name: &str, encoded: &str, out: &mut Vec<u8>) -> Re
         (plain, "") => Cow::Borrowed(plain),
         _ => percent_decode_str(encoded).decode_utf8().map_err(|_| format!("`{name}` is not UTF-8."))?,
     };
-    let admitted = match shape {
-        Shape::Option(inner) => {
-            true.encode(out);
-            return parse_word(inner, name, encoded, out);
-        }
-        Shape::Int { .. } => word.parse().ok().and_then(|n| shape.admit_int(n, out)),
-        Shape::Bool => word.parse().ok().map(|value: bool| value.encode(out)),
-        _ => shape.admit_str(&word, out),
-    };
-    admitted.ok_or_else(|| format!("`{name}` must be {shape}."))
+    if let Shape::Option(inner) = shape {
+        true.encode(out);
+        return parse_word(inner, name, encoded, out);
+    }
+    shape.admit_word(&word, out).ok_or_else(|| format!("`{name}` must be {shape}."))
 }
 
 /// The time taken tells nothing of the token but its length. An empty token admits nobody.

@@ -11,9 +11,10 @@ pub trait Answer: Sized {
     fn of(response: (u16, &[u8])) -> Option<Self>;
 }
 
-/// The body of a response, if it has this status and shape, which must be the shape of `T`.
+/// The body of a response, if it has this status and shape, which must be the shape of `T`. An empty body, as of a
+/// 204, counts as `{}`.
 pub fn parse_response<T: Value>((given, body): (u16, &[u8]), status: u16, shape: &Shape) -> Option<T> {
-    (given == status).then(|| parse_json(shape, body))?
+    (given == status).then(|| parse_json(shape, if body.is_empty() { b"{}" } else { body }))?
 }
 
 /// Where and how to make one call.
@@ -51,6 +52,14 @@ impl Service<'_> {
 pub struct Form(Vec<u8>);
 
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+impl Text {
+    /// As one segment of a path, or one value of a query, whatever is in it.
+    pub fn escaped(&self) -> Text {
+        let reserved = if self.as_bytes().iter().all(|&byte| byte == b'.') { NON_ALPHANUMERIC } else { RESERVED };
+        Text::from(percent_encode(self.as_bytes(), reserved).to_string().as_str())
+    }
+}
 
 impl Form {
     pub fn field(mut self, name: &str, value: &impl Show) -> Form {

@@ -34,6 +34,7 @@ impl Alphabet {
 impl Shape {
     pub const INT: Shape = Shape::int(i64::MIN, i64::MAX);
     pub const TEXT: Shape = Shape::text(0, usize::MAX);
+    pub const SECRET: Shape = Shape::text(1, usize::MAX);
 
     pub const fn int(min: i64, max: i64) -> Shape {
         Shape::Int { min, max }
@@ -55,6 +56,21 @@ impl Shape {
             ranges = rest;
         }
         Shape::Text { min, max, alphabet: Some(Alphabet(allowed)) }
+    }
+
+    /// For the value of a setting.
+    pub fn check_word(&self, word: &str) -> Result<(), String> {
+        self.admit_word(word, &mut Vec::new()).ok_or_else(|| format!("must be {self}"))
+    }
+
+    /// Appends the encoding of the value that this word stands for, if it fits. A text has no quotes here.
+    #[inline]
+    pub(crate) fn admit_word(&self, word: &str, out: &mut Vec<u8>) -> Option<()> {
+        match self {
+            Shape::Int { .. } => word.parse().ok().and_then(|n| self.admit_int(n, out)),
+            Shape::Bool => word.parse().ok().map(|value: bool| value.encode(out)),
+            _ => self.admit_str(word, out),
+        }
     }
 
     /// Appends the encoding of the value that this number stands for, if it fits.
@@ -89,6 +105,7 @@ impl fmt::Display for Shape {
             Shape::Int { min: i64::MIN, max: i64::MAX } => write!(f, "a whole number that fits in 64 bits"),
             Shape::Int { min, max } => write!(f, "a whole number from {min} to {max}"),
             Shape::Text { min: 0, max: usize::MAX, alphabet: None } => write!(f, "a string"),
+            Shape::Text { min: 1, max: usize::MAX, alphabet: None } => write!(f, "a string that is not empty"),
             Shape::Text { min, max, alphabet: None } => write!(f, "a string of {min} to {max} bytes"),
             Shape::Text { min, max, alphabet: Some(alphabet) } => {
                 write!(f, "a string of {min} to {max} characters from {alphabet}")

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
-use becalm_data::{Decoder, List, Map, Set, Slot, Slots, Text, Value, record, variants};
+use becalm_data::{Decoder, List, Map, Set, Shape, Slot, Slots, Text, Value, record, variants};
 use becalm_node::Facts;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -131,4 +131,24 @@ proptest! {
     fn slots_read_back_as_the_lattice_that_was_meant(merges in vec((text(), 0..5_i64, int()), 0..30)) {
         check_lattice(merges);
     }
+}
+
+#[test]
+fn a_text_in_an_address_is_one_segment() {
+    for (text, escaped) in [("a.b-c", "a.b-c"), ("../x y&é", "..%2Fx%20y%26%C3%A9"), ("..", "%2E%2E")] {
+        assert_eq!(Text::from(text).escaped().to_string(), escaped);
+    }
+}
+
+#[test]
+fn an_empty_response_is_an_empty_record() {
+    static SHAPE: Shape = Shape::Map(&Shape::TEXT, &Shape::INT);
+    assert!(becalm_data::parse_response::<Map<Text, i64>>((204, b""), 204, &SHAPE).is_some());
+}
+
+#[test]
+fn a_setting_is_held_to_its_range() {
+    assert_eq!(Shape::int(1, 9).check_word("9"), Ok(()));
+    assert_eq!(Shape::int(1, 9).check_word("10").unwrap_err(), "must be a whole number from 1 to 9");
+    assert!(Shape::SECRET.check_word("").is_err());
 }

@@ -229,6 +229,7 @@ impl<'a> Emitter<'a> {
             (Builtin::Min, _) => quote!(least()),
             (Builtin::Set, _) => quote!(set()),
             (Builtin::Sorted, _) => quote!(sorted()),
+            (Builtin::Escaped, _) => quote!(escaped()),
             (Builtin::Keys, _) => quote!(keys()),
             (Builtin::Values, _) => quote!(values()),
             (Builtin::Get, _) => {

@@ -21,11 +21,11 @@ impl<'a> Emitter<'a> {
         items
     }
 
-    fn schema(&self) -> TokenStream {
+    fn schema(&mut self) -> TokenStream {
         let (name, program) = (self.source.name, self.program);
         let fingerprint = format!("{:#018x}", fingerprint::of(program, &self.events));
         let fingerprint: Literal = fingerprint.parse().expect("hexadecimal is a literal");
-        let settings = program.settings.iter().map(setting);
+        let settings: Vec<_> = program.settings.iter().map(|setting| self.declared_setting(setting)).collect();
         let roles = program.roles.iter().enumerate().map(|(id, role)| {
             let (name, coordinated, replicas) = (&role.name, self.placement[id].consensus, number(role.replicas));
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
@@ -51,6 +51,12 @@ impl<'a> Emitter<'a> {
                 tables: &[#(#tables),*],
             };
         }
+    }
+
+    fn declared_setting(&mut self, Setting { name, ty, default, .. }: &Setting) -> TokenStream {
+        let shape = if *ty == Type::Secret { quote!(Shape::SECRET) } else { self.types.shape(ty) };
+        let default = option(default.as_ref());
+        quote!(Setting { name: #name, check: |value| #shape.check_word(value), default: #default })
     }
 
     fn state(&mut self, id: StateId) -> TokenStream {
@@ -194,15 +200,4 @@ impl<'a> Emitter<'a> {
             if let Some(#it) = becalm_data::parse_response::<#rust>(response, #status, &const { #shape }) { #accept }
         }
     }
-}
-
-fn setting(Setting { name, ty, default, .. }: &Setting) -> TokenStream {
-    let kind = match ty {
-        Type::Int(_) => quote!(Int),
-        Type::Bool => quote!(Bool),
-        Type::Secret => quote!(Secret),
-        _ => quote!(Text),
-    };
-    let default = option(default.as_ref());
-    quote!(Setting { name: #name, kind: SettingKind::#kind, default: #default })
 }

@@ -34,7 +34,7 @@ impl OutsideCall {
 
     /// The first of the service's answers that fits a response. With none, the call must be sent again.
     pub fn outcome(&self, context: Context, status: u16, body: &[u8]) -> Option<Outcome> {
-        let json = serde_json::from_slice(body).ok()?;
+        let json = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).ok()?;
         let answers = &context.program.services[self.service].answers;
         answers.iter().filter(|answer| answer.status == status).find_map(|answer| {
             let body = Value::from_json(&json, &context.program.variables[answer.body].ty, context.program).ok()?;

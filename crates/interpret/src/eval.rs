@@ -129,8 +129,7 @@ impl<'p> Scope<'p> {
     /// Goes on for as long as the visitor succeeds.
     pub(crate) fn visit(&mut self, clauses: &[Clause], visitor: &mut Visitor<'_, 'p>) -> Result<(), Fault> {
         let Some((clause, rest)) = clauses.split_first() else { return visitor(Ok(self)) };
-        let (Clause::Each(_, expr) | Clause::EachEntry(_, _, expr) | Clause::If(expr) | Clause::Let(_, expr)) = clause;
-        let value = match self.eval(expr) {
+        let value = match self.eval(clause.input()) {
             Ok(value) => value,
             Err(fault) => return visitor(Err(fault)),
         };
@@ -227,6 +226,13 @@ fn builtin(which: Builtin, args: &[Value], result: &Type) -> Result<Value, Fault
         (Builtin::Tail, [Value::List(items), Value::Int(wanted)]) => {
             let kept = (*wanted).clamp(0, items.len() as i64) as usize;
             Value::List(items[items.len() - kept..].to_vec())
+        }
+        (Builtin::Escaped, [Value::Text(text)]) => {
+            let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-._~".contains(&byte);
+            let only_dots = text.trim_matches('.').is_empty();
+            let spell =
+                |byte| if is_plain(byte) && !only_dots { char::from(byte).into() } else { format!("%{byte:02X}") };
+            Value::Text(text.bytes().map(spell).collect())
         }
         (Builtin::Empty, []) => match result {
             Type::Map(..) => Value::Map(BTreeMap::new()),

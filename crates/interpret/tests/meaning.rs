@@ -2,7 +2,7 @@
 
 mod support;
 
-use becalm_interpret::{HttpRequest, MAX_BODY_BYTES, Value};
+use becalm_interpret::{Action, HttpRequest, MAX_BODY_BYTES, Next, Value};
 use support::{Machine, load};
 
 fn operators() -> Machine {
@@ -160,4 +160,23 @@ fn a_close_gives_only_what_its_manifest_names() {
             ("GET /manifest/0/3", "waiting"),
         ],
     );
+}
+
+#[test]
+fn a_client_cannot_steer_a_call_and_an_empty_response_can_settle_it() {
+    let context = load(
+        r#"role User by user: Text, replicas 3
+        service forget(host: Text, user: Text) = DELETE "http://{host}/users/{user}?why={user}" {
+          json {} retry for 1 day answer 204 gone: {}
+        }
+        request leave(user: Text) = POST "/leave"
+        leave |> once user at User[user] ordered "one each" |> call forget("a:80", user) as _ |> reply {}"#,
+    );
+    for (user, escaped) in [("a.b-c", "a.b-c"), ("../x y&é", "..%2Fx%20y%26%C3%A9"), ("..", "%2E%2E")] {
+        let mut machine = Machine::new(context);
+        assert_eq!(machine.ask(&format!(r#"POST /leave {{"user": "{user}"}}"#)), "waiting");
+        let Next::Action { action: Action::Call(call), .. } = machine.events[0].next() else { panic!("no call") };
+        assert_eq!(call.url, format!("http://a:80/users/{escaped}?why={escaped}"));
+        assert!(call.outcome(context, 204, b"").is_some());
+    }
 }

@@ -118,4 +118,7 @@ pub enum Builtin {
     Tail,
     /// No arguments: the empty set or map that the context asks for, written `[]`.
     Empty,
+    /// A text, percent-encoded but for letters, digits and `-._~`; and its dots too, if it has nothing else. It cannot
+    /// be written: `resolve` puts it around the texts in a service's address.
+    Escaped,
 }

@@ -229,3 +229,8 @@ fn shared_arms_count_towards_the_limit_of_steps() {
     let errors = becalm_resolve::resolve(&(source + DECLARATIONS)).expect_err("the program should be rejected");
     assert_eq!(errors[0].title, "this request has too many steps");
 }
+
+#[test]
+fn once_without_an_identity() {
+    rejected_pipelines("once_without_an_identity", 1, "a |> once at Room[room] ordered \"one\" |> reply 1\n");
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use becalm_interpret::{Context, Value};
-use becalm_ir::{self as ir, Flow, StateKind, Step, StepId, Type};
+use becalm_ir::{self as ir, StateKind, Step, StepId, Type};
 use becalm_node::{Part, Program, Schema, Table, TableKind};
 
 use crate::values::Literals;
@@ -41,7 +41,7 @@ impl Subject {
         let settings: Vec<_> = program.settings.iter().map(setting).collect();
         let names = program.settings.iter().map(|setting| setting.name.clone());
         let given: Vec<_> = names.zip(settings.iter().cloned()).collect();
-        let steps = program.requests.iter().flat_map(|request| steps_of(&request.flow));
+        let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         Subject {
             source: source.to_owned(),
             variants: limits.iter().map(|&limit| Variant::new(program.clone(), gateway, roles, limit)).collect(),
@@ -93,10 +93,4 @@ fn setting(setting: &ir::Setting) -> String {
         Type::Bool => "true".to_owned(),
         _ => format!("http://{}.test", setting.name),
     })
-}
-
-/// The steps of a flow and of all of its arms.
-pub fn steps_of<'p>(flow: &'p Flow) -> Vec<&'p Step> {
-    let with_arms = |step: &'p Step| [step].into_iter().chain(step.arms.iter().flat_map(|arm| steps_of(&arm.flow)));
-    flow.steps.iter().flat_map(with_arms).collect()
 }

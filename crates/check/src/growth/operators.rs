@@ -62,7 +62,7 @@ fn differ(left: &Operand, right: &Operand, at: Span) -> Trend {
 pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
     let Some((first, ty)) = args.first() else { return Shape::Least };
     let opaque = |why| Shape::opaque(args.iter().map(|(shape, _)| shape), at, why);
-    if matches!(ty, Type::Text(_)) {
+    if builtin == Builtin::Count && matches!(ty, Type::Text(_)) {
         return Shape::Whole { trend: opaque("a later text can be shorter").worst(), non_negative: true };
     }
     let (members, item) = first.open(ty, at);
@@ -100,6 +100,7 @@ pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
         }
         Builtin::Tail if selector_is_fixed && keeps_positions => Shape::collection(members, item),
         Builtin::Tail => opaque("later items push earlier ones out"),
+        Builtin::Escaped => opaque("a text is replaced when its parts change"),
     }
 }
 

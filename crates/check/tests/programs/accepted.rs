@@ -129,6 +129,12 @@ programs! { accept;
                else sealed => reply 0 else busy => reply 0 else unavailable => reply 0
           |> commit items with 1
           |> reply 1"#
+    a_number_from_a_fold_is_no_constant_key: r#"
+        go
+          |> once id at Desk[key] ordered "the first body counts"
+          |> fold log["all"] global "one sequence" from old to new = concat(old, ["next"]) ordered "any order"
+          |> fold log["{count(new)}"] from nothing to entry = [id] ordered "only one event has this number"
+          |> reply count(new)"#
     a_once_on_each_side_of_a_plain_test: r#"
         go |> if n > 0 => once id at Desk[key] ordered "first" |> reply 1
            |> once id at Other[key] ordered "first" |> reply 2"#

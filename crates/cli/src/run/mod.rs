@@ -12,6 +12,7 @@ use becalm_interpret::Context;
 use tokio::net::TcpListener;
 
 use crate::load::load;
+use crate::up::pairs;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,8 +22,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
     /// Give one of the program's settings a value
-    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = name_and_value)]
-    settings: Vec<(String, String)>,
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    settings: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -30,7 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let openapi = Box::leak(Box::new(becalm_emit::openapi(loaded.to_emit())));
     let program = Box::leak(Box::new(loaded.program));
-    let settings = becalm_interpret::settings(program, &args.settings)?.leak();
+    let settings = becalm_interpret::settings(program, &pairs(&args.settings)?)?.leak();
     let events = Box::leak(Box::new(events::Events::new(Context { program, settings })));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await;
@@ -38,8 +39,4 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("listening on http://{}", listener.local_addr()?);
         http::serve(listener, events, openapi).await
     })
-}
-
-fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
-    text.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned())).ok_or("expected NAME=VALUE")
 }

@@ -27,19 +27,12 @@ pub struct Schema {
 #[derive(Debug)]
 pub struct Setting {
     pub name: &'static str,
-    pub kind: SettingKind,
+    /// Says what the value must be, if it is not that. It never quotes the value, which may be a secret.
+    pub check: fn(&str) -> Result<(), String>,
     pub default: Option<&'static str>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SettingKind {
-    Text,
-    Int,
-    Bool,
-    Secret,
-}
-
-/// The value of each of [`Schema::settings`], already checked against its kind.
+/// The value of each of [`Schema::settings`], already checked.
 pub type Settings = [String];
 
 #[derive(Debug)]

@@ -13,7 +13,6 @@ use serde_json::{Value as Json, json};
 
 use crate::Subject;
 use crate::random::Random;
-use crate::subject::steps_of;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 #[derive(Clone, Debug)]
@@ -129,7 +128,7 @@ fn is_sealable(program: &Program, state: ir::StateId) -> bool {
 /// Whether the request merges into a state that can, or cannot, be sealed.
 fn merges(program: &Program, request: &ir::Request, sealable: bool) -> bool {
     let fits = |step: &&ir::Step| matches!(&step.op, Op::Merge(merge) if is_sealable(program, merge.state) == sealable);
-    steps_of(&request.flow).iter().any(fits)
+    request.flow.all_steps().iter().any(fits)
 }
 
 /// The names that a step uses as keys and identities.
@@ -164,7 +163,7 @@ impl<'s> Domains<'s> {
     fn new(random: &mut Random, subject: &'s Subject, requests: usize) -> Domains<'s> {
         let scale = requests.div_ceil(100);
         let program = &subject.variants[0].program;
-        let steps = program.requests.iter().flat_map(|request| steps_of(&request.flow));
+        let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         let mut all: Vec<_> = steps.flat_map(|step| uses(program, &step.op)).collect();
         all.sort_unstable();
         let shape = |(name, used)| match used {

@@ -1,6 +1,7 @@
 //! Steps, their arms, and the pipelines that they form.
 
 use super::{Parsed, Parser, Reported};
+use crate::Diagnostic;
 use crate::ast::{Arm, Clause, Keep, Merge, Name, Op, PathPart, Place, Step};
 use crate::lexer::Kind;
 
@@ -85,9 +86,7 @@ impl Parser<'_> {
             "merge" => Self::merge,
             "read" => Self::read,
             "close" => Self::close,
-            "once" => {
-                |parser| Ok(Op::Once { identity: parser.separated(Self::expr)?, place: parser.place_after("at")? })
-            }
+            "once" => Self::once,
             "seal" => |parser| Ok(Op::Seal { place: parser.place()?, name: parser.name_after("as")? }),
             "take" => Self::take,
             "fold" => Self::fold,
@@ -131,6 +130,15 @@ impl Parser<'_> {
         self.expect("=>")?;
         let (identity, manifest) = (self.expr()?, self.after("expecting", Self::expr)?);
         Ok(Op::Close { place, item, identity, manifest, name: self.name_after("as")? })
+    }
+
+    fn once(&mut self) -> Parsed<Op> {
+        if self.at("at") && self.ahead(2).text == "[" && self.ahead(1).kind == Kind::Word {
+            let error = Diagnostic::new("`once` needs an identity", self.peek().span, "it goes before this");
+            return self
+                .fail(error.hint("write `once id at …`; for one event under each key, let the key be the identity"));
+        }
+        Ok(Op::Once { identity: self.separated(Self::expr)?, place: self.place_after("at")? })
     }
 
     fn take(&mut self) -> Parsed<Op> {
