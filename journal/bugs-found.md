@@ -50,6 +50,7 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 | --- | --- |
 | **A client could steer an outside call.** A parameter went into a service's address as it was, so `../x` sent the call and its token to another path, and a space made a call that could never be sent. | Texts in the path and query are percent-encoded. |
 | A service that answers 204 could never settle a call, since an empty body is not JSON. | It counts as `{}`. |
+| **A shard that could not start:** after an edit of an `answer`'s condition, which keeps the fingerprint, a logged response that no longer fitted panicked each leader in turn. | That one workflow waits for the old program, as after other such edits. |
 | A setting's range was checked by `run` and `up`, but not by a node reading a cluster file. | Each setting carries its own check. |
 | A key made from a global fold, such as the next ticket number, was rejected as a constant. | A fold's result depends on the event. |
 | An `Ordered` state whose initial value is a fault, such as `1 / 0`, passed `check` and then panicked `becalm run`. | It is an error. |

@@ -26,11 +26,13 @@ pub enum Intent {
     Call { body: Bytes, since: Moment },
 }
 
-/// Whether a journal has the intent that a step which got this far must have.
+/// Whether a step can have left these in its journal. An edit of the program can make a response fit no answer.
 pub fn fits(op: &Op, intent: Option<&Intent>, outcome: Option<&Outcome>) -> bool {
     match (op, intent) {
         (Op::Seal { .. }, Some(Intent::Seal { round })) => (1..u64::MAX / 2).contains(round),
-        (Op::Call { .. }, Some(Intent::Call { .. })) => true,
+        (Op::Call { settles, .. }, Some(Intent::Call { .. })) => {
+            outcome.is_none_or(|it| matches!(it, Outcome::Response { status, body } if settles(*status, body)))
+        }
         (_, Some(_)) => false,
         (Op::Seal { .. }, None) => !matches!(outcome, Some(Outcome::Cut(_))),
         (Op::Call { .. }, None) => outcome.is_none(),

@@ -1,5 +1,7 @@
 //! A program written by hand, so that these tests need no compiler. A request's target is its command and its key.
 
+use std::cell::Cell;
+
 use becalm_node::*;
 
 const SETS: TableId = 0;
@@ -19,6 +21,11 @@ static SCHEMA: Schema = Schema {
         Table { name: "units", role: 2, kind: TableKind::Bounded },
     ],
 };
+
+thread_local! {
+    /// The status that settles a call. Changing it stands for an edit of the program.
+    pub static SETTLED_BY: Cell<u16> = const { Cell::new(200) };
+}
 
 pub static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route } };
 pub static ROLES: [Program; 3] = [role(0, &[]), role(1, &[(0, buy)]), role(2, &[])];
@@ -54,7 +61,9 @@ fn buy(cx: Cx, event: &[u8]) -> Flow {
             return show(taken);
         }
         let call = Box::new(Call { method: "POST", url: String::new(), bearer: None, content_type: "", body: key });
-        cx.perform(3, Op::Call { call, retry_seconds: 100, settles: |status, _| status == 200 }).await;
+        let settles = |status, _: &[u8]| status == SETTLED_BY.get();
+        let response = cx.perform(3, Op::Call { call, retry_seconds: 100, settles }).await;
+        assert!(matches!(response, Outcome::Response { status, .. } if settles(status, &[])), "as emitted code does");
         let holds = [1, 2].map(|step| (step, Verdict::Commit { note: Bytes::default() })).into();
         cx.perform(4, Op::Settle { holds }).await;
         show(cut)
