@@ -54,6 +54,7 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 | A setting's range was checked by `run` and `up`, but not by a node reading a cluster file. | Each setting carries its own check. |
 | A key made from a global fold, such as the next ticket number, was rejected as a constant. | A fold's result depends on the event. |
 | An `Ordered` state whose initial value is a fault, such as `1 / 0`, passed `check` and then panicked `becalm run`. | It is an error. |
+| `becalm sim` panicked on a text setting with a rule and no default, and blamed a program whose only answer turns on a text with a space. | It makes such values. `corners.calm` has both. |
 | `becalm lsp` exited with an error when Neovim asked for hints between `shutdown` and `exit`. | It answers until `exit`. |
 | The TextMate grammar ended an expression in a text at the first `}`, and both grammars took a match arm's `first` for a step. | Mended. |
 | `audit/run` could hang at its end: pool workers inherited a handler for SIGTERM. A loop of pools hung at the third. Resetting the handler in each worker still hung, at the 1,174th. | It is reset before the fork. |

@@ -63,7 +63,8 @@ allows. Of two planted bugs it found one (a control character left unescaped, at
 | `frames` | 10 minutes on 1 core | 12,331,038 | nothing |
 | `log` | 10 minutes on 1 core | 955,040 | nothing |
 | `packets`, before the fixes | 26 s on 6 cores, random inputs | 1,500 | 113 stops, at 11 places |
-| `packets`, after them | 10 minutes on 1 core | 62,048 | nothing but the four excused stops below |
+| `packets`, after them | 10 minutes on 1 core | 62,048 | nothing but four excused stops |
+| `packets`, with no excuses | 10 minutes on 2 cores | 96,870 | nothing |
 
 None ran under a sanitizer. To see that the quiet ones can find something, we planted two bugs. `http` found a header
 that was lost when the body came late, at input 102,574; `log` found a missing check for a gap between segments, at 34,936.
@@ -84,8 +85,14 @@ follower logged what was inside a message unread. That is worse than a crash, si
 | An invitation at the commit index, with another term | an empty snapshot is installed | treated as any other invitation |
 | Some, not traced | nodes exchange packets without end, in no simulated time | not fixed: the target drops packets after 12,000 |
 
-**What is still a stop.** A well-formed lie from an authenticated peer is out of scope: a commit index beyond the log, or an
-entry that conflicts with a committed one. So is the *inside* of a replicated journal or value, which a follower does not
-decode until it leads; that one is malformed and not merely false, so it is a real gap. Nor does this target run emitted
-code, whose decoder panics on bytes of the wrong type. Against accidents, all of these rest on the frame's checksum, TLS
-and the fingerprint. The target names the four panics that it excuses, and fails on any other.
+**Four excuses, since removed.** The target used to excuse four panics at a peer's lies: two checks of raft's own, and
+a journal or a value that a follower logged unread and found wrong only when it led. Now a follower decodes each note,
+marker and stored value before it logs them (`leader/vet.rs`), claims that no true member could make are dropped, and a
+journal that makes no sense parks its one workflow. Without the excuses, the fuzzer found one more way to raft's "out of
+range" in 2 minutes: to raft, the term 0 matches an entry that it does not have. A plain loop of random damage
+(`crates/node/tests/protocols/damage.rs`) then found three that 62,048 fuzzed inputs had not, probably because it kills
+the leaders while a call is open: a seal's cut without its intent, more released than was held, and a base at index 0.
+
+**What is still a stop.** The decoder in emitted code panics on bytes that are not of the program's type, and this target
+does not run it. Only an authenticated peer with the same fingerprint can send such bytes, in a frame with a true checksum.
+Making the decoder give defaults would turn a stop into a wrong answer, so it is left.

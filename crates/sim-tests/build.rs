@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::Source;
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 8] = [
+const PROGRAMS: [(&str, &str); 9] = [
     ("quillmart", "../../examples/quillmart/quillmart.calm"),
     ("poll", "../../examples/poll/poll.calm"),
     ("seats", "../../examples/seats/seats.calm"),
@@ -17,6 +17,7 @@ const PROGRAMS: [(&str, &str); 8] = [
     ("auction", "../../examples/auction/auction.calm"),
     ("ledger", "../../examples/ledger/ledger.calm"),
     ("oddments", "oddments.calm"),
+    ("corners", "corners.calm"),
 ];
 
 enum Mistake {

@@ -70,6 +70,11 @@ fn oddments() {
 }
 
 #[test]
+fn corners() {
+    check(programs::corners(), 50, &["sent", "draw 200"]);
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time() {
     let options = Options { trace: true, ..Options::default() };
     for subject in [programs::quillmart(), programs::reach(), programs::oddments()] {

@@ -6,7 +6,7 @@ use becalm_interpret::{Context, Value};
 use becalm_ir::{self as ir, StateKind, Step, StepId, Type};
 use becalm_node::{Part, Program, Schema, Table, TableKind};
 
-use crate::values::Literals;
+use crate::values::{Literals, nth_text};
 
 /// A program's source, and the code that was emitted from it.
 pub struct Subject {
@@ -91,6 +91,7 @@ fn setting(setting: &ir::Setting) -> String {
     setting.default.clone().unwrap_or_else(|| match setting.ty {
         Type::Int(range) => range.map_or(3, |(least, most)| 3.clamp(least, most)).to_string(),
         Type::Bool => "true".to_owned(),
+        Type::Text(Some(ref rule)) => nth_text(0, Some(rule)),
         _ => format!("http://{}.test", setting.name),
     })
 }

@@ -70,11 +70,18 @@ pub struct Literals {
 }
 
 impl Literals {
+    /// Without phrases, which in a whole program are mostly reasons and messages.
     pub fn of(source: &str) -> Literals {
+        let mut literals = Literals::with_phrases(source);
+        literals.texts.retain(|text| !text.contains(' '));
+        literals
+    }
+
+    pub fn with_phrases(source: &str) -> Literals {
         let quoted = source.lines().flat_map(|line| line.split('"').skip(1).step_by(2));
         let words = source.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
         Literals {
-            texts: quoted.filter(|text| !text.contains([' ', '{'])).map(str::to_owned).collect(),
+            texts: quoted.filter(|text| !text.contains('{')).map(str::to_owned).collect(),
             ints: words.filter_map(|word| word.replace('_', "").parse().ok()).collect(),
         }
     }

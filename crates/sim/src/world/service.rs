@@ -107,7 +107,7 @@ impl World<'_> {
             body,
         };
         let random = &mut self.random(Purpose::Service, self.service.served.len() as u64);
-        let nearby = Literals::of(&self.subject.source[span.start..span.end]);
+        let nearby = Literals::with_phrases(&self.subject.source[span.start..span.end]);
         let mut answer = &answers[0];
         for tries in 0..10_000 {
             if tries % 100 == 0 {
