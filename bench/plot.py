@@ -51,7 +51,7 @@ def against_load(results, limit):
 
 def timeline(result, limit):
     figure, (rates, latencies) = pyplot.subplots(2, sharex=True, figsize=(9, 6))
-    rows = result["timeline"][: int(result["warm_up_s"] + result["seconds"])]
+    rows = result["timeline"][: int(result["warm_up_s"] + result["seconds"] + result.get("then_flash_s", 0))]
     for key, label in (("scheduled", "offered"), ("good", "answered"), ("refused", "503"), ("unknown", "504 or lost")):
         rates.plot([row[key] for row in rows], label=label)
     for key, label in (("p50_ms", "median"), ("p99_ms", "p99"), ("checkout_p99_ms", "checkouts, p99")):

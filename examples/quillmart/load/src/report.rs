@@ -49,6 +49,8 @@ pub struct Report {
     pub started_unix_s: f64,
     pub warm_up_s: f64,
     pub seconds: f64,
+    /// Of a flash sale after those, which only the timeline, the sales and the violations cover.
+    pub then_flash_s: f64,
     pub offered_per_s: f64,
     pub goodput_per_s: f64,
     /// Views, adds, removals and stock reads together.
@@ -146,6 +148,7 @@ impl Report {
             started_unix_s: seconds(plan.started_unix),
             warm_up_s: seconds(plan.measured.start),
             seconds: length,
+            then_flash_s: seconds(plan.then_flash),
             offered_per_s: plan.rate * summary.generators.len() as f64 / f64::from(plan.generators),
             goodput_per_s: (tally.good as f64 / length).round(),
             quick: Percentiles::of(&quick),
@@ -166,7 +169,7 @@ impl Report {
     }
 }
 
-fn misses(Summary { tally, faults, .. }: &Summary, slow_network: bool) -> Vec<String> {
+fn misses(Summary { plan, tally, faults, .. }: &Summary, slow_network: bool) -> Vec<String> {
     let (quick_p99, checkout_p99) = if slow_network { (100.0, 400.0) } else { (20.0, 100.0) };
     let quick_limits = QUICK_KINDS.into_iter().flat_map(|kind| [(kind, 99.0, quick_p99), (kind, 99.9, 300.0)]);
     let mut misses = Vec::new();
@@ -177,7 +180,7 @@ fn misses(Summary { tally, faults, .. }: &Summary, slow_network: bool) -> Vec<St
         }
     }
     let checkouts = tally.confirmed + tally.rejected.values().sum::<u64>();
-    if faults.is_empty() && tally.needless_rejections * 1000 > checkouts {
+    if (faults.is_empty() || plan.then_flash > 0) && tally.needless_rejections * 1000 > checkouts {
         misses.push(format!("{} of {checkouts} checkouts were unavailable or contended", tally.needless_rejections));
     }
     if let Some(stranded) = tally.latencies.get(&Kind::DeadGateway).map(Latencies::unanswered).filter(|&it| it > 0) {

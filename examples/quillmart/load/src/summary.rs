@@ -36,6 +36,8 @@ pub struct Plan {
     pub started_unix: Micros,
     /// The time after warm-up.
     pub measured: Range<Micros>,
+    /// The length of the flash sale that follows, and has any faults.
+    pub then_flash: Micros,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,7 +114,15 @@ pub struct Counts {
 pub struct Conditions<'a> {
     pub measured: Range<Micros>,
     pub faults: &'a [Fault],
+    /// No fault excuses anything that began before this.
+    pub calm_until: Micros,
     pub scarce: bool,
+}
+
+impl Conditions<'_> {
+    pub fn faults_at(&self, time: Micros) -> &[Fault] {
+        if time < self.calm_until { &[] } else { self.faults }
+    }
 }
 
 impl Tally {
@@ -134,7 +144,7 @@ impl Tally {
     }
 
     fn note_request(&mut self, cart: &CartHistory, event: &Event, outcome: Outcome, conditions: &Conditions) {
-        let kind = kind(cart, event, outcome, conditions.faults);
+        let kind = kind(cart, event, outcome, conditions.faults_at(outcome.scheduled));
         let paying = match event.op {
             Op::Checkout { id, .. } => cart.payments_of(id).map(|entry| entry.spent_us).sum(),
             _ => 0,

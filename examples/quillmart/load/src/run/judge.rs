@@ -20,7 +20,7 @@ use crate::wire::Wire;
 pub fn judge(parts: &Parts, providers: &[SocketAddr], wire: &Wire, conditions: &Conditions) -> Result<Tally> {
     let mut whole = Tally::default();
     let payments = payments(parts, providers, wire, &mut whole)?;
-    let (next_part, faults) = (AtomicUsize::new(0), !conditions.faults.is_empty());
+    let next_part = AtomicUsize::new(0);
     let tallies = in_parallel(0..cores().min(16), |_| {
         let mut tally = Tally::default();
         while let Some(part) = Some(next_part.fetch_add(1, Relaxed)).filter(|&part| part < parts.count) {
@@ -28,6 +28,7 @@ pub fn judge(parts: &Parts, providers: &[SocketAddr], wire: &Wire, conditions: &
             for events in events.chunk_by(|a, b| a.cart == b.cart) {
                 let cart = events[0].cart;
                 let payments = payments.get(&cart).map_or(&[][..], Vec::as_slice);
+                let faults = events.iter().any(|event| !conditions.faults_at(event.sent).is_empty());
                 tally.note_cart(&CartHistory::new(wire.shop, cart, events, payments, faults), conditions);
             }
             let unvisited =

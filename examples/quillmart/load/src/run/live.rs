@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use super::worker::Schedule;
 use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
 use crate::history::{Answer, Event, Part};
 use crate::latency::Latencies;
@@ -54,15 +55,15 @@ impl Live {
     }
 
     /// Watches until the traffic ends, and ends it early if more than `most_slow` requests have been slow.
-    pub fn watch(&self, clock: Clock, measured: &Range<Micros>, most_slow: u64, quiet: bool) {
+    pub fn watch(&self, clock: Clock, schedule: &Schedule, most_slow: u64, quiet: bool) {
         let mut slow = 0;
-        for second in 1..=measured.end / SECOND {
+        for second in 1..=schedule.end / SECOND {
             clock.sleep_until(second * SECOND);
             let window = std::mem::take(&mut *self.window.lock().expect("no panics"));
             if !quiet {
                 let Window { answered, refused, unknown, .. } = window;
                 let [p50, p99] = [0.5, 0.99].map(|quantile| window.quick.milliseconds_at(quantile));
-                let stage = if second * SECOND <= measured.start { "  (warm-up)" } else { "" };
+                let stage = if second * SECOND <= schedule.measured.start { "  (warm-up)" } else { "" };
                 let latencies = format!("p50 {p50:>7.2} ms  p99 {p99:>7.2} ms");
                 eprintln!("{second:>4} s {answered:>8}/s  {latencies}  refused {refused}  unknown {unknown}{stage}");
             }

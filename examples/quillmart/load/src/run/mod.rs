@@ -57,7 +57,8 @@ pub fn run(options: &Options) -> Result<Summary> {
 
     run.say("checking the history");
     let (measured, scarce) = (run.schedule.measured.clone(), options.hot_stock < AMPLE_STOCK);
-    let conditions = Conditions { measured: measured.clone(), faults: &faults, scarce };
+    let conditions =
+        Conditions { measured: measured.clone(), faults: &faults, calm_until: options.calm_until(), scarce };
     tally.absorb(judge::judge(&spill.finish()?, &run.providers, &run.client.wire, &conditions)?);
     let plan = Plan {
         shop: run.shop,
@@ -68,6 +69,7 @@ pub fn run(options: &Options) -> Result<Summary> {
         nodes: options.target.cluster.as_deref().map(Cluster::read).transpose()?.map(|it| it.nodes.len()),
         started_unix,
         measured,
+        then_flash: options.then_flash * SECOND,
     };
     let mut summary = Summary { plan, generators: vec![run.share.index], faults, tally };
     if summary.is_whole() {
@@ -116,6 +118,7 @@ impl<'a> Run<'a> {
             surges: options.surges.clone(),
             obedient: options.obedient,
             measured: options.warm_up * SECOND..(options.warm_up + options.seconds) * SECOND,
+            end: (options.warm_up + options.seconds + options.then_flash) * SECOND,
         };
         let (profile, stored) = (options.profile(), used..used);
         let mut run = Run { options, profile, shop, number, share, threads, client, providers, schedule, stored };
@@ -126,7 +129,7 @@ impl<'a> Run<'a> {
     }
 
     fn rates(&self) -> impl Iterator<Item = f64> {
-        (0..self.schedule.measured.end / SECOND).map(|second| self.schedule.rate_at(second * SECOND))
+        (0..self.schedule.end / SECOND).map(|second| self.schedule.rate_at(second * SECOND))
     }
 
     fn requests_per_thread(&self) -> f64 {
@@ -232,7 +235,7 @@ impl<'a> Run<'a> {
         let planned = f64::from(options.rate / self.share.count) * options.seconds as f64;
         let most_slow = if options.give_up { (planned / 100.0) as u64 } else { u64::MAX };
         let mut leftovers = std::thread::scope(|scope| {
-            scope.spawn(|| live.watch(clock, &self.schedule.measured, most_slow, options.quiet));
+            scope.spawn(|| live.watch(clock, &self.schedule, most_slow, options.quiet));
             let traffic = scope.spawn(|| in_parallel(0..self.threads, |thread| self.work(thread, &live, spill)));
             nemesis.map_or(Ok(()), Nemesis::run)?;
             traffic.join().unwrap_or_else(|why| std::panic::resume_unwind(why))

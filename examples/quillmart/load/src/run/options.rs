@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use super::traffic::{Mix, Profile, Restock, Surge, Traffic};
+use crate::clock::{Micros, SECOND};
 use crate::faults;
 use crate::shop::AMPLE_STOCK;
 use crate::target::Target;
@@ -38,6 +39,10 @@ pub struct Options {
     /// After a 503, wait as long as `Retry-After` says. Otherwise clients come back after a second, whatever it says.
     #[arg(long, help_heading = "Other traffic")]
     pub obedient: bool,
+    /// After the measured time, go on with a flash sale, which is checked but not held to the limits on latency.
+    /// Outside faults must then fall within it.
+    #[arg(long, default_value_t = 0, value_name = "SECONDS", help_heading = "Other traffic")]
+    pub then_flash: u64,
     /// The units of the hot item at the start, for `flash` and `hot`.
     #[arg(long, default_value_t = AMPLE_STOCK, value_name = "UNITS", help_heading = "Other traffic")]
     pub hot_stock: u32,
@@ -78,8 +83,16 @@ pub struct Options {
 }
 
 impl Options {
+    /// Until then the run is judged as one without faults.
+    pub(super) fn calm_until(&self) -> Micros {
+        if self.then_flash > 0 { (self.warm_up + self.seconds) * SECOND } else { 0 }
+    }
+
     pub(super) fn profile(&self) -> Profile {
-        let profile = self.traffic.profile();
+        let mut profile = self.traffic.profile();
+        if self.then_flash > 0 {
+            (profile.hot_lines, profile.hot_from) = (Traffic::Flash.profile().hot_lines, self.calm_until());
+        }
         Profile { mix: self.mix.unwrap_or(profile.mix), ..profile }
     }
 }

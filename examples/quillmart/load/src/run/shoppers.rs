@@ -93,7 +93,7 @@ impl Shoppers {
         let due = self.waiting.front().is_some_and(|&(ready, _)| ready <= time);
         let key = due.then(|| self.waiting.pop_front()).flatten().map_or_else(|| self.begin_visit(), |(_, key)| key);
         let action = self.choose_action(!self.visits[key].wanted.is_empty());
-        let op = self.make_op(key, action);
+        let op = self.make_op(key, action, time);
 
         let visit = &mut self.visits[key];
         let place = self.random.random_range(0..visit.devices.len());
@@ -156,14 +156,15 @@ impl Shoppers {
         }
     }
 
-    fn make_op(&mut self, key: usize, action: Action) -> Op {
+    fn make_op(&mut self, key: usize, action: Action, time: Micros) -> Op {
         let (visit, random) = (&mut self.visits[key], &mut self.random);
         let popular = |random: &mut SmallRng| random.sample(self.popularity) as Item - 1;
         let take = |counter: &mut u32, step| std::mem::replace(counter, *counter + step);
         match action {
             Action::View => Op::View,
             Action::Add => {
-                let item = if random.random_bool(self.profile.hot_lines) { self.hot_item } else { popular(random) };
+                let hot = random.random_bool(self.profile.hot_lines) && time >= self.profile.hot_from;
+                let item = if hot { self.hot_item } else { popular(random) };
                 visit.wanted.push(visit.next_line);
                 Op::Add(Line { id: take(&mut visit.next_line, 1), item, qty: random.random_range(1..=2) })
             }

@@ -35,8 +35,9 @@ pub struct Profile {
     /// The chance that a visit ends with any one request, before its first checkout and from then on.
     pub leave: f64,
     pub leave_after_checkout: f64,
-    /// The share of added lines that are for the hot item.
+    /// The share of added lines that are for the hot item, and from when.
     pub hot_lines: f64,
+    pub hot_from: Micros,
     /// If set, every visit has a cart that the run stored for itself beforehand.
     pub own_carts: Option<Contents>,
 }
@@ -55,6 +56,7 @@ impl Traffic {
             leave: 0.07 / 0.97,
             leave_after_checkout: 1.0,
             hot_lines: 0.0,
+            hot_from: 0,
             own_carts: None,
         };
         let own = |contents, mix| Profile { own_carts: Some(contents), mix: Mix(mix), leave: 0.0, ..standard };

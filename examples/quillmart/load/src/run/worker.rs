@@ -35,6 +35,7 @@ pub struct Schedule {
     /// Whether a refused client waits as long as it is told to.
     pub obedient: bool,
     pub measured: Range<Micros>,
+    pub end: Micros,
 }
 
 impl Schedule {
@@ -136,7 +137,7 @@ impl<'a> Worker<'a> {
 
     /// `spare` connections are opened early on: opening them in the middle of a stall would prolong it.
     pub fn run(mut self, mut spare: usize) -> Result<Leftovers> {
-        let (clock, end) = (self.client.clock, self.schedule.measured.end);
+        let (clock, end) = (self.client.clock, self.schedule.end);
         let (mut next_arrival, mut next_sweep, mut answers) = (clock.now() as f64, 0, Vec::new());
         let mut arriving = true;
         loop {
