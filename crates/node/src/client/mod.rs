@@ -4,6 +4,7 @@
 //! answered. A job never gives up; its owner may cancel it.
 
 mod ask;
+mod delays;
 mod jobs;
 mod peers;
 mod quorum;
@@ -11,6 +12,7 @@ mod work;
 
 use std::collections::VecDeque;
 
+use delays::Delays;
 use jobs::Jobs;
 pub use peers::{Peers, Reach};
 use quorum::Quorum;
@@ -27,6 +29,7 @@ const LONGEST_BACKOFF: Time = 400 * MILLISECOND;
 
 pub struct Client {
     pub peers: Peers,
+    delays: Delays,
     jobs: Jobs,
     done: VecDeque<(Owner, Outcome)>,
 }
@@ -50,6 +53,7 @@ struct Job {
     owner: Owner,
     work: Work,
     unfinished: usize,
+    began: Time,
     retry_at: Time,
     backoff: Time,
 }
@@ -69,7 +73,12 @@ pub struct Reply<'a> {
 
 impl Client {
     pub fn new(env: &mut Env) -> Client {
-        Client { peers: Peers::new(env), jobs: Jobs::new(env.random()), done: VecDeque::new() }
+        Client {
+            peers: Peers::new(env),
+            delays: Delays::new(env),
+            jobs: Jobs::new(env.random()),
+            done: VecDeque::new(),
+        }
     }
 
     pub fn begin(&mut self, env: &mut Env, owner: Owner, mut work: Work) -> JobId {
@@ -87,7 +96,7 @@ impl Client {
             }
         }
         let (backoff, retry_at) = (work.patience, env.now + work.patience);
-        self.jobs.insert(Job { owner, unfinished: work.parts.len(), work, retry_at, backoff });
+        self.jobs.insert(Job { owner, unfinished: work.parts.len(), work, began: env.now, retry_at, backoff });
         job
     }
 
@@ -149,9 +158,8 @@ impl Client {
     ) {
         let Some(job) = self.jobs.get(tag.job) else { return };
         let Some(part) = job.work.parts.get_mut(tag.part as usize) else { return };
-        if part.shard() != env.place_of(from.node).map(|place| place.0) {
-            return;
-        }
+        let sender = env.place_of(from.node).map(|place| place.0);
+        let Some(target) = part.target().filter(|target| Some(target.0) == sender) else { return };
         match hear(env, &self.peers, part) {
             Progress::Waiting => {}
             Progress::RetryIn(delay) if env.now + delay < job.retry_at => {
@@ -161,6 +169,7 @@ impl Client {
             Progress::RetryIn(_) => {}
             Progress::Done(outcome) => {
                 *part = Part::Done(outcome);
+                self.delays.finished(target, job.began, env.now);
                 job.unfinished -= 1;
                 if job.unfinished == 0
                     && let Some(job) = self.jobs.remove(tag.job)
@@ -175,6 +184,12 @@ impl Client {
         while let Some(id) = self.jobs.take_due(env.now)
             && let Some(job) = self.jobs.get(id)
         {
+            let grace = job.work.shards().map(|target| self.delays.grace(target, job.began)).min();
+            if let Some(until) = grace.filter(|&until| until > env.now) {
+                job.retry_at = until;
+                self.jobs.remind(until, id);
+                continue;
+            }
             if matches!(job.owner, Owner::Relay(..)) && job.backoff >= LONGEST_BACKOFF {
                 self.jobs.remove(id);
                 continue;

@@ -9,6 +9,7 @@ const LATELY: Time = SECOND;
 const PING_EVERY: Time = 100 * MILLISECOND;
 /// A leader that has been silent for this long may have been replaced.
 const LEADER_SILENCE: Time = 300 * MILLISECOND;
+const RELAY_SILENCE: Time = 100 * MILLISECOND;
 
 pub struct Peers {
     nodes: Vec<Peer>,
@@ -154,7 +155,7 @@ impl Peers {
 
     /// Whether outcomes are still coming from this replica.
     pub fn is_working(&self, env: &Env, node: NodeId) -> bool {
-        env.now < self.nodes[node as usize].spoke_for_shard_at + LEADER_SILENCE
+        env.now < self.nodes[node as usize].spoke_for_shard_at + RELAY_SILENCE
     }
 
     pub fn lagged(&mut self, env: &Env, node: NodeId) {

@@ -12,8 +12,6 @@ use crate::{Bytes, Facts, FactsRef, MILLISECOND, NodeId, Outcome, Shard, TableId
 
 /// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
 const HEDGE: Time = 4 * MILLISECOND;
-/// How many resends are skipped for a relay that is only slow.
-const RELAY_REPRIEVES: u8 = 2;
 const FROZEN_POLL: Time = 30 * MILLISECOND;
 
 pub struct Quorum {
@@ -39,7 +37,6 @@ pub struct Quorum {
     frozen_at: Phase,
     /// The replica that was asked to do all this instead.
     relay: Option<NodeId>,
-    reprieves: u8,
     /// This is that replica's part. It may be one of several, so what to do at a limit is left to the owner.
     relayed: bool,
 }
@@ -78,7 +75,6 @@ impl Quorum {
             frozen: 0,
             frozen_at: Phase::default(),
             relay: None,
-            reprieves: 0,
             relayed: false,
         }
     }
@@ -116,14 +112,12 @@ impl Quorum {
 
     /// A relay gets one chance. After that nothing depends on any one replica, or on their reaching each other.
     pub fn retry(&mut self, env: &mut Env, peers: &mut Peers, tag: Tag) {
-        // Going around a relay that has a queue triples the packets, and so lengthens every queue.
-        if self.reprieves < RELAY_REPRIEVES && self.relay.is_some_and(|relay| peers.is_working(env, relay)) {
-            self.reprieves += 1;
-            return;
-        }
         if let Some(relay) = self.relay.take() {
             mark("went around a relay");
-            peers.lagged(env, relay);
+            // If it is finishing other parts, this one is more likely waiting for a frozen key.
+            if !peers.is_working(env, relay) {
+                peers.lagged(env, relay);
+            }
         } else if let Stage::Read = self.stage {
             let silent = self.asked & !self.votes & !self.frozen;
             let slots = env.replicas(self.shard).iter().enumerate();

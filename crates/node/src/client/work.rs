@@ -94,8 +94,7 @@ impl Work {
 
     /// The shards that it calls on, and what it needs there.
     pub fn shards(&self) -> impl Iterator<Item = (Shard, Need)> {
-        let need = |part: &Part| if let Part::Question(question) = part { question.need } else { Need::Majority };
-        self.parts.iter().filter_map(move |part| Some((part.shard()?, need(part))))
+        self.parts.iter().filter_map(Part::target)
     }
 
     pub(super) fn outcome(self) -> Outcome {
@@ -108,10 +107,10 @@ impl Work {
 }
 
 impl Part {
-    pub(super) fn shard(&self) -> Option<Shard> {
+    pub(super) fn target(&self) -> Option<(Shard, Need)> {
         match self {
-            Part::Quorum(quorum) => Some(quorum.shard()),
-            Part::Question(question) => Some(question.shard()),
+            Part::Quorum(quorum) => Some((quorum.shard(), Need::Majority)),
+            Part::Question(question) => Some((question.shard(), question.need)),
             Part::Done(_) => None,
         }
     }
