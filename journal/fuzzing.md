@@ -92,6 +92,7 @@ journal that makes no sense parks its one workflow. Without the excuses, the fuz
 range" in 2 minutes: to raft, the term 0 matches an entry that it does not have. A plain loop of random damage
 (`crates/node/tests/protocols/damage.rs`) then found three that 62,048 fuzzed inputs had not, probably because it kills
 the leaders while a call is open: a seal's cut without its intent, more released than was held, and a base at index 0.
+Two of them were overflows, which panic only in a debug build, and the fuzzer runs an optimized one.
 
 **What is still a stop.** The decoder in emitted code panics on bytes that are not of the program's type, and this target
 does not run it. Only an authenticated peer with the same fingerprint can send such bytes, in a frame with a true checksum.

@@ -26,5 +26,4 @@ The typed code is where facts are made and read, in the gateway and the workflow
 
 ## What it costs
 A key's whole value is copied on a write and sent on a read. That is nothing at 3 elements and a few microseconds at
-500, but a set of a million elements under one key is the wrong shape for this runtime, and a value must fit in a packet
-(64 MB). Use `limit`, or a finer key.
+500, but a set of a million elements under one key is the wrong shape for this runtime. Use `limit`, or a finer key.

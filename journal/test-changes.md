@@ -102,3 +102,8 @@ By someone other than that reviewer. Each now excuses a subset of what it did; n
 - **`world/limits.rs`**, gaps 2 to 5, and part of 1: a slot that was answered `full` no longer counts towards the limit, but
   one whose merge is unanswered does, since it may have landed. For 5, the stuck and those at thresholds must fill the shard
   by themselves. 10,000 seeds of Quillmart (710 use the excuse) and 4,000 of oddments (224) pass.
+
+## A random program whose service could never answer
+`becalm fuzz` failed on program 7066 with "a service can answer". Its only answer was `{ } if it != { }`, which no response
+fits, so the simulator was right to say so, and the fault was the generator's. It no longer puts that condition on a type with
+one value. It draws the same dice, so programs are otherwise as they were; the simulator's check is unchanged.

@@ -177,8 +177,12 @@ impl Generator {
             text += &format!("\n  answer {status} {name}: {}", self.spell(&ty));
             if self.dice.percent(30) {
                 let outside = std::mem::take(&mut self.fixed);
-                text += &format!(" if it != {}", self.literal(&ty, 0));
+                let unlike = self.literal(&ty, 0);
                 self.fixed = outside;
+                // No response could meet the condition otherwise.
+                if !self.has_one_value(&ty) {
+                    text += &format!(" if it != {unlike}");
+                }
             }
             answers.push((name, ty));
         }

@@ -51,6 +51,17 @@ impl Generator {
         }
     }
 
+    pub(crate) fn has_one_value(&self, ty: &Type) -> bool {
+        match ty {
+            Type::Record(fields) => fields.iter().all(|(_, field)| self.has_one_value(field)),
+            Type::Enum(id) => match &self.enums[*id].variants[..] {
+                [(_, payload)] => payload.iter().all(|payload| self.has_one_value(payload)),
+                _ => false,
+            },
+            _ => false,
+        }
+    }
+
     pub(crate) fn fields<T>(&mut self, mut one: impl FnMut(&mut Self) -> T) -> Vec<(String, T)> {
         let count = self.dice.between(1, 3);
         self.field_names(count).into_iter().map(|name| (name, one(self))).collect()
