@@ -15,6 +15,7 @@ from services import ADMIN_TOKEN, PAYMENTS_KEY, SERVICES, TARGET, free_port, sta
 
 LOAD = TARGET / "release" / "quillmart-load"
 VERDICTS = (0, 3, 4)  # the exit codes of a run that came to its end
+EFFORT = {"--surge": 4, "big": 12}  # what these options multiply the generator's work by
 
 
 def trial(system, rate, args):
@@ -62,7 +63,7 @@ def trial(system, rate, args):
 def share_out(rate, args):
     """The cores of each generator's threads, and the rest. A late thread counts against the service, so each has its own."""
     spare = 2 if len(args.load_cores) > 4 else 1
-    peak = rate * (3 if "--surge" in args.run_options else 1)
+    peak = rate * max(EFFORT.get(option, 1) for option in ["", *args.run_options])
     each = max(1, min(len(args.load_cores) - spare, args.threads or 2 + peak // 20_000) // args.generators)
     shares = [args.load_cores[index * each :][:each] for index in range(args.generators)]
     return shares, args.load_cores[each * args.generators :]

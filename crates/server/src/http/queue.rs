@@ -24,8 +24,7 @@ const CALM: Time = 200 * MILLISECOND;
 /// How long a request may wait during an overload, and at any time.
 const PATIENCE: Time = 10 * MILLISECOND;
 const LONGEST_WAIT: Time = SECOND;
-/// Early refusals for each two requests served, until they have failed to clear the queue for [`FUTILE`].
-const RATION: usize = 5;
+/// Early refusals stop when they have failed to clear the queue for this long.
 const FUTILE: Time = 2 * SECOND;
 const LONGEST_RETRY_AFTER: Time = 60 * SECOND;
 
@@ -76,8 +75,9 @@ impl Queue {
         let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
         let (late, mut refused) = (waited(PATIENCE), waited(LONGEST_WAIT));
         if let Some(overload) = self.overload.as_mut().filter(|_| late > 0) {
-            let ration = if behind_for > FUTILE { 0 } else { RATION };
-            refused = refused.max(late.min(room * ration / 2));
+            // A refusal costs a third of an answer, so one for each leaves three quarters of the time for serving.
+            let ration = if behind_for > FUTILE { 0 } else { room };
+            refused = refused.max(late.min(ration));
             overload.last_refusal = now;
         }
         self.behind_since = (late > refused).then(|| self.behind_since.unwrap_or(now));
@@ -166,7 +166,7 @@ mod tests {
 
     #[test]
     fn the_excess_is_refused_early_and_the_rest_is_served_fresh() {
-        for rate in [110, 250] {
+        for rate in [110, 150] {
             let [served, refused] = offer(rate, |_| 100);
             assert_eq!((served.count, served.longest_wait), (100_000, 0));
             assert_eq!((refused.count, refused.longest_wait), ((rate - 100) * 1000, PATIENCE + MILLISECOND));
@@ -176,7 +176,7 @@ mod tests {
 
     #[test]
     fn what_the_ration_leaves_is_still_refused_in_time() {
-        let [served, refused] = offer(900, |_| 100);
+        let [served, refused] = offer(250, |_| 100);
         assert_eq!((served.count, served.longest_wait), (100_000, 0));
         assert_eq!(refused.longest_wait, LONGEST_WAIT + MILLISECOND);
     }
