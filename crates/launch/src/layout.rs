@@ -39,8 +39,8 @@ impl Sizes {
             }
             sizes.push((name, count));
         }
-        // Gateways take over half of the CPU, and one that needs a whole core falls behind as soon as it must share it.
-        let gateways = asked.remove(GATEWAY).or(had(GATEWAY)).unwrap_or((cores * 3 / 4).clamp(2, MAX_NODES));
+        // Gateways take about half of the CPU, and each gets a core to itself.
+        let gateways = asked.remove(GATEWAY).or(had(GATEWAY)).unwrap_or((cores / 2).clamp(2, MAX_NODES));
         ensure!(gateways > 0, "there must be a gateway");
         sizes.push((GATEWAY.to_owned(), gateways));
         sizes.push((HUB.to_owned(), asked.remove(HUB).or(had(HUB)).unwrap_or(0)));

@@ -8,6 +8,7 @@ mod demo;
 mod files;
 mod group;
 mod layout;
+mod machine;
 mod nodes;
 mod sample;
 mod settings;

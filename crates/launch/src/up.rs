@@ -57,6 +57,8 @@ pub fn up(source: Source, options: &Options) -> Result<()> {
     let companions = companions.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
     cluster.settings = settings.store(program, dir)?;
     layout::place(&mut cluster, &sizes, options.listen, &mut addresses)?;
+    let keepers = cluster.nodes.iter().filter(|node| node.keeps_data()).count();
+    cluster.memory = cluster.memory.or_else(|| crate::machine::memory_for(keepers));
 
     eprintln!("Starting {} nodes", cluster.nodes.len());
     let stop = Arc::new(AtomicBool::new(false));

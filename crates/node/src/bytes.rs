@@ -91,7 +91,7 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut out = Vec::new();
+    let mut out = Vec::with_capacity(128);
     put(&mut out, value);
     out
 }

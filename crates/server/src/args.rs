@@ -14,6 +14,7 @@ Runs one node of a Becalm cluster.
   --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
   --restored       DIR and the anchor may both come from a backup or a snapshot
   --memory SIZE    the memory budget, such as 512MiB
+  --cores LIST     the cores to keep to when busy, such as 4,5,6
 
 Logs go to standard error, as JSON if BECALM_LOG=json.";
 
@@ -25,6 +26,7 @@ pub struct Args {
     pub anchor: Option<PathBuf>,
     pub restored: bool,
     pub memory: Option<Size>,
+    pub cores: Vec<usize>,
 }
 
 impl Args {
@@ -39,6 +41,9 @@ impl Args {
                 Long("anchor") => args.anchor = Some(parser.value()?.into()),
                 Long("restored") => args.restored = true,
                 Long("memory") => args.memory = Some(parser.value()?.parse()?),
+                Long("cores") => {
+                    args.cores = parser.value()?.parse_with(|list| list.split(',').map(str::parse).collect())?
+                }
                 Long("help") | Short('h') => {
                     println!("{USAGE}");
                     std::process::exit(0);

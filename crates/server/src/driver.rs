@@ -13,8 +13,10 @@ use crate::admin::Admin;
 use crate::args::Args;
 use crate::calls::Calls;
 use crate::clock::Clock;
+use crate::cores::Seat;
 use crate::disk::{Disk, OPEN_TABLES};
 use crate::gateway::Gateway;
+use crate::headroom::Headroom;
 use crate::mailbox::{Mailbox, Report};
 use crate::net::Source;
 use crate::os;
@@ -32,6 +34,8 @@ pub struct Driver {
     node: Node,
     clock: Clock,
     pace: Pace,
+    seat: Seat,
+    headroom: Option<Headroom>,
     poll: Poll,
     reports: Receiver<Report>,
     peers: Peers,
@@ -65,7 +69,12 @@ impl Driver {
         let calls = Calls::new(place.ip, spare_files - OPEN_TABLES.min(spare_files / 2), mailbox);
         tracing::info!(node = %place.node().name, role = %place.node().role, address = %place.ip, "started");
         let pace = Pace::new(place.cluster.batch_ms);
-        Ok(Driver { node, clock, pace, poll, reports, peers, admin, calls, gateway, disk })
+        let seat = Seat::new(args.cores.clone());
+        let headroom = (place.memory >= THRIFTY_BELOW).then(Headroom::start).transpose()?;
+        if stateful {
+            os::schedule(os::Urgency::Prompt);
+        }
+        Ok(Driver { node, clock, pace, seat, headroom, poll, reports, peers, admin, calls, gateway, disk })
     }
 
     pub fn run(mut self) -> Result<Infallible> {
@@ -73,9 +82,12 @@ impl Driver {
         loop {
             let began = self.clock.now();
             let bytes = self.take_inputs(began);
+            // As of when the sockets were looked at, or a long turn would resend what has been answered meanwhile.
+            self.node.flush(began);
             let now = self.clock.now();
-            self.node.flush(now);
             self.perform_effects(now)?;
+            self.seat.received(now, bytes);
+            self.headroom.iter_mut().for_each(|headroom| headroom.received(bytes));
 
             let mut now = self.clock.now();
             let earliest = began + self.pace.period(now, bytes);

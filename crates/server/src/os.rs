@@ -67,12 +67,50 @@ pub fn give_memory_back(at_once: bool) {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, if at_once { 0 } else { -1 }) }
 }
 
-/// Gives the calling thread a smaller share of a contended core. Only Linux has priorities per thread.
-pub fn lower_priority(niceness: i32) {
-    if cfg!(target_os = "linux") {
-        // SAFETY: it takes no pointers.
-        unsafe { libc::nice(niceness) };
+#[derive(Clone, Copy)]
+pub enum Urgency {
+    /// It works in short bursts that others wait for.
+    Prompt,
+    Background,
+}
+
+/// Tells Linux how the calling thread should share a core. From 6.12 a thread that asks for shorter slices gets them
+/// sooner, though no more in all. It is only a hint.
+pub fn schedule(urgency: Urgency) {
+    #[cfg(target_os = "linux")]
+    // SAFETY: zeros are a valid `sched_attr`, and the call is told its size.
+    unsafe {
+        let mut wish: libc::sched_attr = std::mem::zeroed();
+        let (nicer, slice_micros) = match urgency {
+            Urgency::Prompt => (0, 300),
+            Urgency::Background => (10, 20_000),
+        };
+        wish.size = size_of_val(&wish) as u32;
+        (wish.sched_nice, wish.sched_runtime) = (libc::nice(0) + nicer, slice_micros * 1000);
+        libc::syscall(libc::SYS_sched_setattr, 0, &wish, 0);
     }
+    #[cfg(not(target_os = "linux"))]
+    let _ = urgency;
+}
+
+/// Confines the calling thread to these cores, or else to those that the process began with. It is only a hint.
+pub fn keep_to(cores: Option<&[usize]>) {
+    #[cfg(target_os = "linux")]
+    // SAFETY: zeros are a valid set, no core beyond its end is put in, and the calls are told its size.
+    unsafe {
+        static AT_START: std::sync::OnceLock<libc::cpu_set_t> = std::sync::OnceLock::new();
+        let mut set: libc::cpu_set_t = std::mem::zeroed();
+        let size = size_of_val(&set);
+        let at_start = AT_START.get_or_init(|| {
+            let mut all = set;
+            libc::sched_getaffinity(0, size, &mut all);
+            all
+        });
+        cores.into_iter().flatten().filter(|&&core| core < 8 * size).for_each(|&core| libc::CPU_SET(core, &mut set));
+        libc::sched_setaffinity(0, size, if cores.is_some() { &set } else { at_start });
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = cores;
 }
 
 /// Makes writes to `file` bypass the page cache, and says whether it did. Only on ext4, which overwrites in place and
@@ -106,14 +144,18 @@ pub fn start_writeback(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub fn start_writeback(_: &File) {}
 
-/// Starts a thread that the node cannot do without: if it panics, the process ends.
+/// Starts a thread that the node cannot do without: if it panics, the process ends. It may run on any core.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-    let guarded = || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::exit(101));
+    let guarded = || {
+        keep_to(None);
+        catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::exit(101));
+    };
     std::thread::Builder::new().name(name.into()).spawn(guarded).map(drop)
 }
 
 /// Runs this program again from the start, as the same process, so that no supervisor is needed.
 pub fn restart() -> ! {
+    keep_to(None);
     let mut args = std::env::args_os();
     let name = args.next().unwrap_or_default();
     let error = Command::new(std::env::current_exe().unwrap_or(name.clone().into())).arg0(name).args(args).exec();

@@ -86,10 +86,11 @@ impl Place {
         // The default sizes suit the default budget.
         let scale = |size: usize| (size as u128 * self.memory as u128 / u128::from(DEFAULT_MEMORY)) as usize;
         let default = Tuning::default();
+        let shrink = |size: usize| scale(size).min(size);
         let tuning = Tuning {
             cache_bytes: scale(default.cache_bytes),
-            log_bytes: scale(default.log_bytes).min(default.log_bytes),
-            retained_bytes: scale(default.retained_bytes),
+            log_bytes: shrink(default.log_bytes),
+            retained_bytes: shrink(default.retained_bytes),
             max_requests: scale(default.max_requests),
             max_workflows: scale(default.max_workflows),
             ..default

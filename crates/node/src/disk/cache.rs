@@ -51,6 +51,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Somewhat more than the size of its entries.
+    pub fn bytes(&self) -> usize {
+        self.generation.bytes
+    }
+
     /// Distinct keys, in ascending order.
     pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let changed = self.generation.tables.iter().flatten().filter(|item| item.changed);

@@ -81,6 +81,7 @@ impl Disk {
         let (sender, jobs) = mpsc::channel();
         let mailbox = mailbox.clone();
         os::spawn("log", move || {
+            os::schedule(os::Urgency::Prompt);
             if let Err(error) = write_log(log, anchor_file, &jobs, &mailbox) {
                 report_failure("the log or the anchor", &error, &mailbox);
             }

@@ -6,10 +6,10 @@
 use std::fs;
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use becalm_node::{Checkpoint, Position, Store};
 use lsm_tree::compaction::Leveled;
@@ -25,12 +25,16 @@ use super::{create_folder, damage, is_shortage, long_keys, report_failure, sync_
 use crate::mailbox::{Mailbox, Report};
 use crate::os;
 
-/// Each table is synced as it is finished, and the log's syncs wait behind that, so they are kept small.
-const TABLE_BYTES: u64 = 16 << 20;
+/// As large as those of a checkpoint, so that the second level has room for the whole of the first.
+const TABLE_BYTES: u64 = 64 << 20;
 /// How many tables pile up before they are merged into the next level.
-const FIRST_LEVEL_TABLES: u8 = 6;
+const FIRST_LEVEL_TABLES: u8 = 8;
 /// Checkpoints wait for compaction when this many have piled up.
 const MAX_FIRST_LEVEL_RUNS: usize = 24;
+/// Compaction's speed, in bytes a second, for each checkpoint that has piled up.
+const RATE_PER_RUN: u64 = 16 << 20;
+/// A checkpoint takes a third as long as it took to gather, up to this.
+const LONGEST_CHECKPOINT: Duration = Duration::from_secs(3);
 pub const OPEN_TABLES: usize = 2048;
 
 pub struct Tree {
@@ -40,6 +44,7 @@ pub struct Tree {
     runs: RwLock<Vec<Vec<Table>>>,
     publishing: Mutex<()>,
     index_bytes: AtomicUsize,
+    compaction_rate: Arc<AtomicU64>,
 }
 
 /// The node's side of the store.
@@ -53,6 +58,7 @@ impl Tree {
         create_folder(path)?;
         sync_folder(path)?;
         check_manifest(path)?;
+        let compaction_rate = Arc::<AtomicU64>::default();
         // Filters and indexes stay in memory: about 4 bytes a key. For the rest there is the system's page cache.
         let config = Config::new(path, Default::default(), Default::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(memory as u64 / 64)))
@@ -61,12 +67,13 @@ impl Tree {
             .index_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(false))
             .index_block_partitioning_policy(PinningPolicy::all(false))
-            .with_compaction_filter_factory(Some(Arc::new(Throttle::new(path))));
+            .with_compaction_filter_factory(Some(Arc::new(Throttle::new(path, compaction_rate.clone()))));
         let tree = Tree {
             tree: config.open().map_err(plain)?,
             runs: RwLock::default(),
             publishing: Mutex::default(),
             index_bytes: 0.into(),
+            compaction_rate,
         };
         tree.publish();
         Ok(tree)
@@ -85,7 +92,7 @@ impl Tree {
         os::spawn("checkpoint", {
             let (tree, mailbox) = (tree.clone(), mailbox.clone());
             move || {
-                os::lower_priority(5);
+                os::schedule(os::Urgency::Background);
                 if let Err(error) = tree.write_checkpoints(checkpoints, &nudge, &mailbox) {
                     report_failure("a checkpoint", &error, &mailbox);
                 }
@@ -94,7 +101,7 @@ impl Tree {
         os::spawn("compact", {
             let (tree, folder) = (tree.clone(), folder.clone());
             move || {
-                os::lower_priority(10);
+                os::schedule(os::Urgency::Background);
                 match tree.compact().and_then(|()| nudges.iter().try_for_each(|()| tree.compact())) {
                     Err(error) if is_shortage(&error) => report_failure("the store", &error, &mailbox),
                     Err(error) => folder.start_over(&error),
@@ -111,11 +118,14 @@ impl Tree {
         nudge: &SyncSender<()>,
         mailbox: &Mailbox,
     ) -> io::Result<()> {
+        let mut last = Instant::now();
         for checkpoint in checkpoints {
+            let span = (std::mem::replace(&mut last, Instant::now()).elapsed() / 3).min(LONGEST_CHECKPOINT);
+            let rate = (checkpoint.bytes() as f64 / span.as_secs_f64()) as u64;
             while self.tree.l0_run_count() >= MAX_FIRST_LEVEL_RUNS {
                 std::thread::sleep(Duration::from_millis(20));
             }
-            self.put(checkpoint.position, checkpoint.entries())?;
+            self.put(checkpoint.position, checkpoint.entries(), rate)?;
             mailbox.post(Report::Checkpointed(self.position()));
             // If the channel is full, compaction is due anyway.
             let _ = nudge.try_send(());
@@ -123,12 +133,13 @@ impl Tree {
         Ok(())
     }
 
-    pub fn put<K, V>(&self, position: Position, entries: impl Iterator<Item = (K, V)>) -> io::Result<()>
+    /// `rate` is in bytes a second.
+    pub fn put<K, V>(&self, position: Position, entries: impl Iterator<Item = (K, V)>, rate: u64) -> io::Result<()>
     where
         K: AsRef<[u8]>,
         V: AsRef<[u8]>,
     {
-        let mut throttle = Throttle::new(&self.tree.tree_config().path);
+        let mut throttle = Throttle::new(&self.tree.tree_config().path, Arc::new(rate.into()));
         let values = long_keys::fold(entries).map(|(key, value)| {
             throttle.spend(key.len() + value.len());
             Ok(InternalValue::from_components(key, value, position, ValueType::Value))
@@ -159,6 +170,7 @@ impl Tree {
     fn publish(&self) {
         let _in_order = self.publishing.lock().expect("no holder panics");
         let version = self.tree.current_version();
+        self.compaction_rate.store(RATE_PER_RUN * self.tree.l0_run_count() as u64, Relaxed);
         let pinned = |table: &Table| table.pinned_filter_size() + table.pinned_block_index_size();
         self.index_bytes.store(version.iter_tables().map(pinned).sum(), Relaxed);
         let mut runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect();

@@ -181,7 +181,7 @@ type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 fn put(tree: &Tree, model: &mut Model, position: Position, keys: u64) {
     let key = |n: u64| xxhash_rust::xxh3::xxh3_64(&((n * position) % (5 * keys)).to_le_bytes()).to_be_bytes().to_vec();
     let entries: Model = (0..keys).map(|n| (key(n), format!("{position}/{n}").into_bytes())).collect();
-    tree.put(position, entries.iter()).unwrap();
+    tree.put(position, entries.iter(), u64::MAX).unwrap();
     model.extend(entries);
 }
 
@@ -216,8 +216,8 @@ fn the_store_is_a_sorted_map_through_compactions_and_restarts() {
 fn the_store_takes_large_values_and_empty_checkpoints() {
     let folder = scratch();
     let tree = Tree::open(folder.path(), 1 << 24).unwrap();
-    tree.put(1, [(b"key", vec![1; 9 << 20])].into_iter()).unwrap();
-    tree.put(2, Model::new().iter()).unwrap();
+    tree.put(1, [(b"key", vec![1; 9 << 20])].into_iter(), u64::MAX).unwrap();
+    tree.put(2, Model::new().iter(), u64::MAX).unwrap();
     assert_eq!((tree.position(), tree.get(b"key").unwrap()), (1, Some(vec![1; 9 << 20])));
 }
 
@@ -228,7 +228,7 @@ fn the_store_takes_keys_of_any_length() {
     let key = |length: usize, last: u8| [vec![7; length], vec![last]].concat();
     let lengths = [3, 510, 511, 512, 600, 70_000];
     let model: Model = lengths.iter().flat_map(|&n| [1, 7, 9].map(|last| (key(n, last), vec![last]))).collect();
-    tree.put(1, model.iter()).unwrap();
+    tree.put(1, model.iter(), u64::MAX).unwrap();
     assert!(model.iter().all(|(key, value)| tree.get(key).unwrap().as_ref() == Some(value)));
     assert_eq!(scan(&tree, &[], &[255]).unwrap().into_iter().collect::<Model>(), model);
 }

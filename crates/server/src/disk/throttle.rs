@@ -1,17 +1,20 @@
 //! Keeps the store's writes from getting in the log's way.
 //!
 //! Left alone, a table would reach the disk all at once when it is synced, and a sync of the log would wait behind it.
+//! And replicas fill up together, so left alone they would all want a core together. They work only as fast as they must.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
 
 use crate::os;
 
-/// For a checkpoint, and again for compaction.
-const BYTES_PER_SECOND: u64 = 200 << 20;
+/// In bytes a second.
+const SLOWEST: u64 = 32 << 20;
 const STEP_BYTES: u64 = 1 << 20;
 /// The library does not say which tables it is writing, but they are among the newest.
 const NEWEST_TABLES: usize = 6;
@@ -20,20 +23,22 @@ const NEWEST_TABLES: usize = 6;
 #[derive(Clone)]
 pub struct Throttle {
     tables: PathBuf,
+    /// In bytes a second.
+    rate: Arc<AtomicU64>,
     step_began: Instant,
     bytes: u64,
 }
 
 impl Throttle {
-    pub fn new(store: &Path) -> Throttle {
-        Throttle { tables: store.join("tables"), step_began: Instant::now(), bytes: 0 }
+    pub fn new(store: &Path, rate: Arc<AtomicU64>) -> Throttle {
+        Throttle { tables: store.join("tables"), rate, step_began: Instant::now(), bytes: 0 }
     }
 
     pub fn spend(&mut self, bytes: usize) {
         self.bytes += bytes as u64;
         if self.bytes >= STEP_BYTES {
             self.start_writeback();
-            let allowed = Duration::from_micros(self.bytes * 1_000_000 / BYTES_PER_SECOND);
+            let allowed = Duration::from_micros(self.bytes * 1_000_000 / self.rate.load(Relaxed).max(SLOWEST));
             std::thread::sleep(allowed.saturating_sub(self.step_began.elapsed()));
             (self.step_began, self.bytes) = (Instant::now(), 0);
         }
