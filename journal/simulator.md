@@ -94,6 +94,10 @@ Seeds in 2,000 that catch each bug planted in the runtime (`--plant`), on Quillm
 | CutFromOneReplica | 237 | CatchUpFromOnePeer | 2 |
 | RefuseAfterSending | 138 | ForwardingNotDurable | 34 |
 
+`PeekUnconfirmed`, a deposed leader that still answers reads, came later, and at first no seed of 4,000 caught it on the
+ledger. It takes a pause, a partition and a read at one moment, so up to a fifth of seeds now add just that (`oversleep`), and
+36 of 4,000 catch it. On Quillmart none did: its read of stock first asks a majority for the price, and so hears of the new leader.
+
 Four mistakes of a compiler are caught too: a workflow routed by the wrong key, a rule left out, a commit emitted as a
 release, and a merge not awaited. The tests' build script makes them, so the compiler has no switch for them.
 

@@ -30,6 +30,7 @@ bugs! {
     MarkerDroppedEarly,
     HoldsNotCounted,
     DeliveryCountedTwice,
+    PeekUnconfirmed,
     NewKeyOnRetry,
     EffectBeforeCommit,
     AnswerForgotten,

@@ -13,9 +13,14 @@ fn first_failure(subject: &Subject, options: &Options) -> Option<(u64, Violation
 
 #[test]
 fn every_bug_planted_in_the_runtime_is_caught() {
-    let (quillmart, reach) = (programs::quillmart(), programs::reach());
+    let (quillmart, reach, ledger) = (programs::quillmart(), programs::reach(), programs::ledger());
     for &bug in Bug::ALL {
-        let subject = if bug == Bug::ForwardingNotDurable { &reach } else { &quillmart };
+        let subject = match bug {
+            Bug::ForwardingNotDurable => &reach,
+            // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
+            Bug::PeekUnconfirmed => &ledger,
+            _ => &quillmart,
+        };
         let failure = first_failure(subject, &Options { plant: Some(bug), ..Options::default() });
         let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?}: seed {seed}, {}", violation.promise);

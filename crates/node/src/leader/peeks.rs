@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use crate::env::Env;
 use crate::life::slot_of;
+use crate::probe::{Bug, planted};
 use crate::wire::{Lives, MAX_REPLICAS, Message, PeerMessage, Tag};
 use crate::{Bytes, MILLISECOND, NodeId, TableId, Time};
 
@@ -69,7 +70,8 @@ impl Peeks {
     }
 
     pub fn take_confirmed(&mut self) -> Option<Peek> {
-        let (_, peek) = self.waiting.pop_front_if(|(round, _)| *round <= self.confirmed)?;
+        let (_, peek) =
+            self.waiting.pop_front_if(|(round, _)| *round <= self.confirmed || planted(Bug::PeekUnconfirmed))?;
         self.bytes -= peek.size();
         Some(peek)
     }

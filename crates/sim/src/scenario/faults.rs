@@ -2,7 +2,7 @@
 
 use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Shard, Time};
 
-use super::Request;
+use super::{Request, Scenario};
 use crate::random::Random;
 
 #[derive(Clone, Debug)]
@@ -105,6 +105,29 @@ pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], stor
     }
     faults.sort_by_key(|fault| fault.at);
     faults
+}
+
+/// A shard's usual leader is cut off with one gateway, and sleeps through the election of another. Every read is made again
+/// as it falls asleep, so that its late answers win the gateway's trust, and again as it wakes, before it can notice that it
+/// has lost its place. Chance alone almost never brings these together.
+pub fn oversleep(random: &mut Random, scenario: &mut Scenario) {
+    let shards: Vec<Shard> = scenario.layout.shards().collect();
+    if shards.is_empty() || scenario.storm < 3 * SECOND {
+        return;
+    }
+    let (at, wakes) = (random.between(0, scenario.storm / 4), scenario.storm - SECOND);
+    let leader = scenario.layout.replicas(random.pick(&shards))[0];
+    let side = vec![leader, random.pick(&scenario.gateways)];
+    let faults = [
+        (scenario.storm, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
+        (wakes, FaultKind::Pause(Victim::Node(leader))),
+    ];
+    scenario.faults.extend(faults.map(|(until, kind)| Fault { number: 0, at, lasts: until - at, kind }));
+    let reads: Vec<_> = scenario.requests.iter().filter(|request| request.http.method == "GET").cloned().collect();
+    for from in [at, wakes] {
+        let again = |read: &Request| Request { at: from + random.between(0, 100 * MILLISECOND), ..read.clone() };
+        scenario.requests.extend(reads.iter().map(again));
+    }
 }
 
 fn kind(random: &mut Random, choice: usize, layout: &Layout, shards: &[Shard]) -> FaultKind {

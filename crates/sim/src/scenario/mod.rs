@@ -82,6 +82,9 @@ impl<'s> Scenario<'s> {
             encore,
             rewound,
         };
+        if !options.calm && random.chance(0.2) {
+            faults::oversleep(random, &mut scenario);
+        }
         for (number, item) in scenario.numbers_mut().enumerate() {
             *item = number;
         }
