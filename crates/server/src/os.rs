@@ -36,6 +36,18 @@ pub fn raise_file_limit() -> usize {
     limit.rlim_cur.min(1 << 20) as usize
 }
 
+/// Makes room for this many open files. Once a process has a second thread, Linux stops it for tens of milliseconds
+/// whenever it must double that room.
+pub fn make_room_for_files(files: usize) {
+    // SAFETY: the copy is this call's own, and is closed at once.
+    unsafe {
+        let copy = libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD_CLOEXEC, files.min(1 << 16) as libc::c_int);
+        if copy >= 0 {
+            libc::close(copy);
+        }
+    }
+}
+
 /// This process's CPU time in microseconds, and the most memory that it has held in bytes.
 pub fn usage() -> (u64, u64) {
     // SAFETY: an `rusage` is all numbers, so zeros are a valid one.

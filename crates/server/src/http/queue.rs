@@ -15,10 +15,12 @@ use becalm_node::{MILLISECOND, SECOND, Time};
 const PER_TURN: usize = 256;
 /// At most this many requests are unanswered and younger than [`YOUNG`]. Older ones wait for something other than
 /// a core, such as an outside call or a shard that is down, and must not hold up the rest.
-const WINDOW: usize = 512;
+const WINDOW: usize = 1024;
 const YOUNG: Time = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
 const STANDING: Time = 500 * MILLISECOND;
+/// And a short queue is better than a second's wait, however long it stands.
+const LONG_QUEUE: Time = 50 * MILLISECOND;
 /// An overload is over when nobody has had to be refused for this long.
 const CALM: Time = 200 * MILLISECOND;
 /// How long a request may wait during an overload, and at any time.
@@ -64,7 +66,7 @@ impl Queue {
         let wait = self.waiting.front().map_or(0, |&(since, _)| now - since);
         self.peak_wait = if behind_for == 0 { wait } else { self.peak_wait.max(wait) };
         // A queue that is down to half of its peak gets twice as long.
-        let stands = behind_for * wait > STANDING * self.peak_wait;
+        let stands = wait > LONG_QUEUE && behind_for * wait > STANDING * self.peak_wait;
         let begins = stands.then_some(Overload { since: now, last_refusal: now });
         self.overload = self.overload.filter(|overload| now < overload.last_refusal + CALM).or(begins);
 
