@@ -52,4 +52,6 @@ settled by reasoning before it was written:
   that lost just its anchor keeps deliveries that the last member never saw, and would count them when it came to lead.
 
 Making it automatic was not considered for long: it forgets acknowledged writes. The simulator does not refound, since its
-oracle allows no loss; `crates/node/tests/protocols/refound.rs` and one test on real processes do.
+oracle allows no loss; `crates/node/tests/protocols/refound.rs` and one test on real processes do. Those have three
+replicas. The steps for five were followed once by hand, with three disks lost: it was refused while two members remained,
+and nothing was lost.
