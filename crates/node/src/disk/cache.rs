@@ -1,6 +1,6 @@
 //! A write-back cache in two generations, in front of the store.
 //!
-//! Everything read or written goes into the young generation. A checkpoint makes that the old one, in constant time,
+//! Whatever is written, or read from the store, goes into the young generation. A checkpoint makes that the old one, in constant time,
 //! and another thread writes out its changed items while this one still reads them. So a key that is written ten times
 //! in a visit costs the store one write, in a sorted run, and no reply ever waits for it.
 
@@ -82,10 +82,10 @@ impl Cache {
         let item = match self.young.tables[at].entry(spread(hash), |item| item.is(hash, key), Item::spread) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let item = match self.old.tables[at].find(spread(hash), |item| item.is(hash, key)) {
-                    Some(old) => Item::new(key, old.value(), false),
-                    None => Item::new(key, &self.store.get(key).unwrap_or_default(), false),
-                };
+                if let Some(old) = self.old.tables[at].find(spread(hash), |item| item.is(hash, key)) {
+                    return old.value();
+                }
+                let item = Item::new(key, &self.store.get(key).unwrap_or_default(), false);
                 self.young.bytes += item.size();
                 entry.insert(item).into_mut()
             }
@@ -121,7 +121,13 @@ impl Cache {
     /// Replaces a part of a value that has just been got. The allocator rounds sizes up, so the rest seldom moves.
     pub fn splice(&mut self, key: &[u8], part: Range<usize>, bytes: &[u8]) {
         let (hash, at) = (hash_of(key), self.young.table_of(hash_of(key)));
-        let item = self.young.tables[at].find_mut(spread(hash), |item| item.is(hash, key)).expect("it was just got");
+        let item =
+            self.young.tables[at].entry(spread(hash), |item| item.is(hash, key), Item::spread).or_insert_with(|| {
+                let old = self.old.tables[at].find(spread(hash), |item| item.is(hash, key)).expect("it was just got");
+                self.young.bytes += old.size();
+                Item::new(key, old.value(), false)
+            });
+        let item = item.into_mut();
         self.young.bytes = self.young.bytes + bytes.len() - part.len();
         let mut data = std::mem::take(&mut item.data).into_vec();
         data.reserve_exact(bytes.len().saturating_sub(part.len()));
