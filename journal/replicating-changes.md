@@ -14,7 +14,7 @@ own term. One rule makes it safe: **nothing leaves the leader until everything w
 What follows from it:
 - Followers run no program code and read nothing. A difference between builds cannot make replicas diverge.
 - Any number of takes from one counter in an entry are one write. That *is* the combining owner.
-- A read waits for the next entry, even an empty one. There is no lease and no clock in any answer.
+- A read waited for the next entry, even an empty one; [now](reads.md) it needs only a round of messages. There is no lease and no clock in any answer.
 - A step's intent goes in the same entry as the outcome before it, for free: admission and the seal's lock are one round.
 - A snapshot can be fuzzy. The follower takes a base index, then copies stored keys as they are at that index or later,
   then replays the log. Stored keys are never deleted, so it needs no wipe and no frozen view.

@@ -71,7 +71,7 @@ impl Driver {
         tracing::info!(node = %place.node().name, role = %place.node().role, address = %place.ip, "started");
         let pace = Pace::new(place.cluster.batch_ms);
         let seat = Seat::new(args.cores.clone());
-        let headroom = (place.memory >= THRIFTY_BELOW).then(Headroom::start).transpose()?;
+        let headroom = (stateful && place.memory >= THRIFTY_BELOW).then(Headroom::start).transpose()?;
         if stateful {
             os::schedule(os::Urgency::Prompt);
         }
