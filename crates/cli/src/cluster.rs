@@ -39,6 +39,9 @@ pub struct Args {
     /// How long packets gather on their way to and through hubs, when these are busy [default: 4]
     #[arg(long, value_name = "MS")]
     hub_batch_ms: Option<u8>,
+    /// Have only this pair of roles use the hubs. May be repeated [default: all do]
+    #[arg(long, num_args = 2, value_name = "ROLE")]
+    through_hubs: Vec<String>,
     /// Do without TLS: whoever can reach a peer port can then read and change everything
     #[arg(long)]
     trust_network: bool,
@@ -81,6 +84,7 @@ pub fn run(args: Args) -> Result<()> {
         memory: args.memory,
         batch_ms: args.batch_ms,
         hub_batch_ms: args.hub_batch_ms,
+        through_hubs: args.through_hubs.as_chunks().0.to_vec(),
         tls: (!args.trust_network).then(|| "certificates".into()),
         trust_network: args.trust_network,
         settings: settings(&args, &loaded.program)?,

@@ -40,6 +40,8 @@ pub enum Error {
          would take two replicas of a shard"
     )]
     SharedMachine { machine: String, role: String, shards: usize },
+    #[error("`through_hubs` names the role `{0}`, which no node has")]
+    UnknownPairedRole(String),
     #[error("the program has no setting `{0}`")]
     UnknownSetting(String),
     #[error("setting `{name}` {problem}")]

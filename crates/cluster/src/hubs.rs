@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use becalm_node::NodeId;
 
-use crate::Cluster;
+use crate::{Cluster, Node};
 
 /// With fewer nodes than this, each has few enough peers to fill its packets.
 const HUBS_FROM: usize = 60;
@@ -21,6 +21,21 @@ impl Cluster {
         self.hub_batch_ms.unwrap_or(DEFAULT_BATCH_MS)
     }
 
+    /// Whether these two talk through the hubs, if there are hubs and the two are not of one shard.
+    pub fn uses_hubs(&self, a: &Node, b: &Node) -> bool {
+        let fits = |[x, y]: &[String; 2]| a.has_role(x) && b.has_role(y) || a.has_role(y) && b.has_role(x);
+        self.through_hubs.is_empty() || self.through_hubs.iter().any(fits)
+    }
+
+    /// The nodes that this one should call on if it has the choice. Within its zone, their hubs need fewer links.
+    pub fn near(&self, own: NodeId) -> Vec<NodeId> {
+        if !self.nodes.iter().any(Node::is_hub) {
+            return Vec::new();
+        }
+        let zone = &self.machine_of(&self.nodes[own as usize]).zone;
+        self.nodes.iter().zip(0..).filter(|(node, _)| self.machine_of(node).zone == *zone).map(|(_, id)| id).collect()
+    }
+
     /// By node: its home hub and its spare, or `None` for a hub. Empty if there are no hubs.
     ///
     /// Both are in the node's zone, if that has any. Neighbours in the file share a home, and gateways have homes apart
@@ -35,11 +50,15 @@ impl Cluster {
         let mut by_zone: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
         all.iter().for_each(|&hub| by_zone.entry(zone(hub)).or_default().push(hub));
         let mut by_pool: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();
-        for leaf in leaves {
-            by_pool.entry(by_zone.get(zone(leaf)).unwrap_or(&all)).or_default().push(leaf);
-        }
-
         let mut homes = vec![None; self.nodes.len()];
+        for leaf in leaves {
+            if self.nodes.iter().any(|other| self.uses_hubs(node(leaf), other)) {
+                by_pool.entry(by_zone.get(zone(leaf)).unwrap_or(&all)).or_default().push(leaf);
+            } else {
+                // It will never call on its home, so it takes no share.
+                homes[leaf as usize] = Some([all[0]; 2]);
+            }
+        }
         for (pool, leaves) in by_pool {
             let (gateways, replicas): (Vec<NodeId>, Vec<_>) = leaves.iter().partition(|&&id| node(id).is_gateway());
             let (for_gateways, for_replicas) = if pool.len() < 2 || gateways.is_empty() || replicas.is_empty() {

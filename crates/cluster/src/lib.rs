@@ -6,6 +6,7 @@
 //! memory = "1GiB"             # optional: each node's budget
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
 //! hub_batch_ms = 6            # optional: the same for what goes to and through hubs; 4 by default
+//! through_hubs = [["gateway", "store"]]   # optional: only these pairs of roles use the hubs; all by default
 //! tls = "certificates"        # optional: a folder with ca.pem, and NODE.pem and NODE.key for each node
 //!
 //! [settings]
@@ -83,6 +84,9 @@ pub struct Cluster {
     /// The time between a busy node's writes to its hub, and between a busy hub's turns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hub_batch_ms: Option<u8>,
+    /// If there are any, only these pairs of roles talk through the hubs. The others pay more packets for less delay.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub through_hubs: Vec<[String; 2]>,
     /// The folder of certificates for mutual TLS, which is required off loopback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<PathBuf>,

@@ -106,6 +106,15 @@ fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
             assert_ne!(spare, hub);
         }
     }
+    assert!(cluster.near(0).into_iter().eq((0..72).step_by(3)));
+
+    // A role that uses no hub leaves them all to the others.
+    cluster.nodes[15..30].iter_mut().for_each(|node| node.role = "ledger".into());
+    cluster.through_hubs.push(["store".into(), GATEWAY.into()]);
+    let uses = |a: usize, b: usize| cluster.uses_hubs(&cluster.nodes[a], &cluster.nodes[b]);
+    assert_eq!([uses(0, 30), uses(30, 0), uses(15, 30), uses(0, 15)], [true, true, false, false]);
+    assert_eq!(cluster.hubs()[30..60].iter().map(|hubs| hubs.unwrap()[0]).collect::<HashSet<_>>().len(), 9);
+
     cluster.nodes.truncate(61);
     assert!(cluster.hubs()[..60].iter().all(|&hubs| hubs == Some([60, 60])));
 }

@@ -10,6 +10,11 @@ impl Cluster {
         check_names("machine", self.machines.iter().map(|machine| &machine.name))?;
         check_names("node", self.nodes.iter().map(|node| &node.name))?;
 
+        let mut paired = self.through_hubs.iter().flatten();
+        if let Some(role) = paired.find(|role| !self.nodes.iter().any(|node| node.has_role(role))) {
+            return Err(Error::UnknownPairedRole(role.clone()));
+        }
+
         let mut listeners = HashMap::new();
         for node in &self.nodes {
             let Some(machine) = self.machines.iter().find(|machine| machine.name == node.machine) else {

@@ -98,6 +98,7 @@ impl Place {
         Config {
             node: self.id,
             layout: self.layout.clone(),
+            near: self.cluster.near(self.id),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
             seed: os::random(),

@@ -22,6 +22,8 @@ pub type Position = u64;
 pub struct Config {
     pub node: NodeId,
     pub layout: Arc<Layout>,
+    /// In ascending order, the nodes that it had rather call on, where any replica will do.
+    pub near: Vec<NodeId>,
     /// Tells this cluster's outside calls from any other's.
     pub cluster: String,
     pub settings: Vec<String>,

@@ -150,7 +150,8 @@ impl Peers {
             self.heard_within(env, relay, LATELY) && env.now >= peer.lagged_at + LATELY && !peer.overloaded
         };
         let choices = (0..replicas.len()).map(|i| replicas[(own as usize + shard.index as usize + i) % replicas.len()]);
-        choices.filter(|_| !replicas.contains(&own)).find(sound)
+        let near = choices.clone().filter(|node| env.config.near.binary_search(node).is_ok());
+        near.chain(choices).filter(|_| !replicas.contains(&own)).find(sound)
     }
 
     /// Whether outcomes are still coming from this replica.

@@ -76,7 +76,16 @@ impl Cluster {
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning = Tuning { relay_from_shards: if self.relays { 1 } else { 2 }, max_requests: 20, ..tuning };
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
-        let config = Config { node, layout: Arc::new(layout), cluster, settings: vec![], seed, tuning, trace: false };
+        let config = Config {
+            node,
+            layout: Arc::new(layout),
+            near: vec![],
+            cluster,
+            settings: vec![],
+            seed,
+            tuning,
+            trace: false,
+        };
         let disk = self.disks.entry(node).or_default().clone();
         let Data { checkpoint, log, .. } = disk.0.borrow().clone();
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());

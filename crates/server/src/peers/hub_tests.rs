@@ -43,7 +43,8 @@ impl Net {
     fn new() -> Net {
         let hubs = vec![Some([A1, A2]), Some([B1, B2]), Some([B1, B2]), None, None, None, None];
         let host = |id: NodeId| {
-            let map = Map { hubs: hubs.clone(), shard: if id == B || id == MATE { vec![B, MATE] } else { vec![] } };
+            let shard = if id == B || id == MATE { vec![B, MATE] } else { vec![] };
+            let map = Map { hubs: hubs.clone(), shard, ..Map::default() };
             let (roster, poll) = (roster(id, &vec![String::new(); NODES as usize]), Poll::new().unwrap());
             (Peers::listen(roster, map, BATCH, poll.registry()).unwrap(), poll)
         };

@@ -104,7 +104,10 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 
 impl Peers {
     pub fn start(place: &Place, registry: &Registry) -> anyhow::Result<Peers> {
-        let map = Map { hubs: place.cluster.hubs(), shard: place.shard().to_vec() };
+        let direct =
+            place.cluster.nodes.iter().zip(0..).filter(|(node, _)| !place.cluster.uses_hubs(place.node(), node));
+        let direct = direct.map(|(_, id)| id).collect();
+        let map = Map { hubs: place.cluster.hubs(), shard: place.shard().to_vec(), direct };
         Peers::listen(Roster::new(place)?, map, Time::from(place.cluster.hub_batch_ms()) * MILLISECOND, registry)
     }
 

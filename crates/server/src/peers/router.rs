@@ -35,6 +35,8 @@ pub struct Map {
     pub hubs: Vec<Option<[NodeId; 2]>>,
     /// The replicas of this node's shard.
     pub shard: Vec<NodeId>,
+    /// Other leaves that it talks to as if there were no hubs.
+    pub direct: Vec<NodeId>,
 }
 
 /// What another node is to this one.
@@ -42,7 +44,7 @@ pub struct Map {
 pub enum Tie {
     /// A replica of the same shard.
     Mate,
-    /// Any other node, where there are no hubs.
+    /// Any other node, where there are no hubs, or none for these two.
     Direct,
     /// One of the two is a hub.
     Trunk,
@@ -88,6 +90,7 @@ impl Router {
                 () if map.shard.contains(&id) => Tie::Mate,
                 () if map.hubs.is_empty() => Tie::Direct,
                 () if is_hub(own) || is_hub(id) => Tie::Trunk,
+                () if map.direct.contains(&id) => Tie::Direct,
                 () => Tie::Far,
             },
             queue: Queue::default(),

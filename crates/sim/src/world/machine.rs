@@ -86,6 +86,7 @@ impl World<'_> {
     pub(super) fn start(&mut self, id: NodeId) {
         let (scenario, random) = (self.scenario, &mut self.random(Purpose::Start, id.into()));
         let config = Config {
+            near: Vec::new(),
             node: id,
             layout: scenario.layout.clone(),
             cluster: "sim".to_owned(),
