@@ -180,12 +180,12 @@ mod tests {
     fn what_the_ration_leaves_is_still_refused_in_time() {
         let [served, refused] = offer(250, |_| 100);
         assert_eq!((served.count, served.longest_wait), (100_000, 0));
-        assert_eq!(refused.longest_wait, LONGEST_WAIT + MILLISECOND);
+        assert_eq!((refused.count, refused.longest_wait), (150_000, LONGEST_WAIT + MILLISECOND));
     }
 
     #[test]
     fn requests_that_hang_do_not_hold_up_others() {
-        let [served, refused] = offer(19, |_| 0);
-        assert_eq!((served.count, served.longest_wait, refused.first), (19_000, 0, None));
+        let [served, refused] = offer(30, |_| 0);
+        assert_eq!((served.count, served.longest_wait, refused.first), (30_000, 0, None));
     }
 }
