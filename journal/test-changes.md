@@ -107,3 +107,31 @@ By someone other than that reviewer. Each now excuses a subset of what it did; n
 `becalm fuzz` failed on program 7066 with "a service can answer". Its only answer was `{ } if it != { }`, which no response
 fits, so the simulator was right to say so, and the fault was the generator's. It no longer puts that condition on a type with
 one value. It draws the same dice, so programs are otherwise as they were; the simulator's check is unchanged.
+
+## A third review, from 44db581 to b6b382b
+By a reviewer who wrote none of these changes, from their diffs.
+
+| Change | As strict as before? |
+| --- | --- |
+| `may_hold`, with `history.py` | **Yes, stricter.** Each branch that excuses implies the old one: `late` is never after the answer, and a failing gateway that the checkout used is a failing gateway. Judged by reading; the audit was not run again. |
+| `world/limits.rs` | **Yes, stricter.** Each new condition implies the old one. The one new source of slots is reads, and those show nothing unsent, since no rule may feed a state with a limit. |
+| The generator (program 7066) | **Yes.** The program was wrong, not the check, which is untouched. The same dice are drawn, and only a condition that no value can meet is left out. |
+| The simulator's `oversleep`, `large_bytes`, and phrases in a service's responses | **Yes.** They only add, and no earlier draw moves. But `oversleep` changes the course of up to a fifth of the seeds, so `tests/examples.rs` was run without it too, and passes. |
+| The `packets` fuzz target | **Stricter:** its four excused panics are gone. |
+| Unit tests of `http/queue.rs` | **No.** Both losses are restored, and pass. |
+| The load generator | **Yes**, with the remarks below. |
+
+**The queue.** When the window shrank to 512, `requests_that_hang_do_not_hold_up_others` had its load lowered from 30 a
+millisecond to 10, and then 19, to fit. That is changing a test's workload for the system's sake. The window has since
+grown again, and the test is back at 30. The test of a 2.5-fold overload had also stopped counting its refusals.
+
+**The load generator.** Its `check/` is untouched, as are the mix, the ids' text, duplicates, and the timing and number of
+retries. Latency still runs from the scheduled time. `--obedient` and `--then-flash` are off by default, and a run with
+`--obedient` is not the standard traffic. The partition tests' demand for a 503 can no longer be met by an attempt that
+never left. Three changes do help the figures, for any service: a busy thread naps for up to 250 µs instead of waiting on
+its sockets, which spares the service a wake-up for each reply and sends arrivals in small bunches; threads are pinned; and
+more connections are opened during warm-up. **Rates from before and after 04400a0 are not comparable.**
+
+**The runtime's changes were read as well**, and one bug was found. A gateway's time limit began when a request left the
+HTTP queue, which now serves in order for longer. In the queue's own model, with 100,000 requests a second that all hang,
+some waited 316 ms before their 1.8 s began, against a promised 2 s. The wait now comes off the limit.
