@@ -71,14 +71,16 @@ impl Gateway {
         }
     }
 
-    pub fn request(&mut self, env: &mut Env, client: &mut Client, id: RequestId, request: &Request) {
+    pub fn request(&mut self, env: &mut Env, client: &mut Client, id: RequestId, request: &Request, waited: Time) {
         env.counts.requests += 1;
         let cx = Cx::new(env.settings.clone());
         let routed = match (self.route)(cx.clone(), request) {
             Ok(routed) => routed,
             Err(reply) => return respond(env, id, reply),
         };
-        let deadline = env.now + if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
+        let limit = if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
+        // After a pause of the host the limit is lost anyway, and the request should still have its chance.
+        let deadline = env.now + limit - waited.min(limit / 2);
         let task = Task {
             flow: Coroutine::new(cx, routed.flow),
             lane: None,

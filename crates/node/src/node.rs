@@ -41,7 +41,9 @@ impl Node {
         match (input, &mut self.kind) {
             _ if self.disk_failed => {}
             (Input::Packet { from, bytes }, _) => self.hear(from, bytes),
-            (Input::Request { id, request }, Kind::Gateway(gateway)) => gateway.request(env, client, id, &request),
+            (Input::Request { id, request, waited }, Kind::Gateway(gateway)) => {
+                gateway.request(env, client, id, &request, waited)
+            }
             (Input::Synced(position), Kind::Member(member)) => member.disk.on_synced(env, position),
             (Input::Checkpointed, Kind::Member(member)) => member.disk.on_checkpointed(),
             (Input::DiskFailed, _) => {

@@ -47,7 +47,7 @@ impl Gateway {
                 }
                 _ => {
                     requests += 1;
-                    node.handle(now, Input::Request { id: caller.id, request });
+                    node.handle(now, Input::Request { id: caller.id, request, waited: caller.waited });
                     None
                 }
             }

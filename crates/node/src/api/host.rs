@@ -109,8 +109,8 @@ pub struct Recovered {
 pub enum Input<'a> {
     /// From another node of this cluster. Packets may be lost, repeated and reordered, but not damaged.
     Packet { from: NodeId, bytes: &'a [u8] },
-    /// At a gateway. Exactly one `Respond` follows.
-    Request { id: RequestId, request: Request<'a> },
+    /// At a gateway. Exactly one `Respond` follows. What it `waited` in the host's queue comes off its time limit.
+    Request { id: RequestId, request: Request<'a>, waited: Time },
     /// Every batch up to this one is durable, and so is its anchor.
     Synced(Position),
     /// The last `Checkpoint` is in the store.

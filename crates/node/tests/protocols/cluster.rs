@@ -56,6 +56,8 @@ pub struct Cluster {
     /// The idempotency key of each call, and the body of those that get no answer.
     pub calls: Vec<String>,
     pub last_call: Time,
+    /// How long each request is said to have waited at the gateway's door.
+    pub queueing: Time,
     pub stuck: Option<&'static str>,
     /// May change each packet on its way.
     pub tamper: Option<Tamper>,
@@ -138,7 +140,7 @@ impl Cluster {
     pub fn send(&mut self, target: &str) -> RequestId {
         self.requests += 1;
         let request = Request { method: "POST", target, authorization: None, body: None };
-        self.input(GATE, Input::Request { id: self.requests, request });
+        self.input(GATE, Input::Request { id: self.requests, request, waited: self.queueing });
         self.requests
     }
 

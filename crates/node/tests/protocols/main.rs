@@ -42,6 +42,20 @@ fn a_write_without_a_majority_is_unknown_at_first_then_refused_and_never_appears
 }
 
 #[test]
+fn a_wait_at_the_door_counts_towards_the_time_limit() {
+    let mut cluster = stocked(1);
+    cluster.queueing = SECOND;
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.stuck = Some("j");
+    for (target, status, limit) in [("buy j 1", "504", 10 * SECOND), ("read k", "503", 2 * SECOND)] {
+        let arrived = cluster.now - cluster.queueing;
+        assert_eq!(cluster.ask(target), status);
+        assert!(cluster.now - arrived < limit, "{target} took {} µs", cluster.now - arrived);
+        cluster.cut_off.extend(SETS);
+    }
+}
+
+#[test]
 fn full_is_said_only_when_every_replica_is() {
     let mut cluster = Cluster::new();
     assert_eq!(

@@ -45,6 +45,8 @@ pub struct Caller {
     pub ip: IpAddr,
     /// The server is overloaded, and the request should be refused unless it is trivial.
     pub late: bool,
+    /// How long the request was kept in the queue.
+    pub waited: Time,
 }
 
 /// Answers at once, or returns `None` and calls [`Server::respond`] later.
@@ -113,7 +115,7 @@ impl Server {
         let mut surplus = Vec::new();
         for slot in self.ready.drain(..) {
             match self.connections.get(slot) {
-                Some(connection) if connection.surplus => surplus.push((slot, true)),
+                Some(connection) if connection.surplus => surplus.push((now, slot, true)),
                 _ => self.queue.push(now, slot),
             }
         }
@@ -123,9 +125,10 @@ impl Server {
             admitted += usize::from(response.is_none());
             response
         };
-        for (slot, late) in self.queue.take(now).into_iter().chain(surplus) {
+        for (since, slot, late) in self.queue.take(now).into_iter().chain(surplus) {
             if let Some(connection) = self.connections.get_mut(slot) {
                 (connection.listed, connection.caller.late) = (false, late || connection.surplus);
+                connection.caller.waited = now - since;
                 let outcome = connection.advance(now, &mut self.buffers, &mut counting);
                 self.review(slot, outcome);
             }
@@ -160,7 +163,8 @@ impl Server {
                     let late = self.connections.len() >= most - most / 8 && !self.close_idlest(now);
                     let slot = self.connections.vacant_key();
                     self.accepted = self.accepted.wrapping_add(1);
-                    let caller = Caller { id: u64::from(self.accepted) << 32 | slot as u64, ip: address.ip(), late };
+                    let caller =
+                        Caller { id: u64::from(self.accepted) << 32 | slot as u64, ip: address.ip(), late, waited: 0 };
                     if let Ok(socket) = Socket::new(stream, registry, self.source.token(slot)) {
                         self.connections.insert(Connection::new(now, socket, caller));
                     }

@@ -55,8 +55,8 @@ impl Queue {
         self.waiting.push_back((now, connection));
     }
 
-    /// The connections for this turn, and whether each is too late to be served.
-    pub fn take(&mut self, now: Time) -> Vec<(usize, bool)> {
+    /// The connections for this turn: since when each has waited, its slot, and whether it is too late to be served.
+    pub fn take(&mut self, now: Time) -> Vec<(Time, usize, bool)> {
         while let Some(&(_, unanswered)) = self.turns.front().filter(|&&(time, _)| now > time + YOUNG) {
             self.turns.pop_front();
             self.young -= unanswered;
@@ -72,7 +72,8 @@ impl Queue {
 
         let room = WINDOW.saturating_sub(self.young).min(PER_TURN).min(self.waiting.len());
         let first = if self.overload.is_some() { self.waiting.len() - room } else { 0 };
-        let mut turn: Vec<_> = self.waiting.drain(first..first + room).map(|(_, slot)| (slot, false)).collect();
+        let mut turn: Vec<_> =
+            self.waiting.drain(first..first + room).map(|(since, slot)| (since, slot, false)).collect();
 
         let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
         let (late, mut refused) = (waited(PATIENCE), waited(LONGEST_WAIT));
@@ -83,7 +84,7 @@ impl Queue {
             overload.last_refusal = now;
         }
         self.behind_since = (late > refused).then(|| self.behind_since.unwrap_or(now));
-        turn.extend(self.waiting.drain(..refused).map(|(_, slot)| (slot, true)));
+        turn.extend(self.waiting.drain(..refused).map(|(since, slot)| (since, slot, true)));
         turn
     }
 
@@ -137,8 +138,8 @@ mod tests {
         let (mut queue, mut inside, mut fates) = (Queue::default(), VecDeque::new(), <[Fates; 2]>::default());
         for now in (0..4 * SECOND).step_by(MILLISECOND as usize) {
             inside.drain(..capacity(now).min(inside.len())).for_each(|admitted| queue.answered(admitted));
-            (0..rate).for_each(|_| queue.push(now, now as usize));
-            for (arrived, late) in queue.take(now) {
+            (0..rate).for_each(|_| queue.push(now, 0));
+            for (arrived, _, late) in queue.take(now) {
                 if !late {
                     queue.admitted(now, 1);
                     inside.push_back(now);
@@ -147,7 +148,7 @@ mod tests {
                 fates.first.get_or_insert(now);
                 if now >= 3 * SECOND {
                     fates.count += 1;
-                    fates.longest_wait = fates.longest_wait.max(now - arrived as Time);
+                    fates.longest_wait = fates.longest_wait.max(now - arrived);
                 }
             }
         }

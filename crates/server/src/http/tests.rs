@@ -213,6 +213,20 @@ fn a_full_server_closes_the_longest_idle_or_refuses_at_once() {
 }
 
 #[test]
+fn a_handler_is_told_how_long_a_request_was_queued() {
+    let mut rig = Rig::new(8, 1 << 20);
+    rig.server.queue.admitted(0, usize::MAX);
+    let _client = rig.client("GET /later HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| rig.server.connections.iter().any(|(_, it)| it.listed && it.socket.is_readable()));
+    let mut waits = Vec::new();
+    rig.server.receive(300 * MILLISECOND, rig.poll.registry(), &mut |caller, _| {
+        waits.push(caller.waited);
+        None
+    });
+    assert_eq!(waits, [300 * MILLISECOND]);
+}
+
+#[test]
 fn unfinished_requests_cannot_fill_memory() {
     let mut rig = Rig::new(100, 10_000);
     let _hoarders = [(); 30].map(|()| rig.client(&format!("GET /{}", "x".repeat(995))));

@@ -66,7 +66,7 @@ impl<'s> World<'s> {
             authorization: http.authorization.as_deref().map(str::as_bytes),
             body: Some(http.body.as_bytes()).filter(|body| body.len() <= MAX_BODY),
         };
-        self.handle(gateway, Input::Request { id: attempt, request });
+        self.handle(gateway, Input::Request { id: attempt, request, waited: 0 });
     }
 
     pub(super) fn reply(&mut self, attempt: RequestId, reply: Reply) {

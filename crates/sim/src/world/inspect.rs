@@ -41,7 +41,7 @@ impl World<'_> {
                 let is_lattice = matches!(inspector.schema.tables[*table as usize].kind, TableKind::Lattice { .. });
                 let (method, target) = (if is_lattice { READ } else { PEEK }, &table.to_string());
                 let request = Request { method, target, authorization: None, body: Some(key) };
-                self.handle(gateway, Input::Request { id, request });
+                self.handle(gateway, Input::Request { id, request, waited: 0 });
             }
             let replies = |world: &World| {
                 let reply = |(_, entry): &(_, Entry)| match entry {
