@@ -16,6 +16,7 @@ mod blocks;
 mod folder;
 pub(crate) mod log;
 mod long_keys;
+mod reaper;
 mod store;
 #[cfg(test)]
 mod tests;

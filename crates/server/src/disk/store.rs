@@ -20,6 +20,7 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, InternalValue, SeqNo, Slice
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::folder::Folder;
+use super::reaper::Reaper;
 use super::throttle::Throttle;
 use super::{create_folder, damage, is_shortage, long_keys, report_failure, sync_folder};
 use crate::mailbox::{Mailbox, Report};
@@ -45,6 +46,7 @@ pub struct Tree {
     publishing: Mutex<()>,
     index_bytes: AtomicUsize,
     compaction_rate: Arc<AtomicU64>,
+    reaper: Reaper,
 }
 
 /// The node's side of the store.
@@ -74,6 +76,7 @@ impl Tree {
             publishing: Mutex::default(),
             index_bytes: 0.into(),
             compaction_rate,
+            reaper: Reaper::start()?,
         };
         tree.publish();
         Ok(tree)
@@ -176,6 +179,9 @@ impl Tree {
         let mut runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect();
         // The old tables are dropped, and their files deleted, after the lock is given back.
         std::mem::swap(&mut *self.runs.write().expect("no holder panics"), &mut runs);
+        let dead =
+            runs.iter().flatten().filter(|old: &&Table| version.iter_tables().all(|table| table.id() != old.id()));
+        dead.for_each(|table| self.reaper.adopt(&table.path));
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
