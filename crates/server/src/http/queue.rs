@@ -19,9 +19,7 @@ const WINDOW: usize = 1024;
 const YOUNG: Time = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
 const STANDING: Time = 500 * MILLISECOND;
-/// And a short queue is better than a second's wait, however long it stands. One that is not long gets more time. It may
-/// still be an overload: clients with few connections keep the rest of it at their end.
-const SHORT_QUEUE: Time = 20 * MILLISECOND;
+/// And a short queue is better than a second's wait, however long it stands.
 const LONG_QUEUE: Time = 50 * MILLISECOND;
 /// An overload is over when nobody has had to be refused for this long.
 const CALM: Time = 200 * MILLISECOND;
@@ -68,7 +66,7 @@ impl Queue {
         let wait = self.waiting.front().map_or(0, |&(since, _)| now - since);
         self.peak_wait = if behind_for == 0 { wait } else { self.peak_wait.max(wait) };
         // A queue that is down to half of its peak gets twice as long.
-        let stands = wait > SHORT_QUEUE && behind_for * wait > STANDING * self.peak_wait.max(LONG_QUEUE);
+        let stands = wait > LONG_QUEUE && behind_for * wait > STANDING * self.peak_wait;
         let begins = stands.then_some(Overload { since: now, last_refusal: now });
         self.overload = self.overload.filter(|overload| now < overload.last_refusal + CALM).or(begins);
 
@@ -167,13 +165,6 @@ mod tests {
     fn a_stall_is_sat_out() {
         let [served, refused] = offer(30, |now| if now < 200 * MILLISECOND { 0 } else { 45 });
         assert_eq!((served.count, served.longest_wait, refused.first), (30_000, 0, None));
-    }
-
-    #[test]
-    fn a_queue_that_stands_without_growing_is_refused_unless_it_is_short() {
-        let first_refusal = |stall: Time| offer(100, |now| if now < stall * MILLISECOND { 0 } else { 100 })[1].first;
-        assert_eq!(first_refusal(25), None);
-        assert!(first_refusal(40).is_some_and(|time| time < SECOND));
     }
 
     #[test]
