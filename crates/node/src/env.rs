@@ -50,6 +50,7 @@ counts! {
     merges,
     duplicate_merges,
     reads,
+    fetches,
     log_batches,
     log_bytes,
     checkpoints,

@@ -2,15 +2,16 @@
 
 use crate::bytes::decode_each;
 use crate::client::{Client, Owner, Reply, Work};
+use crate::disk::key::Space;
 use crate::disk::{Disk, Meta, Record};
 use crate::env::Env;
 use crate::group::{Group, GroupRecord, Saved};
-use crate::leader::{Code, Leader, Parts};
+use crate::leader::{Code, Leader, Parts, keys_read_by};
 use crate::life::{Identity, Life};
 use crate::probe::mark;
 use crate::replica::{CatchUp, Replica};
 use crate::wire::{Header, Message, PeerMessage};
-use crate::{NodeId, Outcome, Recovered, RuleFn, Status, TableId, Time};
+use crate::{Bytes, NodeId, Outcome, Recovered, RuleFn, Status, TableId, Time};
 
 pub struct Member {
     code: Code,
@@ -108,6 +109,21 @@ impl Member {
             Message::ToReplica(_, key, _) => Some(self.disk.keys.hash(key.key)),
             _ => None,
         }));
+    }
+
+    /// The keys that this message would have to wait for the disk to read, if any.
+    pub fn slow_keys(&self, message: &Message) -> Option<Vec<Bytes>> {
+        let keys = match message {
+            _ if !self.disk.cache.store().is_slow() => return None,
+            Message::ToReplica(_, key, _) => vec![self.disk.keys.key(Space::Lattice, key.table, key.key)],
+            Message::ToLeader { ask, .. } if self.leader.is_some() => {
+                keys_read_by(&self.disk, &postcard::from_bytes(ask).ok()?)
+            }
+            _ => return None,
+        };
+        let lacking: Vec<Bytes> =
+            keys.iter().filter(|key| !self.disk.cache.has(key)).map(|key| key[..].into()).collect();
+        (!lacking.is_empty()).then_some(lacking)
     }
 
     pub fn hear(&mut self, env: &mut Env, client: &mut Client, node: NodeId, header: &Header, message: Message) {

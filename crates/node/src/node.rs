@@ -1,5 +1,6 @@
 //! The node: hands each input to the part that it is for, and turns what they have to say into effects.
 
+use crate::bytes::encode;
 use crate::client::{Client, Owner, Reply};
 use crate::env::Env;
 use crate::gateway::Gateway;
@@ -40,7 +41,8 @@ impl Node {
         let (env, client) = (&mut self.env, &mut self.client);
         match (input, &mut self.kind) {
             _ if self.disk_failed => {}
-            (Input::Packet { from, bytes }, _) => self.hear(from, bytes),
+            (Input::Packet { from, bytes }, _) => self.hear(from, bytes, true),
+            (Input::Fetched { from, bytes }, _) => self.hear(from, bytes, false),
             (Input::Request { id, request, waited }, Kind::Gateway(gateway)) => {
                 gateway.request(env, client, id, &request, waited)
             }
@@ -62,7 +64,7 @@ impl Node {
         self.finish_jobs();
     }
 
-    fn hear(&mut self, node: NodeId, packet: &[u8]) {
+    fn hear(&mut self, node: NodeId, packet: &[u8], may_fetch: bool) {
         let known = (node as usize) < self.env.config.layout.nodes;
         let Some((header, mut messages)) = open_packet(packet).filter(|_| known) else { return };
         if let Kind::Member(member) = &mut self.kind
@@ -79,7 +81,17 @@ impl Node {
                 Kind::Member(member) => member.expect(&some),
                 Kind::Gateway(_) => {}
             }
-            some.drain(..).for_each(|message| self.hear_message(node, &header, message));
+            for message in some.drain(..) {
+                match &self.kind {
+                    Kind::Member(member) if may_fetch && let Some(keys) = member.slow_keys(&message) => {
+                        let mut packet = encode(&message);
+                        close_packet(&mut packet, &header);
+                        self.env.counts.fetches += 1;
+                        self.env.effects.push_back(Effect::Fetch { keys, from: node, packet });
+                    }
+                    _ => self.hear_message(node, &header, message),
+                }
+            }
         }
     }
 
@@ -128,7 +140,7 @@ impl Node {
             if to_self.is_empty() {
                 return;
             }
-            to_self.iter().for_each(|packet| self.hear(self.env.config.node, packet));
+            to_self.iter().for_each(|packet| self.hear(self.env.config.node, packet, true));
         }
     }
 

@@ -133,6 +133,10 @@ impl Driver {
                     self.disk().release_log(position);
                     Input::Checkpointed
                 }
+                Report::Fetched(from, packet) => {
+                    self.node.handle(now, Input::Fetched { from, bytes: &packet });
+                    continue;
+                }
                 Report::DiskFailed => Input::DiskFailed,
                 Report::Called(id, response) => Input::Called { id, response },
             };
@@ -161,6 +165,7 @@ impl Driver {
                 Effect::Respond { id, reply } => replies.push((id, reply)),
                 Effect::Append { anchor, batch } => self.disk().append(anchor, batch),
                 Effect::Checkpoint(checkpoint) => self.disk().checkpoint(checkpoint),
+                Effect::Fetch { keys, from, packet } => self.disk().fetcher.fetch(keys, from, packet)?,
                 Effect::Call { id, idempotency_key, call } => self.calls.start(id, idempotency_key, call)?,
                 Effect::Notice(notice) => tracing::info!("{notice}"),
                 Effect::Trace(_) => {}
@@ -173,7 +178,7 @@ impl Driver {
         Ok(())
     }
 
-    fn disk(&self) -> &Disk {
-        self.disk.as_ref().expect("a gateway writes nothing")
+    fn disk(&mut self) -> &mut Disk {
+        self.disk.as_mut().expect("a gateway writes nothing")
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use becalm_node::{CallId, Position};
+use becalm_node::{CallId, NodeId, Position};
 use mio::{Registry, Waker};
 
 use crate::net::Source;
@@ -14,6 +14,7 @@ pub enum Report {
     /// The store now reaches this position.
     Checkpointed(Position),
     DiskFailed,
+    Fetched(NodeId, Vec<u8>),
     Called(CallId, Option<(u16, Vec<u8>)>),
 }
 

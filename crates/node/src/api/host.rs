@@ -80,6 +80,10 @@ pub trait Store {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
     /// Visits the keys from `from` up to but not including `to`, in order, until `visit` returns false.
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
+    /// Whether a `get` is now likely to wait for the disk. If so, the node gives [`Effect::Fetch`] where it can.
+    fn is_slow(&self) -> bool {
+        false
+    }
     /// The memory that it keeps for finding keys, which grows with them.
     fn index_bytes(&self) -> usize {
         0
@@ -109,6 +113,8 @@ pub struct Recovered {
 pub enum Input<'a> {
     /// From another node of this cluster. Packets may be lost, repeated and reordered, but not damaged.
     Packet { from: NodeId, bytes: &'a [u8] },
+    /// The packet of an [`Effect::Fetch`], come back.
+    Fetched { from: NodeId, bytes: &'a [u8] },
     /// At a gateway. Exactly one `Respond` follows. What it `waited` in the host's queue comes off its time limit.
     Request { id: RequestId, request: Request<'a>, waited: Time },
     /// Every batch up to this one is durable, and so is its anchor.
@@ -144,6 +150,13 @@ pub enum Effect {
     /// and one at a time. The log up to there can then go. Dropping it can take a while, so do that off the node's
     /// thread.
     Checkpoint(Checkpoint),
+    /// Make these keys of the store quick to get, and then give the packet back. To the protocols that is only a delay on
+    /// the network, so it may also be lost.
+    Fetch {
+        keys: Vec<Bytes>,
+        from: NodeId,
+        packet: Vec<u8>,
+    },
     Call {
         id: CallId,
         idempotency_key: String,

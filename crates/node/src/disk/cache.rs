@@ -93,6 +93,11 @@ impl Cache {
         item.value()
     }
 
+    pub fn has(&self, key: &[u8]) -> bool {
+        let (hash, at) = (hash_of(key), self.young.table_of(hash_of(key)));
+        [&self.young, &*self.old].iter().any(|it| it.tables[at].find(spread(hash), |item| item.is(hash, key)).is_some())
+    }
+
     /// Brings the items with these hashes near the processor. A lookup is three cache misses, one after another, and
     /// those of different keys can only overlap if nothing else comes between them.
     pub fn warm(&self, hashes: impl Iterator<Item = u32>) {

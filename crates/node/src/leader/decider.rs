@@ -12,7 +12,7 @@ use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
 use crate::group::{Change, Markers};
 use crate::probe::{Bug, mark, planted};
-use crate::wire::{Floor, Message, Ticket};
+use crate::wire::{Ask, Floor, Message, Ticket};
 use crate::{Bytes, Delivery, FoldFn, Outcome, SECOND, Shard, StepId, TableId, TableKind, Time};
 
 const FLOORS_EVERY: Time = SECOND;
@@ -176,6 +176,19 @@ impl Decider {
                 *self.sampled.entry((table, key.clone())).or_default() += SAMPLE;
             }
         }
+    }
+}
+
+/// The counters and ordered values that answering this would read.
+pub fn keys_read_by(disk: &Disk, ask: &Ask) -> Vec<Key> {
+    match ask {
+        Ask::Peek { table, key }
+        | Ask::Fold { table, key, .. }
+        | Ask::Deliver { table, delivery: Delivery { key, .. } } => {
+            vec![Name::Value(key).key(disk, *table)]
+        }
+        Ask::Take { table, amounts, .. } => amounts.iter().map(|(key, _)| Name::Value(key).key(disk, *table)).collect(),
+        Ask::Once(_) | Ask::Settle { .. } => Vec::new(),
     }
 }
 

@@ -12,6 +12,7 @@ pub mod vet;
 mod workflows;
 
 use decider::Decider;
+pub use decider::keys_read_by;
 pub use journal::trace_notes;
 use peeks::{Peek, Peeks};
 use proposer::{Proposer, Then};

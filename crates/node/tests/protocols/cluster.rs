@@ -229,6 +229,7 @@ impl Cluster {
                     let answered = self.stuck.is_none_or(|stuck| stuck.as_bytes() != &call.body[..]);
                     self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
                 }
+                Effect::Fetch { .. } => unreachable!("this store is never slow"),
                 Effect::Notice(_) | Effect::Trace(_) => {}
             }
         }

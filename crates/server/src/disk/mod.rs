@@ -13,6 +13,7 @@
 
 pub(crate) mod anchor;
 mod blocks;
+mod fetch;
 mod folder;
 pub(crate) mod log;
 mod long_keys;
@@ -25,6 +26,7 @@ mod throttle;
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -35,6 +37,7 @@ use crate::mailbox::{Mailbox, Report};
 use crate::os;
 use crate::place::Place;
 use anchor::AnchorFile;
+use fetch::Fetcher;
 use folder::{Folder, Identity};
 use log::Log;
 pub use store::OPEN_TABLES;
@@ -47,6 +50,7 @@ const SEGMENT_BYTES: u64 = 16 << 20;
 pub struct Disk {
     log: Sender<LogJob>,
     checkpoints: Sender<Checkpoint>,
+    pub fetcher: Fetcher,
 }
 
 enum LogJob {
@@ -78,6 +82,8 @@ impl Disk {
             let folder = folder.clone();
             move |batch| batch.unwrap_or_else(|error| folder.start_over(&error))
         });
+        let tree = Arc::new(tree);
+        let fetcher = Fetcher::new(tree.clone(), mailbox.clone());
         let (store, checkpoints) = tree.start(folder, mailbox.clone())?;
         let (sender, jobs) = mpsc::channel();
         let mailbox = mailbox.clone();
@@ -87,7 +93,7 @@ impl Disk {
                 report_failure("the log or the anchor", &error, &mailbox);
             }
         })?;
-        let disk = Disk { log: sender, checkpoints };
+        let disk = Disk { log: sender, checkpoints, fetcher };
         Ok((disk, Recovered { store, checkpoint, batches: Box::new(batches), anchor }))
     }
 

@@ -19,6 +19,7 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, InternalValue, SeqNo, Slice, Table, ValueType};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::fetch::Slowness;
 use super::folder::Folder;
 use super::reaper::Reaper;
 use super::throttle::Throttle;
@@ -47,6 +48,7 @@ pub struct Tree {
     index_bytes: AtomicUsize,
     compaction_rate: Arc<AtomicU64>,
     reaper: Reaper,
+    pub slowness: Slowness,
 }
 
 /// The node's side of the store.
@@ -77,6 +79,7 @@ impl Tree {
             index_bytes: 0.into(),
             compaction_rate,
             reaper: Reaper::start()?,
+            slowness: Slowness::default(),
         };
         tree.publish();
         Ok(tree)
@@ -88,8 +91,12 @@ impl Tree {
     }
 
     /// Starts the threads that write checkpoints and compact.
-    pub fn start(self, folder: Arc<Folder>, mailbox: Mailbox) -> io::Result<(Box<dyn Store>, Sender<Checkpoint>)> {
-        let tree = Arc::new(self);
+    pub fn start(
+        self: Arc<Tree>,
+        folder: Arc<Folder>,
+        mailbox: Mailbox,
+    ) -> io::Result<(Box<dyn Store>, Sender<Checkpoint>)> {
+        let tree = self;
         let (sender, checkpoints) = mpsc::channel();
         let (nudge, nudges) = mpsc::sync_channel(1);
         os::spawn("checkpoint", {
@@ -228,7 +235,11 @@ impl Store for Reader {
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.tree.get(key).unwrap_or_else(|error| self.folder.start_over(&error))
+        self.tree.slowness.time(|| self.tree.get(key)).unwrap_or_else(|error| self.folder.start_over(&error))
+    }
+
+    fn is_slow(&self) -> bool {
+        self.tree.slowness.is_slow()
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {

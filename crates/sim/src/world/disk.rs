@@ -107,6 +107,11 @@ impl Store for Shared {
         self.0.borrow().get(key).cloned()
     }
 
+    /// Now and then, from one checkpoint to the next.
+    fn is_slow(&self) -> bool {
+        self.0.borrow().len() % 4 == 1
+    }
+
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         let store = self.0.borrow();
         let entries = store.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));

@@ -30,6 +30,7 @@ pub enum Local {
     Synced(Position),
     CheckpointWritten,
     Checkpointed,
+    Fetched(NodeId, Vec<u8>),
     DiskFailed,
     Called(CallId, Option<(u16, Vec<u8>)>),
 }
@@ -177,6 +178,10 @@ impl World<'_> {
                 self.later(id, self.now + self.scenario.climate.disk_latency, Local::Checkpointed);
             }
             Local::Checkpointed => self.handle(id, Input::Checkpointed),
+            Local::Fetched(from, packet) => {
+                self.counts.add("world: messages put off for a slow store", 1);
+                self.handle(id, Input::Fetched { from, bytes: &packet });
+            }
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
             Local::Called(call, response) => self.handle(id, Input::Called { id: call, response }),
         }
@@ -195,6 +200,9 @@ impl World<'_> {
                 Effect::Checkpoint(checkpoint) => {
                     machine.disk.begin_checkpoint(checkpoint);
                     self.later(id, disk_is_free + random.span(latency, 30 * latency), Local::CheckpointWritten);
+                }
+                Effect::Fetch { from, packet, .. } => {
+                    self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
                 }
                 Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
