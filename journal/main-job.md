@@ -34,14 +34,14 @@ runs take successive slices of one shuffle of the stored carts. That is drawing 
 the workload says, and 1 million carts last for 90 s only up to about 220,000/s. The position in the shuffle is kept in a
 cart of the service itself. So are the barriers between generators, which share nothing else.
 
-**Its own HTTP client**, on `mio`, with one `write` and one `read` a request. We did not try a general one. It sleeps
+**Its own HTTP client**, on `mio`, with one `write` and one `read` a request. We did not try a general one. When quiet it sleeps
 in `ppoll`, because `epoll_wait` counts in milliseconds, and would hand the service batches that real clients would not.
 
 **It costs more than we wanted.** The aim was 20 µs a request, for 300,000/s from 6 cores. On the benchmark machine it
 is 29 to 32 µs at 20,000/s a thread, duplicates included. A profile shows 71% in the kernel, and 48% in `send` alone,
 which on loopback also runs the receiver's side of TCP; no function of ours is over 5%. With four threads, three of
 Becalm's first six runs lagged by 13 ms at p99 and were wasted. Those were also the last three, and the host was
-getting busier, so the cause is not certain. The benchmark now uses a thread for every 10,000/s. The provider took
+getting busier, so the cause is not certain. [generator.md](generator.md) has the sequel. The provider took
 82,000 calls a second from `wrk` on 1.2 cores.
 
 **A wrong guess.** We reckoned that 55% of new lines had to be for the hot item for it to get 30% of decrements, since
