@@ -4,7 +4,7 @@
 //! digests. For those that differ it asks for a short fingerprint of each of the peer's cells, and sends the cells that
 //! the peer lacks. An idle shard sends nothing, and the cost follows what has changed, not what is stored.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,7 +24,10 @@ const MAX_OFFER: usize = 8192;
 pub const BULK_PAUSE: Time = 3 * MILLISECOND;
 const GIVE_UP: Time = SECOND;
 /// Looking a bucket up costs about as much as reading this many bytes.
-const SEEK: usize = 4096;
+const SEEK: usize = 8192;
+/// Buckets that are this near each other are read in one scan, with those between them.
+const NEAR: u32 = 4;
+const MAX_COMPARE: usize = 512;
 
 pub struct Repair {
     /// By slot.
@@ -39,19 +42,19 @@ struct Debts {
     queued: Bits,
     /// Buckets that differed at the last offer. Once may be a write in flight; twice is worth a repair.
     suspect: Bits,
-    /// Buckets to send.
-    differing: VecDeque<u32>,
-    pushing: Bits,
+    /// Buckets to send. They go in order, round and round, so that after a long absence they come in runs.
+    differing: BTreeSet<u32>,
+    next_differing: u32,
     offer: Option<(u64, Vec<u32>)>,
     offer_at: Time,
     push: Option<Push>,
     push_at: Time,
 }
 
-/// An exchange about the first of the differing buckets, with its number.
+/// An exchange about some of the differing buckets, with its number.
 #[derive(PartialEq)]
 enum Push {
-    Comparing(u64),
+    Comparing(u64, Vec<u32>),
     Sent(u64),
 }
 
@@ -80,16 +83,17 @@ impl Repair {
             if differs && !suspect {
                 debts.suspect.replace(bucket, true);
                 debts.enqueue(bucket);
-            } else if differs && !debts.pushing.replace(bucket, true) {
-                debts.differing.push_back(bucket);
+            } else if differs {
+                debts.differing.insert(bucket);
             }
         }
     }
 
     pub fn hear_prints(&mut self, env: &mut Env, disk: &Disk, from: &Reply, number: u64, prints: &[Prints]) {
-        if let Some(debts) = self.peers[from.slot].as_mut().filter(|debts| debts.push == Some(Push::Comparing(number)))
-        {
-            debts.push(env, disk, from.node, number, prints);
+        let Some(debts) = &mut self.peers[from.slot] else { return };
+        let is_awaited = |push: &mut Push| matches!(push, Push::Comparing(asked, _) if *asked == number);
+        if let Some(Push::Comparing(_, buckets)) = debts.push.take_if(is_awaited) {
+            debts.push(env, disk, from.node, number, &buckets[..prints.len().min(buckets.len())], prints);
         }
     }
 
@@ -140,16 +144,13 @@ impl Replica {
 
     /// Answers for as many of the buckets as it has time for.
     pub fn hear_compare(&self, env: &mut Env, disk: &Disk, from: NodeId, number: u64, buckets: &[u32]) {
-        let (mut prints, mut cost) = (Vec::new(), 0);
-        for &bucket in buckets.iter().take_while(|&&bucket| bucket < disk.keys.buckets()) {
-            let cells = cells(disk, bucket, &mut cost);
+        let mut prints = Vec::new();
+        let exist = buckets.iter().take_while(|&&bucket| bucket < disk.keys.buckets()).count();
+        for cells in cells(env, disk, &buckets[..exist]) {
             let mut mine: Prints = cells.iter().map(|(key, value)| fingerprint(disk, number, key, value)).collect();
             mine.sort_unstable();
             env.counts.repair_bytes += size_of_val(&mine[..]) as u64;
             prints.push(mine);
-            if cost >= env.config.tuning.chunk_bytes {
-                break;
-            }
         }
         env.outbox.send(from, &Message::Peer(PeerMessage::Compared { number, prints }));
     }
@@ -178,8 +179,8 @@ impl Debts {
             queue: VecDeque::new(),
             queued: Bits::new(buckets),
             suspect: Bits::new(buckets),
-            differing: VecDeque::new(),
-            pushing: Bits::new(buckets),
+            differing: BTreeSet::new(),
+            next_differing: 0,
             offer: None,
             offer_at: 0,
             push: None,
@@ -207,24 +208,22 @@ impl Debts {
     }
 
     fn compare(&mut self, env: &mut Env, to: NodeId, number: u64) {
-        let buckets = self.differing.iter().take(env.config.tuning.chunk_bytes.div_ceil(SEEK)).copied().collect();
-        env.outbox.send(to, &Message::Peer(PeerMessage::Compare { number, buckets }));
-        (self.push, self.push_at) = (Some(Push::Comparing(number)), env.now + GIVE_UP);
+        let in_turn = self.differing.range(self.next_differing..).chain(self.differing.range(..self.next_differing));
+        let buckets: Vec<u32> = in_turn.take(MAX_COMPARE).copied().collect();
+        env.outbox.send(to, &Message::Peer(PeerMessage::Compare { number, buckets: buckets.clone() }));
+        (self.push, self.push_at) = (Some(Push::Comparing(number, buckets)), env.now + GIVE_UP);
     }
 
     /// Each bucket is then offered again, so a lost repair is noticed.
-    fn push(&mut self, env: &mut Env, disk: &Disk, to: NodeId, number: u64, theirs: &[Prints]) {
-        let (mut entries, mut cost) = (Entries::new(), 0);
-        for theirs in theirs {
-            let Some(bucket) = self.differing.pop_front() else { break };
+    fn push(&mut self, env: &mut Env, disk: &Disk, to: NodeId, number: u64, buckets: &[u32], theirs: &[Prints]) {
+        let mut entries = Entries::new();
+        for ((cells, &bucket), theirs) in cells(env, disk, buckets).into_iter().zip(buckets).zip(theirs) {
             let lacking =
                 |(key, value): &(Bytes, Bytes)| theirs.binary_search(&fingerprint(disk, number, key, value)).is_err();
-            entries.extend(cells(disk, bucket, &mut cost).into_iter().filter(lacking));
-            self.pushing.replace(bucket, false);
+            entries.extend(cells.into_iter().filter(lacking));
+            self.differing.remove(&bucket);
+            self.next_differing = bucket + 1;
             self.enqueue(bucket);
-            if cost >= env.config.tuning.chunk_bytes {
-                break;
-            }
         }
         env.counts.repair_bytes += size(&entries) as u64;
         env.outbox.send_durably(to, &Message::Peer(PeerMessage::Repair { number, entries }));
@@ -232,10 +231,24 @@ impl Debts {
     }
 }
 
-fn cells(disk: &Disk, bucket: u32, cost: &mut usize) -> Entries {
-    let cells = disk.cache.scan(Space::Lattice, bucket..bucket + 1, usize::MAX).0;
-    *cost += SEEK + size(&cells);
-    cells
+/// The cells of each of the first buckets: of one at least, and of as many as there is time for.
+fn cells(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
+    let (mut found, mut budget) = (Vec::new(), env.config.tuning.chunk_bytes);
+    for run in buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR) {
+        let (entries, end) = disk.cache.scan(Space::Lattice, run[0]..run[run.len() - 1] + 1, budget);
+        budget = budget.saturating_sub(SEEK + size(&entries));
+        let (first, reached) = (found.len(), &run[..run.partition_point(|&bucket| bucket < end)]);
+        found.resize(first + reached.len(), Entries::new());
+        for (key, value) in entries {
+            if let Ok(at) = reached.binary_search(&disk.keys.bucket(&key)) {
+                found[first + at].push((key, value));
+            }
+        }
+        if budget == 0 || reached.len() < run.len() {
+            break;
+        }
+    }
+    found
 }
 
 fn size(entries: &Entries) -> usize {
