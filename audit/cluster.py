@@ -8,7 +8,9 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from urllib.parse import urlsplit
+from urllib.request import ProxyHandler, build_opener
 
 from client import ADMIN_TOKEN
 from provider import KEY
@@ -21,6 +23,7 @@ class Node:
         self.name, self.role, self.address = entry["name"], entry["role"], entry["address"]
         self.data, self.argv, self.log = entry["data"], entry["argv"], entry["log"]
         self.anchor = self.argv[self.argv.index("--anchor") + 1] if "--anchor" in self.argv else None
+        self.admin = entry["admin"]
         self.restored = False  # Whether the next start is told that the whole machine was rolled back.
         self.door = urlsplit(entry["http"] or entry["admin"])
         self.process = os.pidfd_open(entry["pid"])  # Unlike a pid, it can never come to mean another process.
@@ -41,6 +44,10 @@ class Node:
         with open(self.log, "a") as log:
             self.child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True)
         self.process = os.pidfd_open(self.child.pid)
+
+    def metric(self, name):
+        with build_opener(ProxyHandler({})).open(f"{self.admin}/metrics", timeout=5) as page:
+            return sum(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
 
     def listens(self):
         with socket.socket() as probe:
@@ -77,7 +84,7 @@ class Cluster:
                 raise SystemExit(f"the cluster did not start:\n{log.read_text()[-2000:]}")
             time.sleep(0.2)
         self.nodes = {n["name"]: Node(n) for n in json.loads((self.folder / "cluster.json").read_text())["nodes"]}
-        self.gateways = self.of("gateway")
+        self.gateways, self.hubs = self.of("gateway"), self.of("hub")
         self.wait_until_healthy()
         self.shards = {role: self.find_shards(role) for role in ROLES}
         self.states.append(self.state("calm"))
@@ -167,6 +174,14 @@ class Cluster:
     def healthy(self):
         status = subprocess.run([self.becalm, "status", self.folder, "--json", "--timeout", "2"], capture_output=True)
         return bool(status.stdout) and json.loads(status.stdout)["healthy"]
+
+    def refound(self, name):
+        command = [self.becalm, "refound", self.folder / "cluster.toml", name, "--accept-loss"]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    def connection_limit(self):
+        memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]
+        return int(memory[:-3]) * {"MiB": 128, "GiB": 128 * 1024}[memory[-3:]]
 
     def wait_until_healthy(self, tend=lambda: None):
         deadline = time.monotonic() + 60

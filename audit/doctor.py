@@ -204,6 +204,14 @@ def add_fails_with_a_majority(history, ledger):
             return not a["impatient"]
 
 
+@lie("hubs")
+def read_needs_a_hub(history, ledger):
+    for a in history.attempts:
+        if a["op"] == "item" and not a["impatient"] and history.world.only_hubs_fail(a["t0"] - 1, a["t1"]):
+            a["status"] = 0
+            return True
+
+
 @lie("refusal")
 def unknown_without_a_majority(history, ledger):
     world = history.world

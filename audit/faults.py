@@ -1,7 +1,9 @@
 """The faults, dealt from a shuffled deck. A *column* is one replica of every shard."""
 
+import contextlib
 import random
 import shutil
+import socket
 import time
 from pathlib import Path
 
@@ -30,6 +32,16 @@ def corrupt(rng, folder):
 def wipe(node):
     shutil.rmtree(node.data)
     Path(node.anchor).unlink(missing_ok=True)
+
+
+def still_open(connection):
+    connection.setblocking(False)
+    try:
+        while connection.recv(4096):
+            pass
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 class Faults:
@@ -240,12 +252,109 @@ class Faults:
         self.cluster.damaged.update(self.bad_disks)
         self.amnesia("a corrupt", lambda node: self.cluster.notes.append(corrupt(self.noise, node.data)))
 
+    def hubs_in_turn(self, name, harm):
+        """Each hub alone, so that every node loses its home; then one with a column."""
+        c = self.cluster
+        for victims in *([hub] for hub in c.hubs), [self.rng.choice(c.hubs), *self.columns()[0]]:
+            with c.change(f"a hub {name}" if len(victims) == 1 else f"a hub and a column {name}", 2.7):
+                c.revive(list(c.down))
+                harm(victims)
+
+    def hubs_killed(self):
+        self.hubs_in_turn("killed", self.cluster.kill)
+
+    def hubs_paused(self):
+        self.hubs_in_turn("paused", self.cluster.pause)
+
+    def hubs_cut_off(self):
+        self.hubs_in_turn("cut off", lambda side: self.cluster.cut((side, self.others(side))))
+
+    def hubs_half_cut(self):
+        c, hubs = self.cluster, self.rng.sample(self.cluster.hubs, len(self.cluster.hubs))
+        with c.change("hubs reach all but each other", 3.5):
+            c.cut(*(([hub], hubs[n + 1:]) for n, hub in enumerate(hubs[:-1])))
+        with c.change("one hub hears nothing, and one is not heard", 3.5):
+            c.cut((self.others(hubs[:1]), hubs[:1]), (hubs[1:2], self.others(hubs[1:2])), one_way=True)
+        with c.change("hubs reach gateways, but no replica", 3.5):
+            c.cut((hubs, c.of(*ROLES)))
+
+    def no_hubs(self):
+        c = self.cluster
+        for name, harm in ("killed", c.kill), ("paused", c.pause):
+            with c.change(f"every hub {name}", 3.5):
+                harm(c.hubs)
+            with c.change(f"every hub and a column {name}", 3):
+                harm(self.columns()[0])
+            self.heal(2.2)
+
+    def back_to_hubs(self):
+        """It also shows that the hubs are in use at all."""
+        c = self.cluster
+
+        def packets():
+            return [sum(node.metric(f"becalm_peer_packets_{way}_total") for node in c.nodes.values())
+                    for way in ("forwarded", "detoured")]
+
+        with c.change("every hub cut off", 3.5):
+            c.cut((c.hubs, self.others(c.hubs)))
+        self.heal(1)
+        before = packets()
+        time.sleep(4)
+        through, around = (now - then for now, then in zip(packets(), before))
+        note = f"from 1 to 5 s after a healing, hubs forwarded {through:.0f} packets, and {around:.0f} went around them"
+        (c.notes if through > 20 * around else c.troubles).append(note)
+
+    def crowd(self):
+        """Half as many idle connections again as a gateway admits. Every other one has never made a request."""
+        c, limit = self.cluster, self.cluster.connection_limit()
+        if limit > 8192:
+            raise SystemExit("crowd needs a --memory of 64MiB or less")
+        crowds = {name: [] for name in c.gateways}
+        with c.change("every gateway at its limit of connections", 4):
+            for name, crowd in crowds.items():
+                door = c.nodes[name].door
+                for n in range(limit * 3 // 2):
+                    with contextlib.suppress(ConnectionError):
+                        crowd.append(socket.create_connection((door.hostname, door.port)))
+                        crowd[-1].sendall(b"GET /healthz HTTP/1.1\r\nHost: audit\r\n\r\n" * (n % 2))
+        for name, crowd in crowds.items():
+            kept = sum(map(still_open, crowd))
+            (c.notes if kept <= limit else c.troubles).append(f"{name} kept {kept} idle connections, of {limit} allowed")
+            for connection in crowd:
+                connection.close()
+
+    def refound(self):
+        """Two replicas of three are lost. All else has stopped first, so the third lacks nothing, and nothing is excused."""
+        c = self.cluster
+        for role in "stock", "checkout":
+            survivors, *lost = self.columns([role])
+            lost = sum(lost, [])
+            time.sleep(5)
+            if c.refound(survivors[0]):
+                c.troubles.append(f"{survivors[0]} was refounded while its shard was healthy")
+            with c.change(f"all killed but {role}", 2):
+                c.kill(self.others(c.of(role)))
+            with c.change(f"two {role} columns lost, and refounded"):
+                c.kill(lost)
+                for name in lost:
+                    wipe(c.nodes[name])
+                c.unsure.update(c.of(role))
+                c.revive(lost)
+                deadline = time.monotonic() + 20
+                while (survivors := [name for name in survivors if not c.refound(name)]) and time.monotonic() < deadline:
+                    time.sleep(0.2)
+            c.troubles += [f"{name} could not be refounded" for name in survivors]
+            self.heal(2.2)
+
     DECK = [quiet, relay_of_kills, relay_of_pauses, minority, one_way, crossed, replicas_apart, only_carts, no_stock,
             no_majority, blackout, blackout_with_one_off, storm, packet_loss, empty_disk, new_machine, old_disk,
             restored_machine, corrupt_disk, replace_every_machine]
+    WITH_HUBS = [hubs_killed, hubs_paused, hubs_cut_off, hubs_half_cut, no_hubs, back_to_hubs]
+    ALL = [*DECK, *WITH_HUBS, crowd, refound]  # The last two are dealt only when named.
 
     def run(self, seconds, only):
-        deck = [fault for fault in self.DECK if not only or fault.__name__ in only]
+        usual = self.DECK + (self.WITH_HUBS if self.cluster.hubs else [])
+        deck = [fault for fault in self.ALL if fault.__name__ in only] if only else usual
         start, hand = time.monotonic(), self.rng.sample(deck, len(deck))
         time.sleep(7)
         while time.monotonic() - start < seconds if seconds else hand:

@@ -187,6 +187,16 @@ class World:
     def untouched(self, role, start, end):
         return not any(self.roles[node] == role for node in self.touched(start, end))
 
+    def only_hubs_fail(self, start, end):
+        """Whether one fault held all this time, and nothing but hubs had failed for a while before it."""
+        def of_hubs(state):
+            parts = [[node] for node in state["down"] + state["unsure"]] + state["cuts"]
+            return all(any(self.roles[node] == "hub" for node in part) for part in parts)
+
+        state = self.steady(start, end)
+        return (bool(state) and bool(state["down"] or state["cuts"])
+                and all(map(of_hubs, self.during(start - RECOVERY, end))))
+
     def had_quiet_spell(self, start, end):
         return any(state["name"] == "calm" and min(end, state["to"]) - max(start, state["from"]) >= RECOVERY
                    for state in self.during(start, end))

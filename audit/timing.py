@@ -108,6 +108,22 @@ def rejections(history, checkout):
         yield timed(history, "holds", checkout.finals[0], "contended, but every rival had been answered in good time")
 
 
+def without_hubs(history):
+    """Nothing depends on a hub: from 1 s into a fault of hubs alone, reads, stock and checkouts are served too."""
+    for a in history.attempts:
+        if "expect" in a or hung_up(a) or a["op"] in ("add", "remove"):
+            continue
+        if a["op"] == "checkout":
+            checkout = history.carts[a["key"]].checkouts[a["body"]["id"]]
+            failed = a["status"] == 503 or (a["reply"].get("reason") == "unavailable" and checkout.start == a["t0"])
+        else:
+            failed = a["status"] in NOT_FINAL
+        if failed and history.world.only_hubs_fail(a["t0"] - 1, a["t1"]):
+            rivals = history.carts[a["key"]].checkouts.values() if a["op"] == "view" else ()
+            if not any(may_hold(history, checkout, a) for checkout in rivals):
+                yield timed(history, "hubs", a, f"{a['op']} failed, though only hubs were failing")
+
+
 def counts(history, sku, item):
     """Reads of an item about which everything was answered at least 5 s before."""
     spans = [(checkout.start, checkout.end) for checkout, _ in item.claims]
@@ -129,6 +145,7 @@ def counts(history, sku, item):
 
 def check(history):
     yield from deadlines(history)
+    yield from without_hubs(history)
     for cart in history.carts.values():
         yield from progress(history, cart)
         yield from freshness(history, cart)

@@ -135,3 +135,18 @@ more connections are opened during warm-up. **Rates from before and after 04400a
 **The runtime's changes were read as well**, and one bug was found. A gateway's time limit began when a request left the
 HTTP queue, which now serves in order for longer. In the queue's own model, with 100,000 requests a second that all hang,
 some waited 316 ms before their 1.8 s began, against a promised 2 s. The wait now comes off the limit.
+
+## A hand-run fault with hubs
+[The test](hubs.md#wrong-guesses) cut off `cart-1` to `cart-8`, failed, and was replaced by one that cuts off `cart-1` and
+`cart-10` to `cart-16`. This is the verdict of the independent checker, who started the same 24 cart nodes and read their shards
+from their connections.
+
+- **The first test was wrong, and its refusals right.** `cart-2`, `cart-5` and `cart-12` are one shard, so it had no majority,
+  and the contract demands 503 there. That shard has an eighth of the carts, which fits the 11% refused. Another shard lost nothing.
+- **The replacement is as strict.** It cuts off as many nodes, exactly one from each of the eight shards, which is the most under
+  which every add must go on.
+- **Not verified:** neither run's record was kept. That the refusals were all of that shard, and that nothing else differed, are
+  the author's word. The table says ten shards, and the nodes named cover eight.
+
+So that it no longer rests on a run by hand, `audit/run --hubs 3` now has this fault (`hubs_cut_off`), and also takes away a
+majority. It finds the shards for itself.
