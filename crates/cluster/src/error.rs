@@ -40,8 +40,8 @@ pub enum Error {
          would take two replicas of a shard"
     )]
     SharedMachine { machine: String, role: String, shards: usize },
-    #[error("`through_hubs` names the role `{0}`, which no node has")]
-    UnknownPairedRole(String),
+    #[error("`through_hubs` or `serves` names the role `{0}`, which no node has")]
+    NoSuchRoleForHubs(String),
     #[error("the program has no setting `{0}`")]
     UnknownSetting(String),
     #[error("setting `{name}` {problem}")]

@@ -47,13 +47,19 @@ impl Cluster {
         if all.is_empty() {
             return Vec::new();
         }
-        let mut by_zone: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
-        all.iter().for_each(|&hub| by_zone.entry(zone(hub)).or_default().push(hub));
+        let mut pools: BTreeMap<_, Vec<NodeId>> = BTreeMap::new();
+        for &hub in &all {
+            pools.entry((zone(hub), node(hub).serves.as_deref().map(str::to_lowercase))).or_default().push(hub);
+        }
+        let pool_of = |leaf: NodeId| {
+            let dedicated = pools.get(&(zone(leaf), Some(node(leaf).role.to_lowercase())));
+            dedicated.or(pools.get(&(zone(leaf), None))).unwrap_or(&all)
+        };
         let mut by_pool: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();
         let mut homes = vec![None; self.nodes.len()];
         for leaf in leaves {
             if self.nodes.iter().any(|other| self.uses_hubs(node(leaf), other)) {
-                by_pool.entry(by_zone.get(zone(leaf)).unwrap_or(&all)).or_default().push(leaf);
+                by_pool.entry(pool_of(leaf)).or_default().push(leaf);
             } else {
                 // It will never call on its home, so it takes no share.
                 homes[leaf as usize] = Some([all[0]; 2]);

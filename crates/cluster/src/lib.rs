@@ -124,6 +124,9 @@ pub struct Node {
     /// Where a gateway serves clients.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
+    /// For a hub, the one role whose nodes it carries for. Otherwise hubs are shared out by the number of nodes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serves: Option<String>,
 }
 
 impl Cluster {

@@ -14,7 +14,15 @@ fn cluster(places: &[(&str, &str)]) -> Cluster {
             cluster.machines.push(Machine { name: machine.into(), address: "127.0.0.1".into(), zone: zone.into() });
         }
         let (name, role, machine) = (format!("store-{n}"), "store".into(), machine.into());
-        cluster.nodes.push(Node { name, role, machine, peer_port: 7000 + n, admin_port: 8000 + n, http: None });
+        cluster.nodes.push(Node {
+            name,
+            role,
+            machine,
+            peer_port: 7000 + n,
+            admin_port: 8000 + n,
+            http: None,
+            serves: None,
+        });
     }
     cluster
 }
@@ -115,6 +123,11 @@ fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
     assert_eq!([uses(0, 30), uses(30, 0), uses(15, 30), uses(0, 15)], [true, true, false, false]);
     assert_eq!(cluster.hubs()[30..60].iter().map(|hubs| hubs.unwrap()[0]).collect::<HashSet<_>>().len(), 9);
 
+    cluster.nodes[60..63].iter_mut().for_each(|hub| hub.serves = Some(GATEWAY.into()));
+    let hubs = cluster.hubs();
+    assert!((0..15).chain(30..60).all(|leaf| (hubs[leaf].unwrap()[0] < 63) == (leaf >= 30)));
+
     cluster.nodes.truncate(61);
+    cluster.nodes[60].serves = None;
     assert!(cluster.hubs()[..60].iter().all(|&hubs| hubs == Some([60, 60])));
 }

@@ -10,9 +10,9 @@ impl Cluster {
         check_names("machine", self.machines.iter().map(|machine| &machine.name))?;
         check_names("node", self.nodes.iter().map(|node| &node.name))?;
 
-        let mut paired = self.through_hubs.iter().flatten();
-        if let Some(role) = paired.find(|role| !self.nodes.iter().any(|node| node.has_role(role))) {
-            return Err(Error::UnknownPairedRole(role.clone()));
+        let mut named = self.through_hubs.iter().flatten().chain(self.nodes.iter().flat_map(|node| &node.serves));
+        if let Some(role) = named.find(|role| !self.nodes.iter().any(|node| node.has_role(role))) {
+            return Err(Error::NoSuchRoleForHubs(role.clone()));
         }
 
         let mut listeners = HashMap::new();

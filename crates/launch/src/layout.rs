@@ -111,7 +111,15 @@ pub fn place(
             let (peer_port, admin_port) = (addresses.port(host)?.port(), addresses.port(host)?.port());
             let http = (role == GATEWAY).then(|| first.take().map_or_else(|| addresses.port(host), Ok)).transpose()?;
             cluster.machines.push(Machine { name: name.clone(), address: host.to_string(), zone: name.clone() });
-            cluster.nodes.push(Node { machine: name.clone(), name, role: role.clone(), peer_port, admin_port, http });
+            cluster.nodes.push(Node {
+                machine: name.clone(),
+                name,
+                role: role.clone(),
+                peer_port,
+                admin_port,
+                http,
+                serves: None,
+            });
         }
     }
     addresses.release();

@@ -94,6 +94,7 @@ impl Load {
             peer_port: port(ports.first, 2 * self.nodes)?,
             admin_port: port(ports.first, 2 * self.nodes + 1)?,
             http: (role == GATEWAY).then_some(http),
+            serves: None,
         };
         self.nodes += 1;
         self.gateways += usize::from(node.is_gateway());

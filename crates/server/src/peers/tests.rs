@@ -78,6 +78,7 @@ fn certificates() -> tempfile::TempDir {
         peer_port: 1,
         admin_port: 2,
         http: None,
+        serves: None,
     };
     let (folder, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::default());
     // One at a time, so that the later ones are signed by an authority that was read back.
