@@ -55,3 +55,12 @@ Making it automatic was not considered for long: it forgets acknowledged writes.
 oracle allows no loss; `crates/node/tests/protocols/refound.rs` and one test on real processes do. Those have three
 replicas. The steps for five were followed once by hand, with three disks lost: it was refused while two members remained,
 and nothing was lost.
+
+## Repair under load
+At 175,000/s, a replica that had been away for 5 to 8 s left the median at 6 ms, not 4, and the p99 at 10 to 25 ms, not 7, for
+most of a minute. It had missed writes in about half of all buckets, and each was looked up alone, on both sides, in a
+random order: a pass over two tables of the cache and a seek in every run of the store, for a handful of cells.
+
+Differing buckets now go in order, and those near each other are read in one scan. After a killed replica's return the p99 was
+8 to 12 ms in most seconds. The two runs differ in another commit too, and after a pause the gain was less clear
+([results](../bench/results/faults-at-175k.json)). Repair still runs on the node's thread, and still shows.

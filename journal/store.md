@@ -38,3 +38,29 @@ to 9.8 and 8.7. The worst stayed near 30 ms. (Of two earlier pairs, on a swamped
 
 **Damage** found while the node runs removes the folder's identity and restarts the process in place. It sets the data
 aside and catches up. Tried by overwriting the tables of a live replica with 100,000 carts: it served again after 1 s.
+
+## Forty million carts on one disk
+Five minutes at 250,000/s, with all nine nodes on one virtual disk ([results](../bench/results/peak-40m-xeon.json)). The first
+run missed, with a p99 of 436 ms, and showed two things that no short run had.
+
+**Deleting is slow.** Every two or three seconds the p99 went from 8 ms to 20. The disk's own counters, read every 50 ms, had
+the answer: a compaction ends by deleting half a gigabyte, the file system passes that on as discards, and flushes fall to a
+third for 200 ms. We had guessed at the sync of each finished table. `disk/reaper.rs` now holds dead tables open, and shortens
+them a megabyte at a time. In the second run the p99 was under 11 ms in all but seven of the 210 seconds after the warm-up.
+
+**Cold pages stop the node.** After four minutes the first run fell up to a second behind. This machine evicts pages that lie
+idle, however much memory is free, so by then a visit to a stored cart was often a real read, and the node's thread made those
+one at a time. Any service whose data outgrows its memory would meet the same.
+
+| Option | |
+| --- | --- |
+| Make every step that reads the store asynchronous | Every protocol gains a waiting state, for a case that is usually a memory access |
+| Read a packet's keys side by side, and wait | A packet has about two cold keys, and the node still stops |
+| **Hand the message back** (`disk/fetch.rs`) | Another thread reads the key, only to warm it, and the message arrives again. The protocols already allow for delay, so none changed |
+
+It is on only while one read in 32 is slow, since a thread costs more than a read from memory. The simulator's store is slow
+for a quarter of the time. In the second run the worst second was 190 ms, not 958, but the last 90 s still had enough bad
+ones for a **miss** (p99 47 ms). It also had 14 cores, not 12. Our reading is that three replicas' cold reads and nine logs are
+then too much for the one disk; we did not confirm it.
+
+Both runs also took 9 s of their warm-up to get over the start, straight after a fill at full speed. We did not find out why.
