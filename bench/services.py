@@ -24,7 +24,7 @@ def free_port(count=1):
 
 
 class Becalm:
-    first_rate_per_core = 12_500
+    first_rate_per_core = 25_000
 
     def __init__(self, folder, provider_url, args):
         self.address, self.cluster = f"127.0.0.1:{free_port()}", folder / "cluster.json"
