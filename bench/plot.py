@@ -61,9 +61,14 @@ def timeline(result, limit):
             for axes in (rates, latencies):
                 axes.axvspan(fault["from_s"], min(fault["to_s"], len(rows)), color="grey", alpha=0.15)
             rates.text(fault["from_s"], 0, fault["what"], rotation=90, fontsize=8, va="bottom")
+    if result.get("then_flash_s"):
+        sale = result["warm_up_s"] + result["seconds"]
+        for axes in (rates, latencies):
+            axes.axvline(sale, color="grey", linewidth=1)
+        rates.text(sale, 0, " flash sale from here on", rotation=90, fontsize=8, va="bottom")
     rates.set(ylabel="requests a second")
     rates.yaxis.set_major_formatter(PLAIN)
-    rates.legend(frameon=False)
+    rates.legend(frameon=False, loc="upper left", bbox_to_anchor=(1, 1))
     latencies.set(xlabel="seconds")
     latency_axis(latencies, limit)
     return figure

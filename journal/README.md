@@ -10,5 +10,5 @@ measured on machines that were busy with other work; where that matters, the ent
 | The compiler | [Emitted code](emitted-code.md) · [the encoding of values](value-encoding.md) |
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [HTTP](http.md) · [peers](peers.md) · [pacing](pacing.md) · [overload](admission.md) |
-| At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [hubs](hubs.md) · [resends](resends.md) · [real machines](real-machines.md) |
+| At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [before hubs](before-hubs.md) · [hubs](hubs.md) · [resends](resends.md) · [real machines](real-machines.md) |
 | Testing | [The simulator](simulator.md) · [random programs](random-programs.md) · [fuzzing](fuzzing.md) · [bugs found](bugs-found.md) · [changes to tests](test-changes.md) |

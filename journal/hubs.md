@@ -3,7 +3,7 @@
 ## The problem
 On one-core virtual machines a packet costs about 35 µs at each end. Among 12 machines a node fills its packets. Among
 600 a gateway has 124 shards to talk to and a few requests a second for each, so nearly every message travelled alone, and
-the rate for each node fell to 16% ([real-machines.md](real-machines.md)). Waiting longer cannot mend that. A node needs
+the rate for each node fell to 16% ([before-hubs.md](before-hubs.md)). Waiting longer cannot mend that. A node needs
 fewer peers.
 
 ## The design
@@ -87,5 +87,7 @@ move to the spare, so it only clears away what is stale.
   which are one of each, and is otherwise the same.
 
 ## Not solved
+On real machines this design had to change: see [real-machines.md](real-machines.md#what-hubs-did-and-did-not).
+
 When no hub works, the cluster is as it was without them, and cannot carry a load that needs them. A gateway among 600 then
 takes over a second to dial everyone, and may refuse requests meanwhile. That has not been run at that size.

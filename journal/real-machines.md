@@ -1,111 +1,119 @@
-# 150 and 600 machines
+# 12, 60, 150 and 600 machines
 
-These are one-core virtual machines with tunnelled networking, in three zones, with mutual TLS. The tunnel runs on the
-machine's own core. Speeds vary between runs, and by up to a factor of 2 between machines. Every figure is a single run,
-judged by the limits for a slow network, and is in `bench/results/machines-*.json` unless said otherwise.
-[many-machines.md](many-machines.md) has the rehearsals on one machine.
+These are one-core virtual machines with tunnelled networking, in three zones, one node on each, with mutual TLS. The tunnel runs
+on the machine's own core. Speeds vary between runs, and by up to a factor of 2 between machines. Every figure is a single run,
+judged by the limits for a slow network (p99 of 100 ms, and 400 ms for a checkout). The tables' runs are in
+`bench/results/machines-*.json`; "a trial" is 7 to 40 s and was not kept. The commits that they name are the tags `machines-*`.
+[before-hubs.md](before-hubs.md) has the first attempt, when 600 missed, and [many-machines.md](many-machines.md) the rehearsals.
 
 ## Results
 | machines | carts | rate | for | verdict | p99, ms: view, add, stock read, checkout | a node, each second |
 | --- | --- | --- | --- | --- | --- | --- |
-| 150 | 2 million | 125,000/s | 60 s | **pass** | 66, 62, 80, 315 | 833 |
-| 150 | 2 million | 135,000/s | 60 s | miss | 87, 77, **104**, 399 | 900 |
-| 600, of which 597 served | 40 million | 250,000/s | 300 s | **miss** | 47, 46, **134**, **479** | 417 |
+| 12 | 600,000 | 23,000/s | 60 s | **pass** | 58, 60, 70, 236 | 1,917 |
+| 12 | | 26,000/s | 60 s | miss | over 4 s | |
+| 60 | 2.4 million | 80,000/s | 60 s | **pass** | 66, 68, 97, 246 | 1,333 (70%) |
+| 150 | 6 million | 150,000/s | 60 s | pass | 89, 92, 91, 346 | |
+| 150 | | 160,000/s | 60 s | **pass** | 80, 82, 67, 324 | 1,067 (56%) |
+| 150 | | 170,000/s | 60 s | miss | **124**, **127**, **139**, **451** | |
+| 600 | 40 million | 250,000/s | 300 s | **pass** | 67, 68, 51, 281 | 417 (22%) |
+| 600 | | 425,000/s | 60 s | miss | 98, 99.8, 81, 332; removals **100.4** | |
+| 600, hubs at 5 ms | | 450,000/s | 60 s | miss | **114**, **116**, **148**, **485** | |
+| 600, hubs at 5 ms | | 400,000/s | 60 s | miss | 99, **100.4**, 81, 360 | |
+| 600 | | 375,000/s | 60 s | miss | **137**, **139**, **133**, 381 | |
 
-The limits are 100 ms, and 400 ms for a checkout. The 600 answered 249,977 requests a second, and their history of 93
-million attempts broke no promise, but **they did not pass**, and we found no rate at which they do: there was time for
-one run. Carts had room to spare. What missed is what goes through a leader, and only a third of the checkout and stock
-machines lead. More shards for those two roles, or a shorter batch, is what we would try first.
+No run broke a promise. **600 machines hold the peak, but the rate for each node is not kept**: the aim was 80% of that at 12.
 
-**The rate per node is not kept.** The aim was 80% of that at 12 machines. Short trials on 12, not recorded, met the
-limits at 2,667 a node, so 150 machines have about 31% of it, and 600 missed at 16%.
+**250,000/s is the highest rate that 600 passed.** The four runs above it are in the order made, and each answered at its whole
+rate. Two missed by 0.4 ms, so the limit is probably near 400,000/s, which would be 35%. The last was meant to be safe, and was
+the worst. It began on nodes just restarted, while the generators were still checking the run before, and they lagged
+twice as much; we do not know which of these mattered, or whether the hosts had grown busier. Then the machines' time was up.
+The generators were not the limit in the other three: their own lag had a p99 under 3 ms.
 
-| | 150 at 125,000/s | 600 at 250,000/s |
-| --- | --- | --- |
-| cart, checkout, stock, gateway nodes | 48, 27, 18, 57 | 192, 108, 72, 228 |
-| messages, and packets, between nodes for a request | 8.7, 2.2 | 10.1, 3.3 |
-| CPU in the nodes' processes for a request | 107 µs | 226 µs |
-| most connections: a cart node, a gateway | 62, 93 | 230, 380 |
-| idle, for each node and second (from `becalm status`) | 8.9 packets, 1.6 ms of CPU | 8.3 packets, 1.6 ms |
+| | 12 at 23,000/s | 60 at 80,000/s | 150 at 160,000/s | 600 at 250,000/s | 600 at 425,000/s |
+| --- | --- | --- | --- | --- | --- |
+| cart, checkout, stock, gateway, hub nodes | 3, 3, 3, 3, 0 | 15, 12, 9, 18, 6 | 27, 30, 33, 42, 18 | 81, 168, 156, 144, 51 | the same |
+| `batch_ms`, `hub_batch_ms` | 3 | 2, 5 | 2, 6 | 2, 7 | |
+| through the hubs | | all | all but gateway-stock | gateway-cart, checkout-stock | |
+| messages, and writes to sockets, between nodes for a request | 5.8, 0.5 | 7.9, 0.5 | 8.4, 0.8 | 9.1, 2.2 | 8.7, 1.4 |
+| CPU in the nodes' processes for a request | 58 µs | 100 µs | 125 µs | 276 µs | 182 µs |
 
+Twelve machines can be split only one way, and their three gateways are the limit, at 7,700 requests a second each. The three
+cart machines were a fifth busy. So the baseline is not a low one, but a better split of twelve would be higher still.
 
-## A flash sale, with faults
-Straight afterwards, on the same cluster: 250,000/s for 110 s, with 28% of all units sold being of one item. The history
-of 37 million attempts broke no promise, and 249,724 requests a second were answered.
+## The big run
+One run: 30 s of warm-up, 300 s at 250,000/s, and then 290 s of a flash sale at the same rate, in which about 29% of the units
+sold were of one item. Its 180 million attempts broke no promise, and every request got a final answer.
 
-![The flash sale with faults](../bench/results/machines-600-faults.png)
+![600 machines: the peak, then a flash sale with faults](../bench/results/machines-600.png)
 
 | what | what the clients saw |
 | --- | --- |
-| the flash sale alone | Quick requests were unmoved (p99 60 ms). The checkouts' p99 rose to about 1 s. |
-| a power cut to 6 machines, two of them gateways; restarted after 15 s | The quick requests' p99 stayed near 70 ms. |
-| a cart machine destroyed | Nothing. Its empty replacement came only after the load had ended, and was ready within 16 s. |
-| a zone of 200 machines cut off for about 25 s | Answers dipped to 202,000/s, and were back in 5 s. Adds never fell below 57,000/s, of 70,000. Clients could still reach that zone's gateways, got 503 there and tried elsewhere, so p99 was 4 to 6 s. |
-| 5 to 10 ms of delay, 5% reordered, 2% sent twice | The median rose to 90 ms; the rate held. |
+| the flash sale alone | Nothing: p99 stayed under 78 ms, and the checkouts' under 370. |
+| a power cut to 6: two hubs, a gateway, a cart node and two leaders | p99 was 254 ms for one second, and the checkouts' about 1 s for four. The gateway, when it was back, refused its share for 4 s; our clients do not ask whether it is ready. |
+| a cart machine destroyed, and replaced | Nothing. The empty machine came after 68 s, and caught up with a shard of over 1.5 million carts in 41 s. |
+| a zone of 200 cut off for about 20 s | Answers dipped to 203,000/s for 2 s, and adds to 50,000/s of 70,000. Clients could still reach that zone's gateways, got 503 there and tried elsewhere, so p99 was 2 s. It was 89 ms within 5 s of the healing. |
+| 5 to 10 ms of delay on each hop, 5% reordered, 2% sent twice | The median rose to 135 ms, and p99 to 240. The rate held. |
 
-Two things were not good. About 0.09% of the requests used up their retries without a final answer. And after the zone was
-healed, p99 did not come back: it was still 440 ms when the run ended 38 s later. We did not find out why.
+The checkouts' p99 stepped from 220 to about 300 ms at second 130, with no fault. We did not find out why.
 
-## Where the core goes
-At 120,000 requests a second on 150 machines, a gateway's process used 0.10 of its core, and a cart node's 0.14. Yet the
-machines were 57% and 64% busy, and the host took another 12 to 15%. So about four fifths of the cost is in carrying
-packets, outside the process. With 12 machines, a gateway has one cart shard to talk to and fills its packets. With 600
-it has 64 and some 1,100 requests a second, so nearly every request travels alone, whatever the node does. That is why
-the rate per node falls. Routing a client to a gateway by its key would mend it; we have not built that.
+## What hubs did, and did not
+[Hubs](hubs.md) took 150 machines from 125,000/s to 160,000/s, together with the other changes since. On 60, a trial with the
+hubs taken out (54 nodes) missed at 80,000/s. But as first built they could not have passed at 600 at any rate:
 
-The same 150 machines took 600,000 adds a second from a closed loop, whose requests come in convoys: 0.27 packets a
-request, against 2.2 under Poisson arrivals. A closed-loop benchmark would have flattered us several times over.
+- A machine handles about 3,500 packets a second to different peers, each way. A hub with 14 links at 4 ms was at that, and
+  2 ms was *slower*. Among 600 a hub would have 40 links, and need 11 ms.
+- A stock read makes two round trips, one after the other. With hubs at 8 ms, and idle, its p99 was already 100 ms.
 
-## Who gathers the majority, and how long to batch
-150 machines at 150,000/s, 10 s each after 8 s of warm-up. All three missed.
+Three changes followed, and all are in the big run:
 
-| majority gathered by | batch | messages a request | packets | view p50, ms | view p99 | checkout p99 |
-| --- | --- | --- | --- | --- | --- | --- |
-| the gateway | 4 ms | 6.7 | 3.0 | 44 | 148 | 389 |
-| a replica (the relay) | 4 ms | 8.4 | 2.0 | 23 | 89 | 377 |
-| a replica | 2 ms | 8.0 | 2.5 | 22 | 135 | 330 |
+| | Why |
+| --- | --- |
+| `through_hubs` names the pairs of roles that use them | Stock reads are 5% of the requests. Going directly took their median from 65 ms to 25 at 150 machines. |
+| A caller's relay is in its own zone | A gateway's hub then has links to a third of the cart hubs. |
+| `serves` keeps a hub for one role | Shared out by the number of nodes, most hubs went to checkout and stock, where two nodes in three are followers. |
 
-A relay adds a hop and a quarter more messages, yet halves the median, since what it sends to its two peers is batched.
-A longer batch helps the tail of quick requests, and costs a checkout, with its many hops, 50 ms at the median. So the
-batch became a setting, `batch_ms`; the recorded passes use 4.
+Sending *only* gateway-cart through the hubs was tried too: at 150 machines the checkout leaders were full at 130,000/s.
 
-## What broke at 150
-- **The generators.** We gave them 8 cores each, but a machine's tunnel is one thread, and was full at 30,000 requests
-  a second (p99 720 ms at 120,000/s). We went to 14 and then 28 generators, each with a stretch of the gateways.
-- **Filling the shop.** With 32,000 writes in flight it all but stopped, for four minutes. A caller went around a relay
-  after 100 ms, to all three replicas, which tripled the packets of a shard that was already late. Now a relay that is
-  still giving outcomes gets 400 ms. The same window then ran at 600,000/s, but with more generators and a longer batch
-  too, so we do not know how much that change did.
+What is left is the gateway. Each request costs it two packets whatever we do, and once an answer takes over 40 ms, TCP
+acknowledges the request separately: at 3,900 requests a second and a median of 41 ms, a gateway sent 7,000 packets. The hubs'
+delay puts the median just there. So a gateway that passes 7,700 a second among 12 passes 3,800 among 150. At 600 the tail
+was a few machines': at 450,000/s one generator, with three gateways, saw a p99 of 1.2 s, and half of them under 90 ms.
 
-## What broke at 600
-- **A closed loop finds the slowest shard.** With 57,000 writes of items in flight, and then 43,000 adds, the whole
-  window piled up on a few shards, which drowned in resends (290,000 and 120,000 a second). With 12,500 in flight the
-  adds ran at 550,000/s. We made the fill gentler. The cause remains: a gateway has no limit for each shard.
-- **One shard never got up again.** We started 250,000/s at once, on an idle cluster. 63 cart shards coped. On the
-  machines of the other, taking in packets left the node 5% of the core, with 74 MB unread in its sockets; 264 callers
-  heard nothing, and resent and pinged, a message to a packet. After three minutes we stopped the run
-  (`machines-600-collapsed`). Two changes followed. A peer that has gone silent now gets its messages in at most four
-  writes a second (`peers/brake.rs`), and a caller whose relay is unsound takes the next replica, instead of asking all
-  three. The next run also rose to its rate over the first 12 s of the warm-up, so it does not show that these alone
-  cure a cold start.
-- **The upgrade destroyed the data.** The build with those changes also had a new field in a stored record, and nobody
-  had raised the format's number. About a hundred nodes panicked on their logs, and the others misread theirs and
-  refused to serve. The number is raised now, but no test would catch the same mistake. Refilling cost the time that
-  was meant for the runs listed as not done.
-- **Three gateways never got connected again.** During the second fill their tunnels lost their links, and each had up
-  to 2,976 overlapping attempts to dial. Neither a restart nor dialing only once a second cured it, so we dropped that
-  change and stopped the three. We do not know how much of this is ours and how much the tunnel's.
+## Overload on twelve
+Earlier, 30,000/s had collapsed to 12,744/s. We suspected resends, and made them [wait for a queue](resends.md). That was
+not the cause. The trials, each with a surge from 15,000/s to twice that or a little more:
 
-The 600 ran with the brake set to act after 5 unanswered writes. It has since been raised to 12, because at low rates 5
-would hold back some checkouts; that may be part of their miss here, and has not been measured.
+| connections that clients may open to each gateway | during the surge | after it |
+| --- | --- | --- |
+| 6,000 | about 29,000/s answered, and the rest refused | within the limits in 5 s |
+| 16,000, all from one generator | nothing: the *generator* stalled for seconds, probably in finding free ports | no recovery |
+| 22,000, which is over the gateway's limit on files | next to nothing | **no recovery in 14 s** |
 
-## Twelve machines, at the end
-A power cut to all twelve at 15,000/s, losing unsynced writes, broke no promise in a million attempts; they served again
-5 s after it (`machines-12-power-cut`). A full-length run at 30,000/s on the same cluster then collapsed to 12,744/s
-(`machines-12-at-30k`), though 32,000/s had met the limits in a short trial on other machines and an earlier commit. The
-gateways' machines were 87% busy at 15,000/s already, with the processes under a fifth of that; the cause is not known. So
-**there is no recorded passing rate for twelve**, and the 31% above rests on that short trial alone.
+In the last, a gateway's machine took in 35,000 packets and 6,500 new connections a second, and its process got 14% of the core.
+Attempts time out, their connections are closed, and each retry opens another. A refusal costs that machine as much as an answer,
+so admission cannot help; leaving the surplus unaccepted, and refusing it at once, did equally badly. The earlier run allowed
+21,000 connections a gateway, so this is very likely what it was. **It is not mended.** On such machines, put a balancer with a
+bounded pool in front. All other runs here allowed 4,000 or fewer for each gateway.
 
-## Not done
-A passing rate for 600 machines, and the search above it; 60 machines; the cost of TLS on these machines (on one machine
-it is 6 to 7% of the CPU). The flash sale and the faults were a second run on the same live cluster, not the same run.
+## A slow disk
+Twelve machines at 16,000/s, 70% of their passing rate, for 20 s, with one disk capped at 50 operations a second.
+
+| the slow disk | add p99, p99.9, ms | view | checkout p50, p99 |
+| --- | --- | --- | --- |
+| none | 44, 51 | 41, 49 | 125, 177 |
+| a cart node's | 39, 45 | 38, 50 | 126, 172 |
+| the checkout leader's | 42, 48 | 40, 45 | **1,376, 3,883** |
+| the stock leader's | 41, 46 | 38, 44 | **461, 688** |
+
+Adds and views do not notice, though these machines miss a p99 of 20 ms even with no fault. Checkouts do: a leader applies nothing
+before its own disk has it, and gives way only when a sync takes a whole second.
+
+## The cost of TLS
+One pair of trials, on twelve machines at 16,000/s: 77 µs of CPU a request in the nodes' processes with it, and 68 without. The
+machines as a whole were 9% busier. The leaders fell on different machines in the two, so this is rough.
+
+## Wrong guesses
+- **"p99 rises every 10 s, so it is TCP's BBR probing."** We had printed every fifth second. The period was 2 s. It shows
+  at 150 machines, with and without hubs, and not at 12 or 600; we found nothing of ours with that period.
+- **"A shorter batch at the hubs will bring the median under 40 ms."** From 7 ms to 5 gained 3.6 ms, and the tail no better.
+- **Three trials stalled at their tenth second.** That was when our own sampler started Python on a machine that was full.

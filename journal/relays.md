@@ -20,7 +20,7 @@ It took little code, since every node already had the calling side of each proto
 A caller always uses the same relay in a shard. Taking turns would have told it which replicas are alive, for free, but
 keeps three times as many connections warm. So an outcome from the relay stands for "a majority answered lately".
 
-What it gains on real machines is in [real-machines.md](real-machines.md).
+What it gains on real machines is in [before-hubs.md](before-hubs.md).
 
 ## Wrong guesses
 "A relay is just another client, so it is safe" was wrong twice, and both times a check found it within minutes

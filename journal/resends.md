@@ -4,7 +4,7 @@
 A caller resent whatever was unanswered after a fixed 100 ms, and a read asked its third replica after a fixed 4 ms. Connections
 rarely lose a message, so nearly every resend went to a shard that was only late, and made it later. On 600 machines a
 few shards took 290,000 resends a second during a fill, and one never recovered from a cold start
-([real-machines.md](real-machines.md)). And where every turn of a node takes 4 ms, a wait of 4 ms tells nothing.
+([before-hubs.md](before-hubs.md)). And where every turn of a node takes 4 ms, a wait of 4 ms tells nothing.
 
 The first patch let a relay that was still giving outcomes keep a part for 400 ms. That is too short for a long queue, and
 too long for a part that really is lost. After a zone healed, p99 sat at 440 ms, which looks like that constant. We did not
