@@ -37,7 +37,8 @@ The generators were not the limit in the other three: their own lag had a p99 un
 | messages, and writes to sockets, between nodes for a request | 5.8, 0.5 | 7.9, 0.5 | 8.4, 0.8 | 9.1, 2.2 | 8.7, 1.4 |
 | CPU in the nodes' processes for a request | 58 µs | 100 µs | 125 µs | 276 µs | 182 µs |
 
-Twelve machines can be split only one way, and their three gateways are the limit, at 7,700 requests a second each. The three
+Full-length runs at 19,500/s and 21,000/s on twelve passed too, and were not kept. Twelve machines can be
+split only one way, and their three gateways are the limit, at 7,700 requests a second each. The three
 cart machines were a fifth busy. So the baseline is not a low one, but a better split of twelve would be higher still.
 
 ## The big run
@@ -58,11 +59,12 @@ The checkouts' p99 stepped from 220 to about 300 ms at second 130, with no fault
 
 ## What hubs did, and did not
 [Hubs](hubs.md) took 150 machines from 125,000/s to 160,000/s, together with the other changes since. On 60, a trial with the
-hubs taken out (54 nodes) missed at 80,000/s. But as first built they could not have passed at 600 at any rate:
+hubs taken out (54 nodes) missed at 80,000/s. But trials on 60 suggested that, as first built, they would not pass
+at 600 at any rate:
 
 - A machine handles about 3,500 packets a second to different peers, each way. A hub with 14 links at 4 ms was at that, and
   2 ms was *slower*. Among 600 a hub would have 40 links, and need 11 ms.
-- A stock read makes two round trips, one after the other. With hubs at 8 ms, and idle, its p99 was already 100 ms.
+- A stock read makes two round trips, one after the other. With hubs at 8 ms, and lightly loaded, its p99 was already 100 ms.
 
 Three changes followed, and all are in the big run:
 
@@ -93,7 +95,7 @@ In the last, a gateway's machine took in 35,000 packets and 6,500 new connection
 Attempts time out, their connections are closed, and each retry opens another. A refusal costs that machine as much as an answer,
 so admission cannot help; leaving the surplus unaccepted, and refusing it at once, did equally badly. The earlier run allowed
 21,000 connections a gateway, so this is very likely what it was. **It is not mended.** On such machines, put a balancer with a
-bounded pool in front. All other runs here allowed 4,000 or fewer for each gateway.
+bounded pool in front. All recorded runs here allowed 4,000 or fewer for each gateway.
 
 ## A slow disk
 Twelve machines at 16,000/s, 70% of their passing rate, for 20 s, with one disk capped at 50 operations a second.
