@@ -51,6 +51,9 @@ With all of that in place, at 220,000/s, each of these was run twice in turn:
   gather, and compaction speeds up only as checkpoints pile up. Its tables went from 16 to 64 MiB: the second level had
   been a third the size of the first, so everything was written once more for nothing. Not measured by itself.
 
+**What it costs.** Four gateways have less to spare than six when one dies: at 154,000/s its neighbour got its whole share, and
+the p99 was 39 ms until it was back. And the nodes hold about 5 GiB under load, not 2.8.
+
 A larger cache also puts work off, which flatters a short run. The five-minute runs in [bench/](../bench/README.md) include it.
 
 ## Wrong guesses

@@ -48,7 +48,7 @@ with every history checked. No request was refused or unknown in these faults, a
 | a hub cut off | 221 ms | 150 |
 | every hub cut off | 840 ms, then 5 ms on direct links | 1,400 |
 | the hubs cut off from each other only | 1,065 ms | 600 |
-| a hub, and one replica of ten shards | 819 ms | 600 |
+| a hub, and one replica of each of the eight cart shards | 819 ms | 600 |
 
 Within 2 s of healing, all but 0.4% of the packets went through the hubs again. One run was overloaded by accident: other work
 left it under 3 cores, and the median reached 5 s. The nodes made one dial, and no detour.

@@ -4,6 +4,8 @@
 promise. **The number** is the highest rate of the standard traffic that passes `workload.md` on 8 cores, beside
 hand-written PostgreSQL on the same cores. `bench/compare.py` finds both.
 
+The newest are 220,000/s against 24,000/s; [speed.md](speed.md) has the steps.
+
 The first figures, with every run in `bench/README.md`: PostgreSQL passes at 25,000/s and costs 241 µs of CPU a request
 there. Becalm at `da3d293` passes at 80,000/s and costs 64 µs. That is 3.2 times, against a target of 4.
 

@@ -46,12 +46,28 @@ whole core falls behind as soon as it shares it. Total CPU had said 6.8 of 8, an
 
 Half an hour went on measuring beside other work with a raised priority. CPU per request survives that; latency does not.
 
-## The bottleneck
-In full-length runs near the passing rate a request costs 44 to 50 µs on the Xeon and 56 to 63 on the EPYC. 250,000/s on 8
-cores allows 32, with nothing to spare. Half is the gateways, and two thirds of that is the kernel's TCP for one request at a
-time on each client connection, which no batching of ours reaches.
+## From 120,000 to 220,000
+The short runs above flattered us: they showed about 35 µs a request, where full-length ones cost 44 to 50. We concluded that
+half of the cost was the kernel's TCP, "which no batching of ours reaches", and that 250,000/s was far off. That was wrong. The
+largest line of the profile, 15% in `_raw_spin_unlock_irqrestore`, was not TCP but waking the load generator.
 
-The short runs above flattered us: they showed about 35 µs and 48, and came near passing at 170,000/s and 120,000/s. They
-held fewer carts and ended sooner, and the cart replicas cost 8.5 µs in them against 12 in the long ones. The likely reason
-is that they hardly reached the store's reads and compactions. That, and the spikes of 20 to 60 ms that come every few
-seconds in the long runs, is where to look next.
+| Step | µs a request after it | Whose gain |
+| --- | --- | --- |
+| At the start, at 150,000/s | 45 | |
+| [The generator naps](generator.md), and need not be woken | 35, at 180,000/s | **The harness's.** PostgreSQL is spared the same |
+| [Reads that wait for no disk](reads.md) | 34 | Latency only |
+| [A larger cache, fewer gateways, and a core for each](cores.md) | 25, at 240,000/s | Ours |
+| Jobs in places that are reused at once; a tick that looks into no task; a key that is only read stays in the old generation | Lost in the noise | Kept for the profile's sake |
+| [Dead tables freed slowly; cold keys read on other threads](store.md#forty-million-carts-on-one-disk) | | The tail, with 40 million carts |
+
+Those are short runs again, and a higher rate is cheaper by itself. At full length a request costs 27 to 29 µs. Under one and the
+same generator, on the EPYC at 150,000/s, the baseline costs 44 to 45 µs and `342d28a` 40 to 43. So most of our own gain is not in
+the mean but in the tail: a worst p99 of 11 to 14 ms, against 62 to 97.
+
+## The bottleneck
+Near 250,000/s each gateway uses 70 to 85% of its core, three quarters of that in the kernel, and the other nodes use 85% of the other
+four. The machine's own speed varies by a fifth from minute to minute, and a slow minute, or three checkpoints together, is then
+enough: of two full-length runs, one passed and one did not. With a backlog and no refusals the same cores answer over 350,000 a second, so it is the limit on p99 that binds.
+
+Next we would try `io_uring` for the clients' sockets (we reckon 5% of a gateway), one submission for the log and its anchor, and
+logging a workflow's answer with its last step. None is built.
