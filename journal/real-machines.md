@@ -3,7 +3,8 @@
 These are one-core virtual machines with tunnelled networking, in three zones, one node on each, with mutual TLS. The tunnel runs
 on the machine's own core. Speeds vary between runs, and by up to a factor of 2 between machines. Every figure is a single run,
 judged by the limits for a slow network (p99 of 100 ms, and 400 ms for a checkout). The tables' runs are in
-`bench/results/machines-*.json`; "a trial" is 7 to 40 s and was not kept. The commits that they name are the tags `machines-*`.
+`bench/results/machines-*.json`; "a trial" is 7 to 40 s and was not kept. They name working copies whose commits were then rebased: those for 12 and 60
+machines became about `9298d9b`, those for 150 `f3ff2a7`, and those for 600 `b0aa309` without `e7025d0`.
 [before-hubs.md](before-hubs.md) has the first attempt, when 600 missed, and [many-machines.md](many-machines.md) the rehearsals.
 
 ## Results
