@@ -97,3 +97,6 @@ Two of them were overflows, which panic only in a debug build, and the fuzzer ru
 **What is still a stop.** The decoder in emitted code panics on bytes that are not of the program's type, and this target
 does not run it. Only an authenticated peer with the same fingerprint can send such bytes, in a frame with a true checksum.
 Making the decoder give defaults would turn a stop into a wrong answer, so it is left.
+
+**Again at `b0aa309`**, for 8 minutes each: `frames` (18 million inputs), `http` (13 million) and `packets` (69,825) found
+nothing. No target reaches the parcels that hubs carry.
