@@ -54,6 +54,7 @@ impl Emitter<'_> {
             #gap
             pub static PROGRAM: Program = Program {
                 schema: &SCHEMA,
+                earlier: &[],
                 part: Part::Gateway { route: |cx, request| becalm_data::route(ROUTES, cx, request) },
             };
             #gap
@@ -69,6 +70,7 @@ impl Emitter<'_> {
             #gap
             pub static PROGRAM: Program = Program {
                 schema: &SCHEMA,
+                earlier: &[],
                 part: Part::Role {
                     role: #role,
                     workflows: &[#(#workflows),*],

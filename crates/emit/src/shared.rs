@@ -23,8 +23,9 @@ impl<'a> Emitter<'a> {
 
     fn schema(&mut self) -> TokenStream {
         let (name, program) = (self.source.name, self.program);
-        let fingerprint = format!("{:#018x}", fingerprint::of(program, &self.events));
-        let fingerprint: Literal = fingerprint.parse().expect("hexadecimal is a literal");
+        let digests = [fingerprint::of(program, &self.events), xxhash_rust::xxh3::xxh3_64(self.source.text.as_bytes())];
+        let [fingerprint, version] =
+            digests.map(|digest| format!("{digest:#018x}").parse::<Literal>().expect("hexadecimal is a literal"));
         let settings: Vec<_> = program.settings.iter().map(|setting| self.declared_setting(setting)).collect();
         let roles = program.roles.iter().enumerate().map(|(id, role)| {
             let (name, coordinated, replicas) = (&role.name, self.placement[id].consensus, number(role.replicas));
@@ -46,6 +47,7 @@ impl<'a> Emitter<'a> {
             pub static SCHEMA: Schema = Schema {
                 name: #name,
                 fingerprint: #fingerprint,
+                version: #version,
                 settings: &[#(#settings),*],
                 roles: &[#(#roles),*],
                 tables: &[#(#tables),*],

@@ -1,8 +1,9 @@
-//! How long ago an outside call began, when some clock is wrong. It must never be thought younger than it is.
+//! How long ago an outside call began, when any one of a shard's clocks may be wrong in any way.
 //!
-//! A call's start is noted on the clock of every replica in reach, and each clock is later compared with itself, so one
-//! that is steadily wrong does no harm. The oldest age counts, so one that was set back is outvoted. And none goes back
-//! at a restart, so even if all are set back, only the time for which they were down is missed.
+//! A call's start is noted on every replica's clock, and each clock is later compared only with itself, so one that is
+//! steadily wrong does no harm. Each then gives an age, and any two of them include a right one. So the true age is at
+//! most the second lowest, provided that the readings are fresh, and at least the second highest. No clock goes back at
+//! a restart, so even if all are set back, only the time for which they were down is missed.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,12 +12,12 @@ use crate::{SECOND, Time};
 
 /// How often a clock is saved while workflows are under way, and so the most that it loses by a restart.
 const SAVE_EVERY: Time = SECOND;
-/// A reading that is this much older than another peer's is not of the same moment.
-const STALE_AFTER: Time = SECOND;
+/// A clock is slow if it advances by less than the second of these while a peer's advances by the first.
+const PACE: (Time, Time) = (2 * SECOND, SECOND / 2);
 
-/// One moment on the clocks of a shard's replicas, by slot; 0 for those that were out of reach.
+/// One moment on the clocks of a shard's replicas, by slot; 0 for those that are not known.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Moment([Time; MAX_REPLICAS]);
+pub struct Moment(pub [Time; MAX_REPLICAS]);
 
 /// The durable part of a replica's own clock.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -30,8 +31,10 @@ pub struct SavedClock {
 pub struct Clocks {
     slot: usize,
     lead: Time,
-    /// By slot: when the peer was last heard, and what its clock said.
-    peers: [(Time, Time); MAX_REPLICAS],
+    /// By slot: the moment at which the peer was last heard.
+    heard: [Moment; MAX_REPLICAS],
+    /// By slot: the peer's reading and this node's when their paces were last compared, and whether this one was slow.
+    paces: [(Time, Time, bool); MAX_REPLICAS],
 }
 
 impl Clocks {
@@ -54,34 +57,61 @@ impl Clocks {
     }
 
     pub fn hear(&mut self, now: Time, slot: usize, reading: Time) {
-        self.peers[slot] = (now, reading);
+        self.heard[slot] = self.moment(now);
+        self.heard[slot].0[slot] = reading;
+        let (theirs, own, _) = self.paces[slot];
+        if reading.abs_diff(theirs) >= PACE.0 {
+            self.paces[slot] = (reading, now, theirs > 0 && reading > theirs && now - own < PACE.1);
+        }
     }
 
     pub fn knows_a_peer(&self) -> bool {
-        self.last_heard() > 0
+        (0..MAX_REPLICAS).any(|slot| self.heard[slot].0[slot] > 0)
     }
 
-    /// Readings are not brought up to date by this node's clock, which may be the wrong one.
+    /// Whether two peers agree that this clock has all but stopped. Its timers are then no use.
+    pub fn is_slow(&self, now: Time) -> bool {
+        self.paces.iter().filter(|&&(_, own, slow)| slow && now < own + PACE.1).count() >= 2
+    }
+
+    /// What each clock says now, at least. A peer's last reading is moved on by the time that has surely passed since.
     pub fn moment(&self, now: Time) -> Moment {
-        let latest = self.last_heard();
-        let mut readings = self.peers.map(|(at, reading)| if at + STALE_AFTER >= latest { reading } else { 0 });
-        readings[self.slot] = self.own(now);
-        Moment(readings)
+        let last = self.with_own(now, Moment(std::array::from_fn(|slot| self.heard[slot].0[slot])));
+        Moment(std::array::from_fn(|slot| {
+            let others = (0..MAX_REPLICAS).filter(|&other| other != slot && self.heard[slot].0[other] > 0);
+            let passed = second_highest(others.map(|other| last.0[other].saturating_sub(self.heard[slot].0[other])));
+            last.0[slot].saturating_add(passed)
+        }))
     }
 
-    /// For a moment that this process noted: its own clock has run without a break since then.
-    pub fn since_own(&self, now: Time, start: &Moment) -> Time {
+    /// By this node's clock alone.
+    pub fn own_age(&self, now: Time, start: &Moment) -> Time {
         self.own(now).saturating_sub(start.0[self.slot])
     }
 
-    /// The longest that any clock makes it. One that missed the start is compared with the earliest of the others.
-    pub fn since(&self, now: Time, start: &Moment) -> Time {
-        let earliest = start.0.into_iter().filter(|&reading| reading > 0).min().unwrap_or(0);
-        let starts = start.0.map(|reading| if reading > 0 { reading } else { earliest });
-        self.moment(now).0.into_iter().zip(starts).map(|(now, start)| now.saturating_sub(start)).fold(0, Time::max)
+    pub fn age_at_least(&self, now: Time, start: &Moment) -> Time {
+        second_highest(ages(self.moment(now), start))
     }
 
-    fn last_heard(&self) -> Time {
-        self.peers.iter().map(|(at, _)| *at).fold(0, Time::max)
+    /// `fresh` has the readings that peers have only just given. It is `Time::MAX` if there are none.
+    pub fn age_at_most(&self, now: Time, fresh: Moment, start: &Moment) -> Time {
+        !second_highest(ages(self.with_own(now, fresh), start).map(|age| !age))
     }
+
+    fn with_own(&self, now: Time, mut moment: Moment) -> Moment {
+        moment.0[self.slot] = self.own(now);
+        moment
+    }
+}
+
+/// By each clock that is known now. One that was not known at the start is compared with the earliest of the others.
+fn ages(now: Moment, start: &Moment) -> impl Iterator<Item = Time> {
+    let earliest = start.0.into_iter().filter(|&reading| reading > 0).min().unwrap_or(0);
+    let starts = start.0.map(|reading| if reading > 0 { reading } else { earliest });
+    now.0.into_iter().zip(starts).filter(|&(now, _)| now > 0).map(|(now, start)| now.saturating_sub(start))
+}
+
+/// 0 if there are fewer than two.
+fn second_highest(times: impl Iterator<Item = Time>) -> Time {
+    times.fold((0, 0), |(highest, second), time| (time.max(highest), time.min(highest).max(second))).1
 }

@@ -249,7 +249,7 @@ fn respond(env: &mut Env, id: RequestId, reply: Reply) {
 
 fn overloaded() -> Reply {
     mark("refused for overload");
-    Reply::refused("The service is overloaded. Nothing was stored; try again shortly.")
+    Reply::refused("The service is overloaded, or out of room. Nothing was stored; try again shortly.")
 }
 
 fn out_of_reach() -> Reply {

@@ -52,6 +52,7 @@ struct Seen {
     /// It has said, knowing of this node's life, that it has never had the group's state.
     fresh: bool,
     has_group: bool,
+    low_on_space: bool,
 }
 
 pub fn slot_of(life: u64) -> usize {
@@ -117,7 +118,7 @@ impl Life {
         env.clocks.hear(env.now, slot, beat.clock);
         let about_this_life = beat.your_life == self.own();
         let seen = &mut self.seen[slot];
-        (seen.heard_at, seen.serving) = (env.now, serving);
+        (seen.heard_at, seen.serving, seen.low_on_space) = (env.now, serving, beat.low_on_space);
         // A life never loses that state, whatever a late beat says.
         seen.has_group |= beat.has_group;
         seen.fresh = about_this_life && !beat.had_group;
@@ -156,6 +157,7 @@ impl Life {
                 your_progress: self.seen[slot].progress,
                 had_group: self.identity.had_group,
                 has_group,
+                low_on_space: disk.is_low,
                 clock: env.clocks.own(env.now),
             };
             env.outbox.send_durably(node, &Message::Peer(PeerMessage::Beat(beat)));
@@ -180,6 +182,11 @@ impl Life {
 
     pub fn peer_is_serving(&self, now: Time, slot: usize) -> bool {
         self.seen[slot].serving && !self.is_silent(now, slot)
+    }
+
+    /// A caller may hear only from this replica, as a leader or a relay, so it speaks for the shard.
+    pub fn most_are_low_on_space(&self, disk: &Disk) -> bool {
+        self.seen.iter().filter(|seen| seen.low_on_space).count() + usize::from(disk.is_low) > self.peers.len() / 2
     }
 
     pub fn peers_have_no_group(&self, now: Time) -> bool {

@@ -6,25 +6,30 @@ use crate::disk::key::Space;
 use crate::disk::{Disk, Meta, Record};
 use crate::env::Env;
 use crate::group::{Group, GroupRecord, Saved};
-use crate::leader::{Code, Leader, Parts, keys_read_by};
+use crate::leader::{Leader, Parts, keys_read_by};
 use crate::life::{Identity, Life};
 use crate::probe::mark;
 use crate::replica::{CatchUp, Replica};
 use crate::wire::{Header, Message, PeerMessage};
-use crate::{Bytes, NodeId, Outcome, Recovered, RuleFn, Status, TableId, Time};
+use crate::{Bytes, NodeId, Outcome, Program, Recovered, RuleFn, Status, TableId, Time};
 
 pub struct Member {
-    code: Code,
+    program: &'static Program,
     pub disk: Disk,
     life: Life,
     replica: Replica,
     catch_up: Option<CatchUp>,
-    group: Option<Group>,
+    pub group: Option<Group>,
     leader: Option<Leader>,
 }
 
 impl Member {
-    pub fn recover(env: &mut Env, code: Code, rules: &'static [(TableId, RuleFn)], found: Recovered) -> Member {
+    pub fn recover(
+        env: &mut Env,
+        program: &'static Program,
+        rules: &'static [(TableId, RuleFn)],
+        found: Recovered,
+    ) -> Member {
         let mut disk = Disk::new(env, found.store, found.checkpoint);
         let mut identity: Identity = disk.meta(Meta::Identity).unwrap_or_default();
         let mut replica = Replica::recover(env, &disk, rules);
@@ -42,7 +47,7 @@ impl Member {
         }
         let life = Life::new(env, &disk, identity);
         let catch_up = (!identity.caught_up).then(CatchUp::default);
-        let mut member = Member { code, disk, life, replica, catch_up, group: None, leader: None };
+        let mut member = Member { program, disk, life, replica, catch_up, group: None, leader: None };
         if member.life.reaches(found.anchor) {
             // The data may be ahead of the anchor. Nothing is vouched for until a new batch has moved the anchor up.
             member.disk.log(&Record::Nothing);
@@ -83,6 +88,7 @@ impl Member {
             lives: self.life.identity.lives,
             serving: self.life.is_serving(),
             overloaded: self.disk.is_overloaded()
+                || self.life.most_are_low_on_space(&self.disk)
                 || self.replica.forwarder.is_overloaded()
                 || self.leader.as_ref().is_some_and(Leader::is_overloaded),
             crowded: self.leader.as_ref().is_some_and(|leader| leader.is_crowded(env)),
@@ -209,11 +215,12 @@ impl Member {
             (PeerMessage::Raft(message), Some(group)) => group.hear(env, their_life, &message),
             // This says only that no vote has been cast in a later term, which no crash can make untrue.
             (PeerMessage::Confirm { term, round }, Some(group)) if term == group.term() => {
-                env.outbox.send(from.node, &Message::Peer(PeerMessage::Confirmed { term, round }));
+                let clock = env.clocks.own(env.now);
+                env.outbox.send(from.node, &Message::Peer(PeerMessage::Confirmed { term, round, clock }));
             }
-            (PeerMessage::Confirmed { term, round }, Some(group)) => {
+            (PeerMessage::Confirmed { term, round, clock }, Some(group)) => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
-                    leader.hear_confirmed(life, group, their_life, round);
+                    leader.hear_confirmed(life, group, their_life, round, clock);
                 }
             }
             (PeerMessage::Fetch { transfer, first }, Some(group)) => {
@@ -235,15 +242,18 @@ impl Member {
         match owner {
             Owner::Relay(to, tag) => env.outbox.send(to, &Message::Outcome(tag, outcome)),
             Owner::Forward(pass) => self.replica.forwarder.saved(env, &mut self.disk, client, pass),
-            _ => self.lead(env, client, |leader, parts| leader.job_done(parts, owner, outcome)),
+            _ => _ = self.lead(env, client, |leader, parts| leader.job_done(parts, owner, outcome)),
         }
     }
 
     /// Does nothing unless this node leads.
-    pub fn lead(&mut self, env: &mut Env, client: &mut Client, act: impl FnOnce(&mut Leader, Parts)) {
-        if let Some(leader) = &mut self.leader {
-            act(leader, Parts { env, disk: &mut self.disk, client });
-        }
+    pub fn lead<T>(
+        &mut self,
+        env: &mut Env,
+        client: &mut Client,
+        act: impl FnOnce(&mut Leader, Parts) -> T,
+    ) -> Option<T> {
+        Some(act(self.leader.as_mut()?, Parts { env, disk: &mut self.disk, client }))
     }
 
     pub fn refound(&mut self, env: &mut Env) {
@@ -271,12 +281,14 @@ impl Member {
         if self.life.may_found_group() {
             group.found(env, &mut self.disk, &mut self.life);
         }
-        if !group.resident.journals.is_empty() && env.clocks.save(env.now, &mut self.life.identity.clock) {
+        let has_workflows = !group.resident.journals.is_empty() || group.resident.shelf.workflows > 0;
+        if has_workflows && env.clocks.save(env.now, &mut self.life.identity.clock) {
             self.life.save(&mut self.disk);
         }
-        let applied = group.applied();
         self.follow_leadership(env, client);
-        self.lead(env, client, |leader, parts| leader.advance(parts, applied));
+        if let (Some(leader), Some(group)) = (&mut self.leader, &self.group) {
+            leader.advance(Parts { env, disk: &mut self.disk, client }, group);
+        }
     }
 
     fn follow_leadership(&mut self, env: &mut Env, client: &mut Client) {
@@ -289,7 +301,7 @@ impl Member {
         if let (None, Some(term), Some(group)) = (&self.leader, term, &self.group) {
             env.notice(format!("leads its shard in term {term}"));
             let parts = Parts { env, disk: &mut self.disk, client };
-            self.leader = Some(Leader::begin(parts, self.life.shard, term, self.code, group));
+            self.leader = Some(Leader::begin(parts, self.life.shard, term, self.program, group));
         }
     }
 
@@ -331,14 +343,20 @@ impl Member {
             ("cache_bytes", self.disk.cache.bytes()),
             ("unconfirmed_buckets", replica.repair.backlog()),
             ("unforwarded_keys", replica.forwarder.backlog()),
-            ("workflows_under_way", of_group(|group| group.resident.journals.len())),
+            (
+                "workflows_under_way",
+                of_group(|group| group.resident.journals.len() + group.resident.shelf.workflows as usize),
+            ),
             ("markers", of_group(|group| group.resident.markers.count())),
+            ("workflows_shelved", of_group(|group| group.resident.shelf.workflows as usize)),
             ("log_entries", of_group(Group::entries_in_memory)),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
         status.gauges.push(("index_bytes".into(), self.disk.cache.store().index_bytes() as u64));
         status.ready = self.life.is_serving() && group.is_none_or(Group::is_member);
         status.shard = env.place_of(env.config.node).map_or(Vec::new(), |(shard, _)| env.replicas(shard).to_vec());
+        status.disk_low = self.disk.is_low;
+        status.clock_is_slow = env.clocks.is_slow(now);
         status.coordinated = group.is_some();
         status.leader = self.leader.is_some();
         status.last_member = group.is_some_and(|group| group.is_last_member(now, &self.life));

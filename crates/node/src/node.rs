@@ -4,10 +4,9 @@ use crate::bytes::encode;
 use crate::client::{Client, Owner, Reply};
 use crate::env::Env;
 use crate::gateway::Gateway;
-use crate::leader::Code;
 use crate::member::Member;
 use crate::wire::{Header, Message, close_packet, open_packet};
-use crate::{Config, Effect, Input, NodeId, Part, Program, Recovered, Status, Time};
+use crate::{Config, Effect, Input, NodeId, Part, Program, Recovered, Status, Time, WorkflowPage};
 
 pub struct Node {
     env: Env,
@@ -28,8 +27,8 @@ impl Node {
         let placed = env.place_of(env.config.node).map(|(shard, _)| shard.role);
         let kind = match (&program.part, disk) {
             (&Part::Gateway { route }, None) if placed.is_none() => Kind::Gateway(Gateway::new(&env, route)),
-            (&Part::Role { role, workflows, folds, rules }, Some(disk)) if placed == Some(role) => {
-                Kind::Member(Box::new(Member::recover(&mut env, Code { workflows, folds }, rules, disk)))
+            (&Part::Role { role, rules, .. }, Some(disk)) if placed == Some(role) => {
+                Kind::Member(Box::new(Member::recover(&mut env, program, rules, disk)))
             }
             _ => panic!("a node's program, its disk and its place in the layout must be for one role"),
         };
@@ -58,6 +57,10 @@ impl Node {
             (Input::Settle { workflow, status, body }, Kind::Member(member)) => {
                 member.lead(env, client, |leader, parts| leader.settle_call(parts, workflow, status, body));
             }
+            (Input::Cancel { workflow }, Kind::Member(member)) => {
+                member.lead(env, client, |leader, parts| leader.cancel(parts, workflow));
+            }
+            (Input::DiskSpace { low }, Kind::Member(member)) => member.disk.is_low = low,
             (Input::Refound, Kind::Member(member)) => member.refound(env),
             _ => {}
         }
@@ -175,6 +178,21 @@ impl Node {
             Kind::Gateway(gateway) => gateway.next_timer().min(self.client.next_timer()),
             Kind::Member(member) => member.next_timer(self.env.now).min(self.client.next_timer()),
         }
+    }
+
+    /// Up to `limit` of a leader's workflows, from 0 or from the `next` of the page before. `None` unless it leads.
+    pub fn workflows(&mut self, now: Time, from: u64, limit: usize) -> Option<WorkflowPage> {
+        self.env.now = now;
+        let Kind::Member(member) = &mut self.kind else { return None };
+        member.lead(&mut self.env, &mut self.client, |leader, parts| leader.list(parts, from, limit))
+    }
+
+    /// For the simulator: how far this member has applied its group's log, and a digest of the group's whole state there.
+    /// `None` if there is no group, or while a snapshot is being fetched.
+    #[cfg(feature = "sim")]
+    pub fn group_digest(&self) -> Option<(u64, u64)> {
+        let Kind::Member(member) = &self.kind else { return None };
+        member.group.as_ref()?.digest(&member.disk)
     }
 
     /// Takes some hundred microseconds.

@@ -32,6 +32,8 @@ bugs! {
     DeliveryCountedTwice,
     PeekUnconfirmed,
     NewKeyOnRetry,
+    RetryByOwnClock,
+    ReplayUnchecked,
     EffectBeforeCommit,
     AnswerForgotten,
     TrustOldDisk,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
 use crate::group::{Base, RaftMessage};
-use crate::{Bytes, Delivery, FactsRef, Outcome, Position, Shard, StepId, TableId, Time};
+use crate::{Bytes, Delivery, FactsRef, Outcome, Position, Shard, StepId, TableId, Time, Version};
 
 pub const MAX_REPLICAS: usize = 5;
 
@@ -127,19 +127,38 @@ pub enum FromReplica<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ticket {
     pub sender: Shard,
-    pub workflow: u64,
-    pub step: StepId,
+    pub number: u64,
 }
 
 /// What only a shard's leader can answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Ask {
     Once(Admission),
-    Deliver { table: TableId, delivery: Delivery },
-    Peek { table: TableId, key: Bytes },
-    Take { ticket: Ticket, table: TableId, amounts: Vec<(Bytes, u64)> },
-    Settle { ticket: Ticket, commit: bool },
-    Fold { ticket: Ticket, table: TableId, key: Bytes, event: Bytes },
+    Deliver {
+        table: TableId,
+        delivery: Delivery,
+    },
+    Peek {
+        table: TableId,
+        key: Bytes,
+    },
+    Take {
+        ticket: Ticket,
+        table: TableId,
+        amounts: Vec<(Bytes, u64)>,
+    },
+    Settle {
+        ticket: Ticket,
+        commit: bool,
+    },
+    /// `update` names the code to apply.
+    Fold {
+        ticket: Ticket,
+        update: (Version, StepId),
+        table: TableId,
+        key: Bytes,
+        event: Bytes,
+    },
 }
 
 /// An event at a `once`.
@@ -151,7 +170,8 @@ pub struct Admission {
     pub event: Bytes,
 }
 
-/// Every workflow of the sender's shard with a number `below` this has ended for good, except those in `live`.
+/// A low watermark. Each ticket of the sender's with a number `below` it, except those in `live`, has had its outcome,
+/// and has been settled if its take failed. So nothing that bears it need be done now, unless it settles a hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Floor {
     pub below: u64,
@@ -203,7 +223,7 @@ pub enum PeerMessage<'a> {
         number: u64,
     },
     Raft(#[serde(borrow)] RaftMessage<'a>),
-    /// From a leader with reads to answer: is this still the latest term? And the answer, if it is.
+    /// From a leader with reads to answer or calls to retry: is this still the latest term? And the answer, if it is.
     Confirm {
         term: u64,
         round: u64,
@@ -211,6 +231,8 @@ pub enum PeerMessage<'a> {
     Confirmed {
         term: u64,
         round: u64,
+        /// See [`crate::clocks`].
+        clock: Time,
     },
     /// A consensus snapshot in pieces: first its base, then the stored keys from bucket `first` on.
     Fetch {
@@ -247,6 +269,7 @@ pub struct Beat {
     pub had_group: bool,
     /// Whether it holds some of that state in its present life.
     pub has_group: bool,
+    pub low_on_space: bool,
     /// See [`crate::clocks`].
     pub clock: Time,
 }

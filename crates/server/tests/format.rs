@@ -29,7 +29,7 @@ const BY_HAND: [(&str, &[&str]); 19] = [
     ("node/src/disk/mod.rs", &["Meta", "key"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/group/message.rs", &["KINDS"]),
-    ("node/src/leader/call.rs", &["idempotency_key"]),
+    ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
     ("node/src/replica/cell.rs", &["split"]),
     ("node/src/wire.rs", &["close_packet", "frozen", "reopened"]),
     ("server/src/disk/anchor.rs", &["SLOT", "decode", "checksum"]),

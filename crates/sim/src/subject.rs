@@ -80,7 +80,7 @@ impl Variant {
         };
         let tables = gateway.schema.tables.iter().map(lowered).collect::<Vec<_>>().leak();
         let schema = &*Box::leak(Box::new(Schema { tables, ..*gateway.schema }));
-        let leak = |part| &*Box::leak(Box::new(Program { schema, part }));
+        let leak = |part| &*Box::leak(Box::new(Program { schema, part, earlier: &[] }));
         let copy = |original: &Program| leak(original.part);
         let inspector = leak(Part::Gateway { route: crate::world::inspection_route });
         Variant { program, gateway: copy(gateway), inspector, roles: roles.iter().map(|role| copy(role)).collect() }

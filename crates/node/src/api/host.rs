@@ -15,6 +15,9 @@ pub const SECOND: Time = 1_000_000;
 /// Chosen by the host, and distinct among the requests that a node has not answered.
 pub type RequestId = u64;
 pub type CallId = u64;
+/// Distinct within a shard, for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct WorkflowId(pub u64);
 /// Counts a node's batches of log records, from 1, with no gaps.
 pub type Position = u64;
 
@@ -55,6 +58,8 @@ pub struct Tuning {
     /// Beyond these, a gateway refuses new requests for a role, and a leader asks gateways to refuse new workflows.
     pub max_requests: usize,
     pub max_workflows: usize,
+    /// A workflow that has waited this long, at a threshold or at a call, leaves memory. If room is short it leaves sooner.
+    pub shelve_after: Time,
 }
 
 impl Default for Tuning {
@@ -69,6 +74,7 @@ impl Default for Tuning {
             relay_from_shards: 4,
             max_requests: 50_000,
             max_workflows: 60_000,
+            shelve_after: 30 * SECOND,
         }
     }
 }
@@ -121,12 +127,16 @@ pub enum Input<'a> {
     Synced(Position),
     /// The last `Checkpoint` is in the store.
     Checkpointed,
+    /// While space is low, the node asks not to be sent new writes. It goes on with reads, and with what has begun.
+    DiskSpace { low: bool },
     /// A write failed. The node acknowledges nothing from now on.
     DiskFailed,
     /// Exactly one for each `Call`: the status and body, or `None` after any failure or the host's time limit.
     Called { id: CallId, response: Option<(u16, Vec<u8>)> },
     /// An operator's word on what a stuck call came to. It is ignored unless it settles that call.
     Settle { workflow: u64, status: u16, body: Vec<u8> },
+    /// An operator ends a workflow. It is ignored unless its summary says that it `may_be_cancelled`.
+    Cancel { workflow: u64 },
     /// An operator accepts the loss of what only the others knew. It is ignored unless this is the `last_member`.
     Refound,
 }

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Bytes, Facts, Flow, Reply, RoleId, Settings, StepId, TableId};
 
 /// Keys within one operation are distinct, and there may be none. Those from `Seal` on are for workflows only.
-#[derive(Clone, Debug)]
+///
+/// It is encoded only to be digested, so that a replay can tell whether the flow asks for what it asked for before.
+#[derive(Clone, Debug, Serialize)]
 pub enum Op {
     /// Gives `Done`, `Sealed` or `Full`.
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
@@ -31,7 +33,13 @@ pub enum Op {
     /// Applies the update of this step, exactly once. Gives `Folded` or `Fault`.
     Fold { table: TableId, key: Bytes, event: Bytes },
     /// Calls until a response `settles` it. Gives `Response`.
-    Call { call: Box<Call>, retry_seconds: u64, settles: fn(u16, &[u8]) -> bool },
+    Call {
+        call: Box<Call>,
+        #[serde(skip)]
+        retry_seconds: u64,
+        #[serde(skip)]
+        settles: fn(u16, &[u8]) -> bool,
+    },
     /// Ends holds, named by the steps that took them. Gives `Done`. A flow that ends releases any that are left.
     Settle { holds: Vec<(StepId, Verdict)> },
 }
@@ -44,7 +52,7 @@ pub struct Delivery {
     pub amount: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// The note is empty for a take.
     Commit {
@@ -54,10 +62,12 @@ pub enum Verdict {
 }
 
 /// A request to an outside service.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Call {
     pub method: &'static str,
     pub url: String,
+    /// A secret is never logged, and may be changed while a call is under way.
+    #[serde(skip)]
     pub bearer: Option<String>,
     pub content_type: &'static str,
     pub body: Bytes,

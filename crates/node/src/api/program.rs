@@ -12,6 +12,8 @@ pub type RoleId = u16;
 pub type TableId = u16;
 /// A step of the source program. An event passes each at most once, unless it says [`Op::Again`](crate::Op::Again).
 pub type StepId = u32;
+/// A digest of all of a program's code.
+pub type Version = u64;
 
 /// What all roles of one program agree on.
 #[derive(Debug)]
@@ -19,6 +21,7 @@ pub struct Schema {
     pub name: &'static str,
     /// Changes whenever stored data or messages would change their meaning.
     pub fingerprint: u64,
+    pub version: Version,
     pub settings: &'static [Setting],
     pub roles: &'static [Role],
     pub tables: &'static [Table],
@@ -62,6 +65,25 @@ pub enum TableKind {
 pub struct Program {
     pub schema: &'static Schema,
     pub part: Part,
+    /// The same role of earlier versions with this fingerprint, to finish the workflows that they admitted.
+    pub earlier: &'static [&'static Program],
+}
+
+impl Program {
+    /// The code for a workflow that this version admitted: its own if that is here, and otherwise the present code.
+    pub(crate) fn as_of(&self, version: Version) -> &Program {
+        self.earlier.iter().find(|earlier| earlier.schema.version == version).unwrap_or(&self)
+    }
+
+    pub(crate) fn workflow(&self, once: StepId) -> Option<WorkflowFn> {
+        let Part::Role { workflows, .. } = self.part else { return None };
+        workflows.iter().find(|workflow| workflow.0 == once).map(|workflow| workflow.1)
+    }
+
+    pub(crate) fn fold(&self, step: StepId) -> Option<FoldFn> {
+        let Part::Role { folds, .. } = self.part else { return None };
+        folds.iter().find(|fold| fold.0 == step).map(|fold| fold.1)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -135,6 +157,11 @@ impl Reply {
     /// This attempt may yet take effect.
     pub fn unknown() -> Reply {
         Reply::plain_problem(504, "unknown", "The request could not be settled in time. Send it again.")
+    }
+
+    /// The answer of a workflow that an operator has cancelled.
+    pub fn cancelled() -> Reply {
+        Reply::plain_problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
     }
 
     /// `detail` needs no escaping.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -10,6 +10,14 @@ pub struct Status {
     /// started, and from a leader in each that needs one.
     pub ready: bool,
     pub disk_failed: bool,
+    /// Its disk is nearly full, so it asks not to be sent new writes.
+    pub disk_low: bool,
+    /// Its data falls short of its anchor, and it has written nothing yet: the right volume may still be mounted.
+    pub awaits_data: bool,
+    /// Two peers agree that its clock has all but stopped. It does not lead meanwhile.
+    pub clock_is_slow: bool,
+    /// It leads, and has no room for new workflows.
+    pub full: bool,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
     /// Whether the shard needs a leader.
@@ -23,7 +31,10 @@ pub struct Status {
     pub digest: u64,
     /// Peers that have been silent, or whose consensus log is far behind this leader's.
     pub lagging: Vec<NodeId>,
+    /// The first thousand, like `parked`.
     pub stuck_calls: Vec<StuckCall>,
+    /// Workflows whose journals no program on this leader would have written.
+    pub parked: Vec<u64>,
     /// The counters that this leader has lately been asked for most: table, key as hex, and takes a second.
     pub hot_keys: Vec<(String, String, u64)>,
     /// Totals since the start, by name.
@@ -40,4 +51,41 @@ pub struct StuckCall {
     pub seconds: u64,
     /// Retries have stopped, and only an operator can settle it.
     pub expired: bool,
+}
+
+/// A part of the list of a leader's workflows. One that moves meanwhile may be missed, or be listed twice.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WorkflowPage {
+    pub workflows: Vec<WorkflowSummary>,
+    /// Where the list goes on.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkflowSummary {
+    pub workflow: u64,
+    /// Of the program that admitted it.
+    pub version: Version,
+    /// Of its `once`, encoded, as hex.
+    pub key: String,
+    pub identity: String,
+    pub waits_for: WaitsFor,
+    pub holds: usize,
+    /// It has left memory, and is brought back from time to time.
+    pub shelved: bool,
+    /// It is waiting, and has made no outside call.
+    pub may_be_cancelled: bool,
+    pub stuck_call: Option<StuckCall>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WaitsFor {
+    /// A read, most likely one with a threshold or a manifest.
+    Data,
+    Call,
+    /// Its own shard or another, to store something.
+    Shard,
+    /// The version that admitted it: it is parked.
+    Program,
 }

@@ -21,7 +21,7 @@ pub use work::Work;
 
 use crate::env::Env;
 use crate::wire::{FromReplica, Header, KeyRef, Message, Tag, ToReplica};
-use crate::{MILLISECOND, NodeId, Outcome, RequestId, Time};
+use crate::{MILLISECOND, NodeId, Outcome, RequestId, Time, WorkflowId};
 
 pub type JobId = u64;
 
@@ -31,17 +31,17 @@ pub struct Client {
     pub peers: Peers,
     delays: Delays,
     jobs: Jobs,
-    done: VecDeque<(Owner, Outcome)>,
+    done: VecDeque<(JobId, Owner, Outcome)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Owner {
     Request(RequestId),
     /// The step that this workflow is at.
-    Step(u64),
+    Step(WorkflowId),
     /// Something that a workflow owes, whatever step it is at. An `urgent` one must be done before it goes on.
-    Chore {
-        workflow: u64,
+    Debt {
+        workflow: WorkflowId,
         urgent: bool,
     },
     Forward(u64),
@@ -83,8 +83,9 @@ impl Client {
 
     pub fn begin(&mut self, env: &mut Env, owner: Owner, mut work: Work) -> JobId {
         if work.parts.is_empty() {
-            self.done.push_back((owner, work.outcome()));
-            return self.jobs.spend_id();
+            let job = self.jobs.spend_id();
+            self.done.push_back((job, owner, work.outcome()));
+            return job;
         }
         let job = self.jobs.next_id();
         for (part, index) in work.parts.iter_mut().zip(0..) {
@@ -110,17 +111,19 @@ impl Client {
 
     /// What was sent may still take effect.
     pub fn cancel(&mut self, job: JobId) {
-        self.jobs.remove(job);
+        if self.jobs.remove(job).is_none() {
+            self.done.retain(|done| done.0 != job);
+        }
     }
 
     pub fn cancel_workflows(&mut self) {
-        let keep = |owner: &Owner| !matches!(owner, Owner::Step(_) | Owner::Chore { .. });
+        let keep = |owner: &Owner| !matches!(owner, Owner::Step(_) | Owner::Debt { .. });
         self.jobs.retain(|job| keep(&job.owner));
-        self.done.retain(|(owner, _)| keep(owner));
+        self.done.retain(|(_, owner, _)| keep(owner));
     }
 
     pub fn poll_done(&mut self) -> Option<(Owner, Outcome)> {
-        self.done.pop_front()
+        self.done.pop_front().map(|(_, owner, outcome)| (owner, outcome))
     }
 
     pub fn hear_replica(&mut self, env: &mut Env, from: &Reply, tag: Tag, reply: FromReplica) {
@@ -174,7 +177,7 @@ impl Client {
                 if job.unfinished == 0
                     && let Some(job) = self.jobs.remove(tag.job)
                 {
-                    self.done.push_back((job.owner, job.work.outcome()));
+                    self.done.push_back((tag.job, job.owner, job.work.outcome()));
                 }
             }
         }

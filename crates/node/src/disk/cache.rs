@@ -4,6 +4,7 @@
 //! and another thread writes out its changed items while this one still reads them. So a key that is written ten times
 //! in a visit costs the store one write, in a sorted run, and no reply ever waits for it.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -93,9 +94,18 @@ impl Cache {
         item.value()
     }
 
+    /// The same, but what has to be read from the store is not kept.
+    pub fn get_uncached(&self, key: &[u8]) -> Cow<'_, [u8]> {
+        self.find(key).map_or_else(|| self.store.get(key).unwrap_or_default().into(), |item| item.value().into())
+    }
+
     pub fn has(&self, key: &[u8]) -> bool {
+        self.find(key).is_some()
+    }
+
+    fn find(&self, key: &[u8]) -> Option<&Item> {
         let (hash, at) = (hash_of(key), self.young.table_of(hash_of(key)));
-        [&self.young, &*self.old].iter().any(|it| it.tables[at].find(spread(hash), |item| item.is(hash, key)).is_some())
+        [&self.young, &*self.old].into_iter().find_map(|it| it.tables[at].find(spread(hash), |item| item.is(hash, key)))
     }
 
     /// Brings the items with these hashes near the processor. A lookup is three cache misses, one after another, and

@@ -65,6 +65,8 @@ impl Meta {
 pub struct Disk {
     pub keys: Keys,
     pub cache: Cache,
+    /// The host says that it is nearly full.
+    pub is_low: bool,
     tuning: Tuning,
     batch: Vec<u8>,
     /// Of the last batch handed to the host.
@@ -95,6 +97,7 @@ impl Disk {
         Disk {
             keys,
             cache: Cache::new(keys, store),
+            is_low: false,
             tuning: env.config.tuning.clone(),
             batch: Vec::new(),
             position: checkpoint,
@@ -199,9 +202,9 @@ impl Disk {
         self.checkpoint = Checkpointing::No;
     }
 
-    /// The disk is falling behind. Gateways are asked to refuse new writes.
+    /// The disk is falling behind, or nearly full. Gateways are asked to refuse new writes.
     pub fn is_overloaded(&self) -> bool {
-        self.is_behind(1)
+        self.is_behind(1) || self.is_low
     }
 
     /// The disk is so far behind that the node ignores the network, which is what bounds its memory.

@@ -18,7 +18,7 @@ use raft::eraftpb::{self, ConfChange, ConfChangeType, Entry, EntryType, MessageT
 use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 pub use recover::{GroupRecord, Saved};
 use serde::{Deserialize, Serialize};
-pub use state::{Change, Markers, Resident};
+pub use state::{Change, Markers, Resident, ShelfSize};
 use transfer::Transfer;
 
 use crate::bytes::{decode, encode};
@@ -115,6 +115,11 @@ impl Group {
 
     pub fn fire_timers(&mut self, env: &mut Env, disk: &Disk, life: &Life) {
         self.drive_transfer(env, life);
+        // Its timers hardly run, so it would retry nothing. They also keep it from winning the next election.
+        if env.clocks.is_slow(env.now) && self.raft.raft.state == StateRole::Leader {
+            mark("leader with a slow clock stepped down");
+            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        }
         if env.now < self.tick_at {
             return;
         }
@@ -267,6 +272,14 @@ impl Group {
         let behind = |peer: &raft::Progress| peer.matched + FAR_BEHIND < self.applied() || peer.matched == 0;
         self.leading_term().is_some()
             && self.raft.raft.prs().iter().any(|(&id, peer)| slot_of(id) == slot && behind(peer))
+    }
+
+    #[cfg(feature = "sim")]
+    pub fn digest(&self, disk: &Disk) -> Option<(u64, u64)> {
+        let (mut stored, _) = disk.cache.scan(crate::disk::key::Space::Group, 0..disk.keys.buckets(), usize::MAX);
+        stored.retain(|(_, value)| !value.is_empty());
+        let digest = xxhash_rust::xxh3::xxh3_64(&encode(&(stored, &self.resident)));
+        self.transfer.is_none().then_some((self.applied(), digest))
     }
 
     pub fn entries_in_memory(&self) -> usize {

@@ -8,7 +8,7 @@ use raft::eraftpb::{Message, MessageType};
 use super::message::{RaftEntry, RaftMessage};
 use super::{Base, Change, Group, Membership, Resident};
 use crate::env::Env;
-use crate::leader::vet::{is_marker, is_note, is_stored};
+use crate::leader::vet::{are_notes, is_marker, is_stored};
 use crate::life::slot_of;
 
 impl Group {
@@ -59,8 +59,8 @@ impl Change<'_> {
             Change::Put(key, value) => is_stored(env, key, value),
             Change::Mark(ticket, marker) => env.config.layout.has(ticket.sender) && is_marker(env, marker),
             Change::Floor(sender, _) => env.config.layout.has(*sender),
-            Change::Note(_, note) => is_note(note),
-            Change::End(_) => true,
+            Change::Notes(_, notes) => are_notes(env, notes),
+            Change::End(_) | Change::Shelf(_) => true,
         }
     }
 }

@@ -13,14 +13,14 @@ use crate::env::{Env, HashMap};
 use crate::group::{Change, Markers};
 use crate::probe::{Bug, mark, planted};
 use crate::wire::{Ask, Floor, Message, Ticket};
-use crate::{Bytes, Delivery, FoldFn, Outcome, SECOND, Shard, StepId, TableId, TableKind, Time};
+use crate::{Bytes, Delivery, Outcome, Program, SECOND, Shard, StepId, TableId, TableKind, Time, Version};
 
 const FLOORS_EVERY: Time = SECOND;
 /// One take in this many is counted towards the hot keys.
 const SAMPLE: u64 = 16;
 
 pub struct Decider {
-    folds: &'static [(StepId, FoldFn)],
+    program: &'static Program,
     /// The group's, with this leader's changes.
     markers: Markers,
     floors_at: Time,
@@ -45,16 +45,27 @@ pub(super) enum Marker {
     Folded(Outcome),
 }
 
+impl Counter {
+    pub(super) fn is_sound(self) -> bool {
+        self.held <= self.units
+    }
+
+    fn put(self, cx: &mut Context, key: Key) {
+        assert!(self.is_sound(), "more units are held than there are");
+        cx.proposer.put(key, &self);
+    }
+}
+
 impl Decider {
-    pub fn new(env: &Env, folds: &'static [(StepId, FoldFn)], markers: Markers) -> Decider {
-        Decider { folds, markers, floors_at: env.now, sampled: env.new_map(), hot_keys: Vec::new() }
+    pub fn new(env: &Env, program: &'static Program, markers: Markers) -> Decider {
+        Decider { program, markers, floors_at: env.now, sampled: env.new_map(), hot_keys: Vec::new() }
     }
 
     pub fn deliver(&mut self, cx: &mut Context, table: TableId, delivery: &Delivery) -> Outcome {
         let receipt = Name::Delivery(delivery).key(cx.disk, table);
         if cx.proposer.get(cx.disk, &receipt).is_empty() || planted(Bug::DeliveryCountedTwice) {
             let (key, counter) = counter(cx, table, &delivery.key);
-            cx.proposer.put(key, &Counter { units: counter.units + u128::from(delivery.amount), ..counter });
+            Counter { units: counter.units + u128::from(delivery.amount), ..counter }.put(cx, key);
             cx.proposer.put(receipt, &true);
         }
         Outcome::Done
@@ -86,25 +97,30 @@ impl Decider {
             return Some(Outcome::Busy);
         }
         for ((key, counter), (_, amount)) in counters.into_iter().zip(&amounts) {
-            cx.proposer.put(key, &Counter { held: counter.held + u128::from(*amount), ..counter });
+            Counter { held: counter.held + u128::from(*amount), ..counter }.put(cx, key);
         }
         self.set_marker(cx, ticket, &Marker::Held(table, amounts));
         Some(Outcome::Done)
     }
 
     pub fn settle(&mut self, cx: &mut Context, ticket: Ticket, commit: bool) -> Outcome {
-        match self.marker(ticket) {
+        let (is_spent, stored) = (self.is_spent(ticket), Name::Hold(ticket).key(cx.disk, 0));
+        match if is_spent { cx.proposer.read_once(cx.disk, &stored) } else { self.marker(ticket) } {
             Some(Marker::Held(table, amounts)) => {
                 for (key, amount) in amounts {
                     let ((key, Counter { units, held }), amount) = (counter(cx, table, &key), u128::from(amount));
                     let units = if commit { units.saturating_sub(amount) } else { units };
-                    cx.proposer.put(key, &Counter { units, held: held.saturating_sub(amount) });
+                    Counter { units, held: held.saturating_sub(amount) }.put(cx, key);
                 }
             }
-            Some(_) => return Outcome::Done,
-            None => mark("release without a hold"),
+            None if !is_spent => mark("release without a hold"),
+            _ => return Outcome::Done,
         }
-        self.set_marker(cx, ticket, &Marker::Settled);
+        if is_spent {
+            cx.proposer.remove(stored)
+        } else {
+            self.set_marker(cx, ticket, &Marker::Settled)
+        }
         Outcome::Done
     }
 
@@ -112,6 +128,7 @@ impl Decider {
         &mut self,
         cx: &mut Context,
         ticket: Ticket,
+        (version, step): (Version, StepId),
         table: TableId,
         key: &Bytes,
         event: &[u8],
@@ -120,7 +137,7 @@ impl Decider {
             mark("fold repeated");
             return Some(outcome);
         }
-        let (_, update) = self.folds.iter().find(|fold| fold.0 == ticket.step)?;
+        let update = self.program.as_of(version).fold(step)?;
         let (key, before) = value::<Bytes>(cx, table, key);
         let outcome = match update(&cx.env.settings, before.as_ref().map(|value| &value[..]), event) {
             Some(after) => {
@@ -148,7 +165,15 @@ impl Decider {
     }
 
     pub fn hear_floor(&mut self, cx: &mut Context, sender: Shard, floor: Floor) {
-        if self.markers.would_free(sender, &floor) {
+        let mut frees_some = false;
+        for (ticket, marker) in self.markers.behind(sender, &floor) {
+            frees_some = true;
+            if let hold @ Marker::Held(..) = decode(marker) {
+                mark("hold moved to the store");
+                cx.proposer.put(Name::Hold(ticket).key(cx.disk, 0), &hold);
+            }
+        }
+        if frees_some {
             mark("markers reclaimed");
             cx.proposer.change(&Change::Floor(sender, floor.clone()));
             self.markers.raise(sender, floor);

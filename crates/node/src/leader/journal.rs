@@ -1,63 +1,97 @@
-//! A workflow's journal: its event, and the outcome of each step so far. A flow is deterministic, so that is all that
-//! a new leader needs to bring it back to where it stood.
+//! A workflow's journal: its event, then each effect before it happens, and each outcome.
+//!
+//! It is a write-ahead log. What a workflow holds and owes follows from the journal alone, whatever has become of the
+//! program. A flow is deterministic, so the outcomes also bring it back to where it stood, and the digests show whether
+//! it is the flow that wrote them.
 
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::{decode, decode_each};
+use crate::bytes::{decode_each, encode};
 use crate::clocks::Moment;
 use crate::env::Env;
 use crate::group::Change;
 use crate::wire::Admission;
-use crate::{Bytes, Op, Outcome, Run, StepId, Trace};
+use crate::{Bytes, Delivery, Facts, Op, Outcome, Run, StepId, TableId, Trace, Verdict, Version, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    Admitted(Admission),
-    Intent(Intent),
-    Outcome(StepId, Outcome),
+    /// With the version of the program that is to run it.
+    Admitted(Version, Admission),
+    /// Committed before anything of the step leaves the node.
+    Began(Step, Intent),
+    /// A step that only looked has no `Began`.
+    Ended(Step, Outcome),
+    /// By an operator. The flow goes no further, and what it holds is released.
+    Cancelled,
 }
 
-/// What the runtime chose for a step before it began, which every later attempt must repeat.
-#[derive(Clone, Serialize, Deserialize)]
+/// A step of the program, and what the flow asked for there.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub id: StepId,
+    #[serde(with = "postcard::fixint::le")]
+    digest: u64,
+}
+
+/// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
+#[derive(Serialize, Deserialize)]
 pub enum Intent {
-    /// The workflow has the key to itself, for this round.
-    Seal { round: u64 },
-    /// The body is kept because the settings, or the program's functions, may differ after a restart.
-    Call { body: Bytes, since: Moment },
+    Merge {
+        table: TableId,
+        writes: Vec<(Bytes, Facts)>,
+    },
+    Deliver {
+        table: TableId,
+        deliveries: Vec<Delivery>,
+    },
+    Seal(Fence),
+    Take {
+        ticket: u64,
+        table: TableId,
+        amounts: Vec<(Bytes, u64)>,
+    },
+    Fold {
+        ticket: u64,
+        table: TableId,
+        key: Bytes,
+        event: Bytes,
+    },
+    /// The step's digest names the request. Only the flow can judge a response, so it may as well make the request too.
+    Call {
+        since: Moment,
+        retry_seconds: u64,
+    },
+    Settle(Vec<(StepId, Verdict)>),
 }
 
-/// Whether a step can have left these in its journal. An edit of the program can make a response fit no answer.
-pub fn fits(op: &Op, intent: Option<&Intent>, outcome: Option<&Outcome>) -> bool {
-    match (op, intent) {
-        (Op::Seal { .. }, Some(Intent::Seal { round })) => (1..u64::MAX / 2).contains(round),
-        (Op::Call { settles, .. }, Some(Intent::Call { .. })) => {
-            outcome.is_none_or(|it| matches!(it, Outcome::Response { status, body } if settles(*status, body)))
-        }
-        (_, Some(_)) => false,
-        (Op::Seal { .. }, None) => !matches!(outcome, Some(Outcome::Cut(_))),
-        (Op::Call { .. }, None) => outcome.is_none(),
-        (_, None) => true,
+/// One round of sealing one key, which the workflow has to itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fence {
+    pub table: TableId,
+    pub key: Bytes,
+    pub round: u64,
+}
+
+impl Step {
+    pub fn of(id: StepId, op: &Op) -> Step {
+        Step { id, digest: xxhash_rust::xxh3::xxh3_64(&encode(op)) }
     }
-}
-
-/// The encoding of [`Note::Outcome`], without giving the outcome up.
-pub fn outcome_note(step: StepId, outcome: &Outcome) -> Vec<u8> {
-    const VARIANT: u8 = 2;
-    crate::bytes::encode(&(VARIANT, step, outcome))
 }
 
 /// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
 pub fn trace_notes(env: &mut Env, entry: &[u8]) {
     let Some((shard, _)) = env.place_of(env.config.node).filter(|_| env.config.trace) else { return };
     for change in decode_each(entry) {
-        let Change::Note(number, note) = change else { continue };
+        let Change::Notes(WorkflowId(number), notes) = change else { continue };
         let run = Run::Workflow { shard, number };
-        match decode(note) {
-            Note::Admitted(Admission { step, key, identity, event }) => {
-                env.trace(|| Trace::Admitted { run, step, key, identity, event });
+        for note in decode_each(notes) {
+            match note {
+                Note::Admitted(_, Admission { step, key, identity, event }) => {
+                    env.trace(|| Trace::Admitted { run, step, key, identity, event });
+                }
+                Note::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step: step.id, outcome }),
+                Note::Began(..) | Note::Cancelled => {}
             }
-            Note::Outcome(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
-            Note::Intent(_) => {}
         }
     }
 }

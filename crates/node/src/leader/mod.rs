@@ -2,20 +2,20 @@
 //!
 //! All of this is dropped when the term ends, and the next leader builds it again from the group's state.
 
-mod call;
 mod decider;
 mod journal;
-mod peeks;
 mod proposer;
-mod step;
+mod rounds;
+mod shelf;
 pub mod vet;
+mod workflow;
 mod workflows;
 
 use decider::Decider;
 pub use decider::keys_read_by;
 pub use journal::trace_notes;
-use peeks::{Peek, Peeks};
 use proposer::{Proposer, Then};
+use rounds::{Peek, Rounds};
 use workflows::Workflows;
 
 use crate::client::{Client, Owner};
@@ -25,21 +25,19 @@ use crate::group::Group;
 use crate::life::Life;
 use crate::probe::mark;
 use crate::wire::{Ask, Floor, Message, Tag};
-use crate::{CallId, FoldFn, NodeId, Outcome, Shard, Status, StepId, TableId, TableKind, Time, WorkflowFn};
+use crate::{CallId, NodeId, Outcome, Program, Shard, Status, TableId, TableKind, Time, WorkflowId, WorkflowPage};
 
 pub struct Leader {
     pub term: u64,
-    proposer: Proposer,
+    links: Links,
     decider: Decider,
-    peeks: Peeks,
     workflows: Workflows,
 }
 
-/// The role's compiled code.
-#[derive(Clone, Copy)]
-pub struct Code {
-    pub workflows: &'static [(StepId, WorkflowFn)],
-    pub folds: &'static [(StepId, FoldFn)],
+/// The leader's two ways to its group: through the log, and past it.
+struct Links {
+    proposer: Proposer,
+    rounds: Rounds,
 }
 
 /// The rest of the node.
@@ -54,36 +52,39 @@ struct Context<'a> {
     disk: &'a mut Disk,
     client: &'a mut Client,
     proposer: &'a mut Proposer,
+    rounds: &'a mut Rounds,
 }
 
 impl<'a> Parts<'a> {
-    fn with(self, proposer: &'a mut Proposer) -> Context<'a> {
-        Context { env: self.env, disk: self.disk, client: self.client, proposer }
+    fn with(self, Links { proposer, rounds }: &'a mut Links) -> Context<'a> {
+        Context { env: self.env, disk: self.disk, client: self.client, proposer, rounds }
     }
 }
 
 impl Leader {
-    pub fn begin(parts: Parts, shard: Shard, term: u64, code: Code, group: &Group) -> Leader {
+    pub fn begin(parts: Parts, shard: Shard, term: u64, program: &'static Program, group: &Group) -> Leader {
         mark("leader elected");
-        let mut proposer = Proposer::new(parts.env);
-        let decider = Decider::new(parts.env, code.folds, group.resident.markers.clone());
-        let workflows =
-            Workflows::recover(&mut parts.with(&mut proposer), shard, term, code.workflows, &group.resident);
-        Leader { term, proposer, decider, peeks: Peeks::default(), workflows }
+        let mut links = Links { proposer: Proposer::new(parts.env), rounds: Rounds::default() };
+        let decider = Decider::new(parts.env, program, group.resident.markers.clone());
+        let workflows = Workflows::recover(&mut parts.with(&mut links), shard, term, program, &group.resident);
+        Leader { term, links, decider, workflows }
     }
 
     /// A question that goes unanswered is asked again.
     pub fn hear_ask(&mut self, parts: Parts, from: NodeId, tag: Tag, ask: Ask) {
-        if self.proposer.is_full() {
+        if self.links.proposer.is_full() {
             return;
         }
-        let (cx, decider) = (&mut parts.with(&mut self.proposer), &mut self.decider);
+        let (cx, decider) = (&mut parts.with(&mut self.links), &mut self.decider);
         let is = |env: &Env, table: TableId, kind| env.table(table).is_some_and(|table| table.kind == kind);
         let (bounded, ordered) = (TableKind::Bounded, TableKind::Ordered);
         let outcome = match ask {
             Ask::Take { ticket, .. } | Ask::Settle { ticket, .. } | Ask::Fold { ticket, .. }
-                if decider.is_spent(ticket) || !cx.env.config.layout.has(ticket.sender) =>
+                if !cx.env.config.layout.has(ticket.sender) =>
             {
+                None
+            }
+            Ask::Take { ticket, .. } | Ask::Fold { ticket, .. } if decider.is_spent(ticket) => {
                 return mark("turned away by a floor");
             }
             Ask::Once(admission) => self.workflows.admit(cx, from, tag, admission),
@@ -91,14 +92,14 @@ impl Leader {
                 Some(decider.deliver(cx, table, &delivery))
             }
             Ask::Peek { table, key } if is(cx.env, table, bounded) || is(cx.env, table, ordered) => {
-                return self.peeks.push(Peek { from, tag, table, key });
+                return cx.rounds.push(Peek { from, tag, table, key });
             }
             Ask::Take { ticket, table, amounts } if is(cx.env, table, bounded) => {
                 decider.take(cx, ticket, table, amounts)
             }
             Ask::Settle { ticket, commit } => Some(decider.settle(cx, ticket, commit)),
-            Ask::Fold { ticket, table, key, event } if is(cx.env, table, ordered) => {
-                decider.fold(cx, ticket, table, &key, &event)
+            Ask::Fold { ticket, update, table, key, event } if is(cx.env, table, ordered) => {
+                decider.fold(cx, ticket, update, table, &key, &event)
             }
             _ => None,
         };
@@ -108,80 +109,91 @@ impl Leader {
     }
 
     pub fn hear_ask_floor(&mut self, from: NodeId) {
-        if !self.proposer.is_full() {
-            self.proposer.then(Then::Floor(from, self.workflows.floor()));
+        if !self.links.proposer.is_full() {
+            self.links.proposer.then(Then::Floor(from, self.workflows.floor()));
         }
     }
 
     pub fn hear_floor(&mut self, parts: Parts, sender: Shard, floor: Floor) {
-        self.decider.hear_floor(&mut parts.with(&mut self.proposer), sender, floor);
+        self.decider.hear_floor(&mut parts.with(&mut self.links), sender, floor);
     }
 
     pub fn job_done(&mut self, parts: Parts, owner: Owner, outcome: Outcome) {
-        self.workflows.job_done(&mut parts.with(&mut self.proposer), owner, outcome);
+        self.workflows.job_done(&mut parts.with(&mut self.links), owner, outcome);
     }
 
     pub fn called(&mut self, parts: Parts, id: CallId, response: Option<(u16, Vec<u8>)>) {
-        self.workflows.called(&mut parts.with(&mut self.proposer), id, response);
+        self.workflows.called(&mut parts.with(&mut self.links), id, response);
     }
 
     pub fn settle_call(&mut self, parts: Parts, workflow: u64, status: u16, body: Vec<u8>) {
-        self.workflows.hear_response(&mut parts.with(&mut self.proposer), workflow, status, body);
+        self.workflows.settle_call(&mut parts.with(&mut self.links), WorkflowId(workflow), status, body);
     }
 
-    /// Acts on what has been committed, and on timers.
-    pub fn advance(&mut self, parts: Parts, applied: u64) {
-        let cx = &mut parts.with(&mut self.proposer);
-        while let Some(actions) = cx.proposer.take_committed(applied) {
+    pub fn cancel(&mut self, parts: Parts, workflow: u64) {
+        self.workflows.cancel(&mut parts.with(&mut self.links), WorkflowId(workflow));
+    }
+
+    pub fn list(&mut self, parts: Parts, from: u64, limit: usize) -> WorkflowPage {
+        self.workflows.list(&parts.with(&mut self.links), from, limit)
+    }
+
+    /// Acts on what has been committed or confirmed, and on timers.
+    pub fn advance(&mut self, parts: Parts, group: &Group) {
+        let cx = &mut parts.with(&mut self.links);
+        while let Some(actions) = cx.proposer.take_committed(group.applied()) {
             for action in actions {
                 match action {
                     Then::Tell(to, tag, outcome) => cx.env.outbox.send(to, &Message::Outcome(tag, outcome)),
                     Then::Floor(to, floor) => cx.env.outbox.send(to, &Message::Floor(floor)),
-                    Then::Proceed(workflow) => self.workflows.proceed(cx, workflow),
+                    Then::Committed(workflow) => self.workflows.committed(cx, workflow),
                 }
             }
         }
-        while let Some(Peek { from, tag, table, key }) = self.peeks.take_confirmed() {
+        while let Some(Peek { from, tag, table, key }) = cx.rounds.take_confirmed() {
             let outcome = decider::peek(cx.env, cx.disk, table, &key);
             cx.env.outbox.send(from, &Message::Outcome(tag, outcome));
         }
+        if std::mem::take(&mut cx.rounds.news) {
+            self.workflows.hear_clocks(cx);
+        }
         self.workflows.fire_timers(cx);
+        self.workflows.page(cx, &group.resident);
         self.decider.fire_timers(cx.env);
     }
 
     /// `member` is a life.
-    pub fn hear_confirmed(&mut self, life: &Life, group: &Group, member: u64, round: u64) {
-        self.peeks.hear(member, round, life.own(), group.voters());
+    pub fn hear_confirmed(&mut self, life: &Life, group: &Group, member: u64, round: u64, clock: Time) {
+        self.links.rounds.hear(member, round, clock, life.own(), group.voters());
     }
 
     pub fn end_batch(&mut self, env: &mut Env, life: &Life, group: &mut Group) {
-        self.peeks.ask(env, self.term, &life.peers);
-        self.proposer.propose(env, group);
+        self.links.rounds.ask(env, self.term, &life.peers);
+        self.links.proposer.propose(env, group);
     }
 
-    /// The group's ticks are frequent enough for the decider and the peeks.
+    /// The group's ticks are frequent enough for the decider and the rounds.
     pub fn next_timer(&self) -> Time {
         self.workflows.next_timer()
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.proposer.is_full()
+        self.links.proposer.is_full()
     }
 
     pub fn is_crowded(&self, env: &Env) -> bool {
-        self.workflows.is_crowded(env, 1)
+        self.workflows.is_full(env, 100)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.proposer.is_idle() && self.peeks.is_empty()
+        self.links.proposer.is_idle() && self.links.rounds.is_empty()
     }
 
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
-        status.stuck_calls = self.workflows.stuck_calls(env, now);
-        let hot_keys =
-            self.decider.hot_keys.iter().map(|((table, key), takes)| {
-                (env.schema.tables[*table as usize].name.to_string(), call::hex(key), *takes)
-            });
+        self.workflows.describe(env, now, status);
+        let hot_keys = self.decider.hot_keys.iter().map(|((table, key), takes)| {
+            (env.schema.tables[*table as usize].name.to_string(), workflow::hex(key), *takes)
+        });
         status.hot_keys = hot_keys.collect();
     }
 }

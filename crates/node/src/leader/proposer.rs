@@ -5,16 +5,17 @@
 
 use std::collections::VecDeque;
 
-use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::bytes::{encode, put};
+use crate::bytes::{decode, encode, put};
 use crate::disk::Disk;
-use crate::disk::key::{Key, Space};
+use crate::disk::key::{Key, Space, split};
 use crate::env::{Env, HashMap};
 use crate::group::{Change, Group};
 use crate::probe::{Bug, mark, planted};
-use crate::wire::{Floor, Tag};
-use crate::{Bytes, Delivery, NodeId, Outcome, StepId, TableId};
+use crate::wire::{Floor, Tag, Ticket};
+use crate::{Bytes, Delivery, NodeId, Outcome, Reply, StepId, TableId, WorkflowId};
 
 /// More would only make entries smaller.
 const MAX_IN_FLIGHT: usize = 2;
@@ -43,7 +44,7 @@ struct Proposal {
 pub enum Then {
     Tell(NodeId, Tag, Outcome),
     Floor(NodeId, Floor),
-    Proceed(u64),
+    Committed(WorkflowId),
 }
 
 /// The group's stored keys.
@@ -57,15 +58,37 @@ pub enum Name<'a> {
         key: &'a Bytes,
         identity: &'a Bytes,
     },
+    /// The marker of a take whose workflow is on its shard's shelf.
+    Hold(Ticket),
+    /// The last three make up this shard's own shelf.
+    Journal(WorkflowId),
+    Slot(u64),
+    Lock(&'a Bytes),
+}
+
+/// What is stored under [`Name::Answer`].
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Given(Reply),
+    Shelved(WorkflowId),
 }
 
 impl Name<'_> {
     /// The first bytes of those variants.
     pub const VALUE: u8 = 0;
     pub const ANSWER: u8 = 2;
+    pub const HOLD: u8 = 3;
+    pub const JOURNAL: u8 = 4;
 
     pub fn key(&self, disk: &Disk, table: TableId) -> Key {
         disk.keys.key(Space::Group, table, &encode(self))
+    }
+
+    /// The key and the identity in the stored key of an answer.
+    pub fn of_answer(stored: &Key) -> (&[u8], &[u8]) {
+        let (_, name) = split(Space::Group, stored).expect("it is one of the group's keys");
+        let (_, _, key, identity): (u8, StepId, _, _) = decode(name);
+        (key, identity)
     }
 }
 
@@ -76,16 +99,31 @@ impl Proposer {
 
     /// Empty if there is no value.
     pub fn get<'a>(&'a self, disk: &'a mut Disk, key: &Key) -> &'a [u8] {
-        let all = self.in_flight.iter().map(|flying| &flying.1).chain(&self.closed).chain([&self.open]);
-        match all.rev().find_map(|proposal| proposal.puts.get(key)) {
-            Some(value) => value,
-            None => disk.cache.get(key),
-        }
+        self.uncommitted(key).unwrap_or_else(|| disk.cache.get(key))
     }
 
-    /// The encoding of `value` is not empty.
+    /// For a value that is not worth caching.
+    pub fn read_once<T: DeserializeOwned>(&self, disk: &Disk, key: &Key) -> Option<T> {
+        let value = self.uncommitted(key).map_or_else(|| disk.cache.get_uncached(key), Into::into);
+        postcard::from_bytes(&value).ok()
+    }
+
+    fn uncommitted(&self, key: &Key) -> Option<&[u8]> {
+        let all = self.in_flight.iter().map(|flying| &flying.1).chain(&self.closed).chain([&self.open]);
+        all.rev().find_map(|proposal| proposal.puts.get(key)).map(|value| &value[..])
+    }
+
     pub fn put(&mut self, key: Key, value: &impl Serialize) {
         let value = encode(value);
+        assert!(!value.is_empty(), "an empty value would stand for none");
+        self.put_encoded(key, value);
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        self.put_encoded(key, Vec::new());
+    }
+
+    fn put_encoded(&mut self, key: Key, value: Vec<u8>) {
         self.open.put_bytes += key.len() + value.len();
         self.open.puts.insert(key, value.into());
     }

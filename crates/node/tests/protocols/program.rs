@@ -10,6 +10,7 @@ const UNITS: TableId = 1;
 static SCHEMA: Schema = Schema {
     name: "test",
     fingerprint: 1,
+    version: 1,
     settings: &[],
     roles: &[
         Role { name: "Sets", coordinated: false, replicas: 3 },
@@ -27,11 +28,11 @@ thread_local! {
     pub static SETTLED_BY: Cell<u16> = const { Cell::new(200) };
 }
 
-pub static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route } };
+pub static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route }, earlier: &[] };
 pub static ROLES: [Program; 3] = [role(0, &[]), role(1, &[(0, buy)]), role(2, &[])];
 
 const fn role(role: RoleId, workflows: &'static [(StepId, WorkflowFn)]) -> Program {
-    Program { schema: &SCHEMA, part: Part::Role { role, workflows, folds: &[], rules: &[] } }
+    Program { schema: &SCHEMA, part: Part::Role { role, workflows, folds: &[], rules: &[] }, earlier: &[] }
 }
 
 fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {

@@ -1,0 +1,137 @@
+//! A call to an outside service: sent again under one key, with one body, until a response settles it.
+//!
+//! Once the service may have forgotten the key, another attempt could take effect a second time. So each attempt but the
+//! very first waits for a round of the shard's clocks, two of which must say that the call is still young.
+
+use sha2::{Digest, Sha256};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Shared, State, Workflow};
+use crate::clocks::Moment;
+use crate::env::Env;
+use crate::leader::Context;
+use crate::probe::{Bug, mark, planted};
+use crate::{Call, CallId, Effect, MILLISECOND, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
+
+const FIRST_BACKOFF: Time = 50 * MILLISECOND;
+/// After this long, what the clocks said in a round is out of date.
+const ROUND_LIMIT: Time = SECOND;
+const STUCK_AFTER: Time = 60 * SECOND;
+
+pub struct Calling {
+    pub call: Call,
+    pub key: String,
+    pub settles: fn(u16, &[u8]) -> bool,
+    pub since: Moment,
+    pub retry_for: Time,
+    pub attempt: Attempt,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Attempt {
+    /// No leader has made one.
+    First,
+    /// Waiting to hear the clocks, in this round or a later one.
+    Timing(u64),
+    Sent,
+    BackingOff,
+}
+
+impl Workflow {
+    /// The call is in the committed journal, and it is time for an attempt.
+    pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let State::Calling(step, calling) = &mut self.state else { return };
+        let env = &mut *cx.env;
+        if shared.calls.contains_key(&shared.call_id(self.id, step.id)) {
+            // It was sent before the workflow was put on the shelf.
+            calling.attempt = Attempt::Sent;
+        } else if (calling.attempt == Attempt::First || planted(Bug::RetryByOwnClock))
+            && env.clocks.own_age(env.now, &calling.since) < calling.retry_for
+        {
+            calling.send(env, shared, self.id, step.id);
+        } else if calling.is_expired(env, env.now) {
+            mark("call expired");
+            self.back_off(env);
+        } else {
+            (calling.attempt, self.wake_at) = (Attempt::Timing(cx.rounds.request()), env.now + ROUND_LIMIT);
+            shared.timing.push(self.id);
+        }
+    }
+
+    /// Whether it is still waiting for the clocks.
+    pub fn hear_clocks(&mut self, cx: &mut Context, shared: &mut Shared) -> bool {
+        let State::Calling(step, calling) = &mut self.state else { return false };
+        let Attempt::Timing(round) = calling.attempt else { return false };
+        let age = cx.env.clocks.age_at_most(cx.env.now, cx.rounds.readings_since(round), &calling.since);
+        let young = cx.env.now < self.wake_at && age < calling.retry_for;
+        if young {
+            mark("call retried");
+            self.wake_at = Time::MAX;
+            calling.send(cx.env, shared, self.id, step.id);
+        }
+        !young
+    }
+
+    pub fn called(&mut self, cx: &mut Context, shared: &mut Shared, step: StepId, response: Option<(u16, Vec<u8>)>) {
+        if matches!(&self.state, State::Calling(at, _) if at.id == step) {
+            self.back_off(cx.env);
+            response.into_iter().for_each(|(status, body)| self.hear_response(cx, shared, status, body));
+        }
+    }
+
+    /// From the service or from an operator. It is ignored unless it settles the call.
+    pub fn hear_response(&mut self, cx: &mut Context, shared: &mut Shared, status: u16, body: Vec<u8>) {
+        if matches!(&self.state, State::Calling(_, calling) if (calling.settles)(status, &body)) {
+            self.end_step(cx, shared, Outcome::Response { status, body: body.into() });
+        }
+    }
+
+    /// Doubles up to 2 s, and later grows with the call's age, up to a minute.
+    pub(super) fn back_off(&mut self, env: &Env) {
+        let State::Calling(_, calling) = &mut self.state else { return };
+        let longest = (env.clocks.age_at_least(env.now, &calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
+        calling.attempt = Attempt::BackingOff;
+        self.wake_at = env.now + self.wait.next_pause(FIRST_BACKOFF, longest);
+    }
+}
+
+impl Calling {
+    fn send(&mut self, env: &mut Env, shared: &mut Shared, workflow: WorkflowId, step: StepId) {
+        let id = shared.call_id(workflow, step);
+        let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
+        self.attempt = Attempt::Sent;
+        shared.calls.insert(id, (workflow, step));
+        env.counts.calls += 1;
+        env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
+    }
+
+    fn is_expired(&self, env: &Env, now: Time) -> bool {
+        env.clocks.age_at_least(now, &self.since) >= self.retry_for
+    }
+
+    pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
+        let (age, expired) = (env.clocks.age_at_least(now, &self.since), self.is_expired(env, now));
+        let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds: age / SECOND, expired };
+        (age > STUCK_AFTER || expired).then(stuck)
+    }
+}
+
+impl Shared {
+    /// A step has one attempt in flight at a time. An attempt from an earlier term may be too, so the id differs by term.
+    fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
+        xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term)
+    }
+}
+
+/// From the event's identity alone, so every leader derives the same one. Clients choose identities, so the hash must
+/// be one that they cannot make collide.
+pub fn idempotency_key(cluster: &str, name: &[u8], step: StepId) -> String {
+    let hash =
+        Sha256::new().chain_update(cluster).chain_update([0]).chain_update(step.to_le_bytes()).chain_update(name);
+    hex(&hash.finalize()[..16])
+}
+
+pub fn hex(bytes: &[u8]) -> String {
+    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
+    digits.map(|digit| char::from(b"0123456789abcdef"[digit as usize])).collect()
+}

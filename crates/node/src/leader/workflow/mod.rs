@@ -1,0 +1,220 @@
+//! One workflow, as a state machine: durable execution by a write-ahead journal and replay.
+//!
+//! The script asks for an operation. If that has an effect, its intent is journalled, and it is begun only once that is
+//! committed. Its outcome is journalled in turn, and the script is resumed. A new leader replays the journal, and begins
+//! again the effect that has no outcome.
+
+mod call;
+mod ledger;
+mod script;
+mod steps;
+mod waiting;
+
+use call::Calling;
+pub use call::hex;
+use ledger::{Ledger, Locks};
+pub use script::Script;
+use smallvec::SmallVec;
+use waiting::Wait;
+
+use super::Context;
+use super::journal::{Note, Step};
+use super::proposer::{Answer, Then};
+use super::shelf::Shelf;
+use crate::client::{JobId, Owner, Work};
+use crate::disk::key::Key;
+use crate::env::{Env, HashMap};
+use crate::group::Change;
+use crate::wire::Tag;
+use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, StepId, TableId, Time, Version, WorkflowId};
+
+/// The earliest are forgotten; they ask again.
+const MAX_CALLERS: usize = 64;
+
+/// What the workflows of a shard have in common.
+pub struct Shared {
+    pub shard: Shard,
+    term: u64,
+    /// Numbers workflows, tickets and rounds of sealing. The term is in the high bits, so they grow from leader to leader.
+    pub last_number: u64,
+    /// Of the workflows in memory. Those of the others are on the shelf.
+    locks: Locks,
+    pub shelf: Shelf,
+    /// The attempts that are in flight.
+    pub calls: HashMap<CallId, (WorkflowId, StepId)>,
+    /// The workflows whose calls are waiting to hear the clocks.
+    pub timing: Vec<WorkflowId>,
+}
+
+pub struct Workflow {
+    pub id: WorkflowId,
+    /// The key under which its answer is stored.
+    pub name: Key,
+    version: Version,
+    script: Script,
+    ledger: Ledger,
+    state: State,
+    pub wake_at: Time,
+    pub wait: Wait,
+    pub journal: Journal,
+    /// Debts that have been sent and not yet acknowledged; and how many of those are urgent.
+    unpaid: (usize, usize),
+    callers: SmallVec<[(NodeId, Tag); 1]>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Journal {
+    pub bytes: usize,
+    /// It is in the store, and not among the group's resident journals.
+    pub shelved: bool,
+}
+
+enum State {
+    /// Waiting for the journal to be committed.
+    Logging(Plan),
+    Working(Step, JobId),
+    /// For a key that another workflow has locked.
+    Queued {
+        step: Step,
+        table: TableId,
+        key: Bytes,
+        until: Time,
+    },
+    /// Between two reads of a value that has not reached its threshold.
+    Resting(Step),
+    Calling(Step, Box<Calling>),
+    /// Waiting for the debts of a commit or a release to be acknowledged.
+    Settling(Step),
+    /// The script is lost. It keeps its holds until a program that can go on with it leads, or it is cancelled.
+    Parked,
+    Answered,
+}
+
+/// What to begin once the journal is committed.
+enum Plan {
+    Work { step: Step, work: Box<Work>, may_give_up: bool },
+    Rest(Step),
+    Call(Step, Box<Calling>),
+    Settle(Step),
+    Park,
+}
+
+impl Shared {
+    pub fn new(env: &Env, shard: Shard, term: u64, shelf: Shelf) -> Shared {
+        let (locks, calls) = (env.new_map(), env.new_map());
+        Shared { shard, term, last_number: term << 36, locks, shelf, calls, timing: Vec::new() }
+    }
+
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+}
+
+/// A workflow that has been read from its journal, and has not yet been set going.
+pub struct Recalled {
+    pub workflow: Box<Workflow>,
+    locks: Locks,
+    next: Option<Next>,
+}
+
+impl Recalled {
+    /// `notes` follow the admission. `None` if no program could have written them.
+    pub fn new(
+        env: &Env,
+        (id, name, version): (WorkflowId, Key, Version),
+        script: Script,
+        journal: Journal,
+        notes: impl Iterator<Item = Note>,
+    ) -> Option<Recalled> {
+        let script::Replayed { script, mut ledger, locks, next } = script.replay(env, notes)?;
+        if journal.shelved {
+            // It was put there owing nothing.
+            ledger.owed.clear();
+        }
+        let (state, wait, callers) = (State::Parked, Wait::new(env.now, journal.shelved), SmallVec::new());
+        let wake_at = Time::MAX;
+        let workflow =
+            Workflow { id, name, version, script, ledger, state, wake_at, wait, journal, unpaid: (0, 0), callers };
+        Some(Recalled { workflow: Box::new(workflow), locks, next })
+    }
+
+    /// Every workflow's locks must be claimed before any is set going.
+    pub fn claim_locks(&mut self, shared: &mut Shared) {
+        shared.locks.extend(self.locks.drain());
+    }
+
+    /// The workflow, and what its script asks for.
+    pub fn into_parts(self) -> (Box<Workflow>, Option<Next>) {
+        (self.workflow, self.next)
+    }
+}
+
+impl Workflow {
+    pub fn add_caller(&mut self, node: NodeId, tag: Tag) {
+        if !self.callers.contains(&(node, tag)) {
+            if self.callers.len() == MAX_CALLERS {
+                self.callers.remove(0);
+            }
+            self.callers.push((node, tag));
+        }
+    }
+
+    /// Adds an encoded [`Note`] to the journal.
+    pub fn log(&mut self, cx: &mut Context, shared: &mut Shared, note: &[u8]) {
+        self.leave_shelf(cx, shared);
+        self.journal.bytes += note.len();
+        self.wait = Wait::new(cx.env.now, false);
+        cx.proposer.change(&Change::Notes(self.id, note));
+    }
+
+    /// An earlier leader has answered. An answer is final, whatever the program would now do, so only debts are left.
+    pub fn pay_off(&mut self, cx: &mut Context, shared: &mut Shared) {
+        self.state = State::Answered;
+        self.send_debts(cx, shared);
+    }
+
+    fn answer(&mut self, cx: &mut Context, shared: &mut Shared, reply: Reply) {
+        assert!(self.ledger.holds().next().is_none(), "a workflow settles its holds before it answers");
+        self.leave_shelf(cx, shared);
+        for (node, tag) in self.callers.drain(..) {
+            cx.proposer.then(Then::Tell(node, tag, Outcome::Answer(reply.clone())));
+        }
+        cx.proposer.put(self.name.clone(), &Answer::Given(reply));
+        self.state = State::Answered;
+        if !self.ledger.owed.is_empty() {
+            cx.proposer.then(Then::Committed(self.id));
+        }
+    }
+
+    /// A debt is never given up: it is sent until it is acknowledged.
+    fn send_debts(&mut self, cx: &mut Context, shared: &Shared) {
+        for debt in self.ledger.owed.drain(..) {
+            let urgent = debt.is_urgent();
+            self.unpaid = (self.unpaid.0 + 1, self.unpaid.1 + usize::from(urgent));
+            cx.client.begin(cx.env, Owner::Debt { workflow: self.id, urgent }, debt.into_work(cx.env, shared.shard));
+        }
+    }
+
+    pub fn debt_paid(&mut self, cx: &mut Context, shared: &mut Shared, urgent: bool) {
+        self.unpaid = (self.unpaid.0 - 1, self.unpaid.1 - usize::from(urgent));
+        self.end_settlement(cx, shared);
+    }
+
+    fn owes_nothing(&self) -> bool {
+        self.ledger.owed.is_empty() && self.unpaid.0 == 0
+    }
+
+    pub fn tickets(&self) -> &[u64] {
+        &self.ledger.tickets
+    }
+
+    pub fn is_answered(&self) -> bool {
+        matches!(self.state, State::Answered)
+    }
+
+    /// Only now may its journal go, and its markers elsewhere.
+    pub fn has_ended(&self) -> bool {
+        self.is_answered() && self.owes_nothing()
+    }
+}
