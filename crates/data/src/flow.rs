@@ -55,7 +55,7 @@ pub(crate) fn problem(status: u16, code: &str, detail: &[u8]) -> Reply {
     Reply { status, body: Bytes(json) }
 }
 
-/// Hands the rest of the flow to `role`. `event` holds the variables that it uses.
+/// Hands the rest of the flow to `role`. `event` holds the variables and settings that it uses.
 pub async fn once(
     cx: &Cx,
     step: StepId,

@@ -184,7 +184,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
         })
     }
 
-    /// The value before and after. `event` holds the variables that the update uses.
+    /// The value before and after. `event` holds the variables and settings that the update uses.
     pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
         match cx.perform(step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
             Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),

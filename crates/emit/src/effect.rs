@@ -1,6 +1,8 @@
 //! The steps that read state, hold it, or call outside.
 
-use becalm_ir::{Clause, Expr, Hold, Key, Lattice, Op, Outcome, PathPart, ServiceId, StateId, StateKind, Step, VarId};
+use becalm_ir::{
+    Clause, Expr, Hold, Key, Lattice, Op, Outcome, PathPart, Service, ServiceId, StateId, StateKind, Step, VarId,
+};
 use proc_macro2::TokenStream;
 use quote::quote;
 
@@ -168,7 +170,9 @@ impl Emitter<'_> {
     }
 
     pub fn call_service(&mut self, step: &Step, service: ServiceId, args: &[Expr], name: VarId) -> TokenStream {
-        let args: Vec<_> = args.iter().map(|arg| self.owned(arg)).collect();
+        let Service { url, body, .. } = &self.program.services[service];
+        let settings: Vec<_> = self.settings_of(&[url, body]).into_iter().map(|it| self.lend(it)).collect();
+        let args: Vec<_> = settings.into_iter().chain(args.iter().map(|arg| self.owned(arg))).collect();
         let (function, number) = (&self.globals.services[service], self.number(step));
         let outcome = quote!(#function(&cx, #number, #(#args),*).await?);
         let (answers, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));

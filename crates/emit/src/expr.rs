@@ -1,12 +1,12 @@
 //! Expressions. A fault leaves by `?`.
 
-use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, FunctionId, Pattern, SettingId, Type};
+use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, FunctionId, Pattern, Type};
 use proc_macro2::TokenStream;
 use quote::quote;
 
-use crate::print::{int, number};
-use crate::scope::{Code, Kind};
-use crate::types::{Named, is_copy};
+use crate::print::int;
+use crate::scope::{Code, Input, Kind};
+use crate::types::Named;
 use crate::{Emitter, walk};
 
 /// Writes what is done for each combination of values that some clauses bind.
@@ -29,6 +29,7 @@ impl<'a> Emitter<'a> {
     pub fn expr(&mut self, expr: &Expr) -> Code {
         let tokens = match &expr.kind {
             ExprKind::Var(variable) => return self.variable(*variable),
+            ExprKind::Setting(setting) => return self.input(Input::Setting(*setting)),
             ExprKind::Field(record, index) => {
                 let (Code { tokens, kind }, field) = (self.expr(record), &self.types.named(&record.ty).members[*index]);
                 return Code {
@@ -40,7 +41,6 @@ impl<'a> Emitter<'a> {
             ExprKind::Int(value) => int(*value),
             ExprKind::Text(text) => quote!(Text::from(#text)),
             ExprKind::Format(parts) => self.format(parts),
-            ExprKind::Setting(setting) => self.setting(*setting),
             ExprKind::Record(values) => self.record(&expr.ty, values),
             ExprKind::List(items) if items.is_empty() => self.empty(&expr.ty),
             ExprKind::List(items) => {
@@ -106,15 +106,6 @@ impl<'a> Emitter<'a> {
             _ => self.borrowed(part),
         });
         quote!(Text::join(&[#(#parts),*]))
-    }
-
-    fn setting(&mut self, setting: SettingId) -> TokenStream {
-        let (settings, index, ty) = (self.settings(), number(setting), &self.program.settings[setting].ty);
-        let rust = self.types.rust(ty);
-        match ty {
-            Type::Int(_) | Type::Bool => quote!(flow::setting::<#rust>(#settings, #index)),
-            _ => quote!(Text::from(#settings[#index].as_str())),
-        }
     }
 
     fn record(&mut self, ty: &Type, values: &[Expr]) -> TokenStream {
@@ -210,10 +201,10 @@ impl<'a> Emitter<'a> {
     }
 
     fn call(&mut self, function: FunctionId, args: &[Expr]) -> TokenStream {
-        let (name, needs) = (self.globals.functions[function].clone(), self.needs[function]);
-        let settings = needs.settings.then(|| self.settings());
-        let args = args.iter().map(|arg| if is_copy(&arg.ty) { self.owned(arg) } else { self.borrowed(arg) });
-        let (args, fault) = (settings.into_iter().chain(args), needs.result.then(|| quote!(?)));
+        let (name, fault) = (self.globals.functions[function].clone(), self.needs[function].result.then(|| quote!(?)));
+        let settings = self.settings_of(&[&self.program.functions[function].body]);
+        let settings: Vec<_> = settings.into_iter().map(|setting| self.lend(setting)).collect();
+        let args = settings.into_iter().chain(args.iter().map(|arg| self.expr(arg).lent(&arg.ty)));
         quote!(#name(#(#args),*) #fault)
     }
 

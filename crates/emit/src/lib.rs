@@ -1,9 +1,9 @@
 //! Turns a checked program into Rust: one module that all roles share, and one for each role and for the gateway.
 //!
 //! A flow becomes an `async fn` that waits only for operations of the runtime. It starts at the gateway. A `once`
-//! cuts it in two: the gateway sends the variables that are still needed, and the role runs the rest as a workflow.
-//! The update of a `fold` and each `watch` likewise go to the role that keeps the state. The code is meant to be read,
-//! so it keeps the author's names and quotes the source. Nothing here does I/O.
+//! cuts it in two: the gateway sends the variables and settings that are still needed, and the role runs the rest
+//! as a workflow. The update of a `fold` and each `watch` likewise go to the role that keeps the state. The code is
+//! meant to be read, so it keeps the author's names and quotes the source. Nothing here does I/O.
 
 mod effect;
 mod expr;

@@ -7,7 +7,7 @@ use quote::quote;
 use crate::Emitter;
 use crate::names::Case;
 use crate::print::number;
-use crate::scope::Kind;
+use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
     pub fn merge(&mut self, step: &Step, merge: &Merge) -> TokenStream {
@@ -71,8 +71,8 @@ impl Emitter<'_> {
         let (watched, target) =
             (self.globals.states[rule.state].clone(), self.globals.states[rule.merge.state].clone());
         let function = self.types.names.claim(&format!("{watched} to {target}"), Case::Snake);
-        let item = self.function_scope(false, |this| {
-            let (key, value) = (this.parameter(rule.key), this.bind(rule.name, Kind::Place));
+        let item = self.function_scope(Some(quote!(settings)), |this| {
+            let (key, value) = (this.parameter(Input::Variable(rule.key)), this.bind(rule.name, Kind::Place));
             let (bytes, facts, writes) = (this.temporary("key"), this.temporary("facts"), this.temporary("writes"));
             let loops = this.clauses(&rule.merge.clauses, true, &mut |this| {
                 let write = this.write(&rule.merge);

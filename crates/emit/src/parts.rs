@@ -7,7 +7,7 @@ use quote::quote;
 use crate::Emitter;
 use crate::names::Case;
 use crate::print::{number, option};
-use crate::scope::Kind;
+use crate::scope::{Input, Kind};
 use crate::walk::Rest;
 
 /// A role's functions, and the entries for them in its `PROGRAM`.
@@ -85,9 +85,11 @@ impl Emitter<'_> {
     /// The request's route, and its flow.
     fn request(&mut self, request: &Request) -> (TokenStream, TokenStream) {
         let (in_path, others) = parameters(request);
-        let params = [in_path, others.clone()].concat();
+        let params: Vec<_> = in_path.iter().chain(&others).copied().map(Input::Variable).collect();
         self.request = request.name.clone();
-        let (function, flow) = self.flow_function(&request.name, request.span, &params, Rest::of(&request.flow));
+        let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
+            this.flow_function(&request.name, request.span, &params, Rest::of(&request.flow))
+        });
         let mut checked = |id: &VarId| {
             let (name, shape) = (&self.program.variables[*id].name, self.types.shape(&self.program.variables[*id].ty));
             quote!((#name, #shape))
@@ -113,21 +115,19 @@ impl Emitter<'_> {
         (route, flow)
     }
 
-    fn flow_function(&mut self, name: &str, span: Span, params: &[VarId], rest: Rest) -> (Ident, TokenStream) {
+    fn flow_function(&mut self, name: &str, span: Span, params: &[Input], rest: Rest) -> (Ident, TokenStream) {
         let (function, heading) = (self.types.names.claim(name, Case::Snake), self.heading(span));
-        let item = self.function_scope(true, |this| {
-            let params: Vec<_> = params.iter().map(|id| this.parameter(*id)).collect();
-            let body = this.flow(rest);
-            quote!(#heading async fn #function(cx: Cx, #(#params),*) -> Result<Reply, Fault> { #body })
-        });
+        let params: Vec<_> = params.iter().map(|input| self.parameter(*input)).collect();
+        let body = self.flow(rest);
+        let item = quote!(#heading async fn #function(cx: Cx, #(#params),*) -> Result<Reply, Fault> { #body });
         (function, item)
     }
 
     /// Gives the rest of the flow to the role, and returns the gateway's expression for its answer.
     pub fn once(&mut self, step: &Step, identity: &[Expr], key: &Key, rest: Rest) -> TokenStream {
         let role = self.host(step.id);
-        let live = self.in_scope(rest.variables());
-        let (function, item) = self.flow_function(&format!("{} once", self.request), step.span, &live, rest);
+        let (live, name) = (self.inputs(&rest.expressions(self.program)), format!("{} once", self.request));
+        let (function, item) = self.function_scope(None, |this| this.flow_function(&name, step.span, &live, rest));
         let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.take())));
         self.parts[role].items.extend(item);
         self.parts[role].workflows.push(quote!((#step_number, |cx, event| {
@@ -149,17 +149,17 @@ impl Emitter<'_> {
         after: VarId,
         update: &Expr,
     ) -> TokenStream {
-        let (free, name) = (self.in_scope(update.variables().collect()), self.globals.states[state].clone());
+        let (free, name) = (self.inputs(&[update]), self.globals.states[state].clone());
         let (function, heading) =
             (self.types.names.claim(&format!("fold {name}"), Case::Snake), self.heading(step.span));
-        let item = self.function_scope(false, |this| {
+        let item = self.function_scope(None, |this| {
             let (params, before): (Vec<_>, _) =
                 (free.iter().map(|id| this.parameter(*id)).collect(), this.bind(before, Kind::Place));
             let (stored, event) = (this.temporary("stored"), this.temporary("event"));
             let (statements, value) = this.statements(update);
             quote! {
                 #heading
-                fn #function(settings: &Settings, #stored: Option<&[u8]>, #event: &[u8]) -> Option<Bytes> {
+                fn #function(#stored: Option<&[u8]>, #event: &[u8]) -> Option<Bytes> {
                     let mut #event = Decoder::new(#event);
                     #(let #params = #event.take();)*
                     #name.apply(#stored, |#before| { #statements Ok(#value) })
@@ -176,9 +176,9 @@ impl Emitter<'_> {
         quote!(let (#before, #after) = #name.fold(&cx, #number, #key, #event).await?;)
     }
 
-    fn event(&mut self, step: &Step, variables: Vec<VarId>) -> TokenStream {
-        let values: Vec<_> = variables.iter().map(|id| self.variable(*id).borrowed()).collect();
-        self.events.insert(step.id, variables);
+    fn event(&mut self, step: &Step, inputs: Vec<Input>) -> TokenStream {
+        let values: Vec<_> = inputs.iter().map(|input| self.input(*input).borrowed()).collect();
+        self.events.insert(step.id, inputs);
         quote!(Encoder::default()#(.put(#values))*)
     }
 }

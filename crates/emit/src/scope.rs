@@ -1,29 +1,49 @@
 //! The variables of the Rust function that is being written.
 //!
 //! No name hides another, so a temporary can never capture a variable of the author's.
+//!
+//! Only a gateway's flow and a rule read the settings of their own node. Every other function is given the settings
+//! that it uses as parameters. So an event sees the same values wherever it goes, and whenever it is replayed.
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{StepId, Type, VarId};
+use becalm_ir::{Expr, Program, SettingId, StepId, Type, VarId};
 use proc_macro2::{Ident, TokenStream};
 use quote::{ToTokens, quote};
 
-use crate::Emitter;
 use crate::names::Case;
+use crate::print::number;
 use crate::types::is_copy;
+use crate::{Emitter, walk};
 
 #[derive(Default)]
 pub struct Scope {
     bindings: Vec<Binding>,
-    /// Whether there is a `cx`; otherwise there are only `settings`.
-    in_flow: bool,
+    /// An expression for the node's own settings, if this function may read them.
+    own_settings: Option<TokenStream>,
     /// The step that took each hold.
     pub holds: Vec<(VarId, StepId)>,
 }
 
+/// A value that has a name in the program.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Input {
+    Variable(VarId),
+    Setting(SettingId),
+}
+
+impl Input {
+    pub fn name_and_type(self, program: &Program) -> (&str, &Type) {
+        match self {
+            Input::Variable(id) => (&program.variables[id].name, &program.variables[id].ty),
+            Input::Setting(id) => (&program.settings[id].name, &program.settings[id].ty),
+        }
+    }
+}
+
 struct Binding {
     /// `None` for a temporary.
-    variable: Option<VarId>,
+    input: Option<Input>,
     name: Ident,
     kind: Kind,
 }
@@ -58,6 +78,11 @@ impl Code {
         if self.kind == Kind::Reference { tokens } else { quote!((&#tokens)) }
     }
 
+    /// As the argument of a function, which borrows what is not as cheap to copy.
+    pub fn lent(self, ty: &Type) -> TokenStream {
+        if is_copy(ty) { self.owned(ty) } else { self.borrowed() }
+    }
+
     /// For a comparison, which borrows by itself.
     pub fn operand(self) -> TokenStream {
         let tokens = self.tokens;
@@ -67,8 +92,8 @@ impl Code {
 
 impl Emitter<'_> {
     /// Writes a function of its own, even in the middle of another.
-    pub fn function_scope<T>(&mut self, in_flow: bool, write: impl FnOnce(&mut Self) -> T) -> T {
-        let outer = std::mem::replace(&mut self.scope, Scope { in_flow, ..Scope::default() });
+    pub fn function_scope<T>(&mut self, own_settings: Option<TokenStream>, write: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.scope, Scope { own_settings, ..Scope::default() });
         let written = write(self);
         self.scope = outer;
         written
@@ -83,44 +108,81 @@ impl Emitter<'_> {
     }
 
     pub fn bind(&mut self, variable: VarId, kind: Kind) -> Ident {
-        self.declare(Some(variable), &self.program.variables[variable].name, kind)
+        self.declare(Some(Input::Variable(variable)), &self.program.variables[variable].name, kind)
     }
 
     pub fn temporary(&mut self, name: &str) -> Ident {
         self.declare(None, name, Kind::Place)
     }
 
-    fn declare(&mut self, variable: Option<VarId>, name: &str, kind: Kind) -> Ident {
+    fn declare(&mut self, input: Option<Input>, name: &str, kind: Kind) -> Ident {
         let taken = |name: &str| self.scope.bindings.iter().any(|binding| binding.name == name);
         let name = self.globals.reserved.free(name, Case::Snake, taken);
-        self.scope.bindings.push(Binding { variable, name: name.clone(), kind });
+        self.scope.bindings.push(Binding { input, name: name.clone(), kind });
         name
     }
 
     /// `name: Type`, owned.
-    pub fn parameter(&mut self, variable: VarId) -> TokenStream {
-        let (name, ty) = (self.bind(variable, Kind::Place), self.types.rust(&self.program.variables[variable].ty));
+    pub fn parameter(&mut self, input: Input) -> TokenStream {
+        let (name, ty) = input.name_and_type(self.program);
+        let (name, ty) = (self.declare(Some(input), name, Kind::Place), self.types.rust(ty));
         quote!(#name: #ty)
     }
 
-    fn binding(&self, variable: VarId) -> Option<&Binding> {
-        self.scope.bindings.iter().rfind(|binding| binding.variable == Some(variable))
+    /// A parameter that is borrowed, unless it is as cheap to copy.
+    pub fn lent_parameter(&mut self, input: Input) -> TokenStream {
+        let (name, ty) = input.name_and_type(self.program);
+        if is_copy(ty) {
+            return self.parameter(input);
+        }
+        let (name, ty) = (self.declare(Some(input), name, Kind::Reference), self.types.rust(ty));
+        quote!(#name: &#ty)
+    }
+
+    /// The argument for a [`lent_parameter`](Self::lent_parameter).
+    pub fn lend(&mut self, input: Input) -> TokenStream {
+        self.input(input).lent(input.name_and_type(self.program).1)
+    }
+
+    fn binding(&self, input: Input) -> Option<Code> {
+        let Binding { name, kind, .. } = self.scope.bindings.iter().rfind(|binding| binding.input == Some(input))?;
+        Some(Code { tokens: name.to_token_stream(), kind: *kind })
     }
 
     pub fn variable(&self, variable: VarId) -> Code {
-        let Binding { name, kind, .. } = self.binding(variable).expect("a variable is used only in its scope");
-        Code { tokens: name.to_token_stream(), kind: *kind }
+        self.binding(Input::Variable(variable)).expect("a variable is used only in its scope")
     }
 
-    /// Those of these variables that are in scope here. They are in the order of their names, so that moving a `let`
-    /// does not change an event.
-    pub fn in_scope(&self, variables: BTreeSet<VarId>) -> Vec<VarId> {
-        let mut found: Vec<VarId> = variables.into_iter().filter(|&id| self.binding(id).is_some()).collect();
-        found.sort_by_key(|&id| &self.program.variables[id].name);
-        found
+    pub fn input(&mut self, input: Input) -> Code {
+        match input {
+            Input::Variable(variable) => self.variable(variable),
+            Input::Setting(setting) => self.binding(input).unwrap_or_else(|| self.own_setting(setting)),
+        }
     }
 
-    pub fn settings(&self) -> TokenStream {
-        if self.scope.in_flow { quote!(cx.settings()) } else { quote!(settings) }
+    fn own_setting(&mut self, setting: SettingId) -> Code {
+        let settings = self.scope.own_settings.clone().expect("a function is given each setting that it uses");
+        let (index, ty) = (number(setting), &self.program.settings[setting].ty);
+        let rust = self.types.rust(ty);
+        Code::fresh(match ty {
+            Type::Int(_) | Type::Bool => quote!(flow::setting::<#rust>(#settings, #index)),
+            _ => quote!(Text::from(#settings[#index].as_str())),
+        })
+    }
+
+    /// What these expressions need from here: the variables that are in scope, and then the settings. Each kind is in
+    /// the order of its names, so that moving a `let` or a `setting` does not change an event.
+    pub fn inputs(&self, expressions: &[&Expr]) -> Vec<Input> {
+        let variables: BTreeSet<_> = expressions.iter().flat_map(|it| it.variables()).collect();
+        let settings: BTreeSet<_> = expressions.iter().flat_map(|it| walk::needs(it, &self.needs).settings).collect();
+        let variables = variables.into_iter().map(Input::Variable).filter(|&it| self.binding(it).is_some());
+        let mut inputs: Vec<_> = variables.chain(settings.into_iter().map(Input::Setting)).collect();
+        inputs.sort_by_key(|it| (matches!(it, Input::Setting(_)), it.name_and_type(self.program).0));
+        inputs
+    }
+
+    /// The settings that a function or a service with these expressions takes, before its own parameters.
+    pub fn settings_of(&self, expressions: &[&Expr]) -> Vec<Input> {
+        self.inputs(expressions).into_iter().filter(|input| matches!(input, Input::Setting(_))).collect()
     }
 }

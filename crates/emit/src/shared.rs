@@ -1,13 +1,13 @@
 //! What every role has: the schema, the states, the functions, the services and the types.
 
-use becalm_ir::{Answer, Encoding, FunctionId, Lattice, ServiceId, Setting, StateId, StateKind, Type, VarId};
+use becalm_ir::{Answer, Encoding, FunctionId, Lattice, ServiceId, Setting, StateId, StateKind, Type};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
 use crate::names::{Case, Namespace, imports};
 use crate::print::{number, option};
-use crate::scope::Kind;
-use crate::types::{Named, is_copy};
+use crate::scope::{Input, Kind};
+use crate::types::Named;
 use crate::{Emitter, fingerprint};
 
 impl<'a> Emitter<'a> {
@@ -71,7 +71,7 @@ impl<'a> Emitter<'a> {
             }
             StateKind::Bounded => quote!(#heading pub static #name: Bounded<#key> = Bounded::new(#table);),
             StateKind::Ordered { ty, initial } => {
-                let (value, initial) = (self.types.rust(ty), self.function_scope(false, |this| this.owned(initial)));
+                let (value, initial) = (self.types.rust(ty), self.function_scope(None, |this| this.owned(initial)));
                 quote!(#heading pub static #name: Ordered<#key, #value> = Ordered::new(#table, || Ok(#initial));)
             }
         }
@@ -99,33 +99,27 @@ impl<'a> Emitter<'a> {
     }
 
     fn function(&mut self, id: FunctionId) -> TokenStream {
-        let (function, name, needs) = (&self.program.functions[id], self.globals.functions[id].clone(), self.needs[id]);
+        let (function, name, faults) =
+            (&self.program.functions[id], self.globals.functions[id].clone(), self.needs[id].result);
         let (heading, result) = (self.heading(function.span), self.types.rust(&function.body.ty));
-        self.function_scope(false, |this| {
-            let settings = needs.settings.then(|| quote!(settings: &Settings));
-            let params: Vec<_> = settings.into_iter().chain(function.params.iter().map(|it| this.lent(*it))).collect();
+        self.function_scope(None, |this| {
+            let settings = this.settings_of(&[&function.body]);
+            let params = settings.into_iter().chain(function.params.iter().copied().map(Input::Variable));
+            let params: Vec<_> = params.map(|it| this.lent_parameter(it)).collect();
             let (statements, value) = this.statements(&function.body);
             let (result, value) =
-                if needs.result { (quote!(Result<#result, Fault>), quote!(Ok(#value))) } else { (result, value) };
+                if faults { (quote!(Result<#result, Fault>), quote!(Ok(#value))) } else { (result, value) };
             quote!(#heading pub fn #name(#(#params),*) -> #result { #statements #value })
         })
-    }
-
-    /// A parameter that is borrowed, unless it is as cheap to copy.
-    fn lent(&mut self, variable: VarId) -> TokenStream {
-        let ty = &self.program.variables[variable].ty;
-        if is_copy(ty) {
-            return self.parameter(variable);
-        }
-        let (name, ty) = (self.bind(variable, Kind::Reference), self.types.rust(ty));
-        quote!(#name: &#ty)
     }
 
     fn service(&mut self, id: ServiceId) -> TokenStream {
         let (service, heading) = (&self.program.services[id], self.heading(self.program.services[id].span));
         let (name, answers) = (self.globals.services[id].clone(), self.globals.answers[id].clone());
-        self.function_scope(true, |this| {
-            let params: Vec<_> = service.params.iter().map(|it| this.parameter(*it)).collect();
+        self.function_scope(None, |this| {
+            let settings = this.settings_of(&[&service.url, &service.body]);
+            let mut params: Vec<_> = settings.into_iter().map(|it| this.lent_parameter(it)).collect();
+            params.extend(service.params.iter().map(|it| this.parameter(Input::Variable(*it))));
             let (url, fields) = (this.owned(&service.url), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
@@ -173,7 +167,7 @@ impl<'a> Emitter<'a> {
         let (name, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));
         let tests = self.program.services[service].answers.iter().map(|answer| {
             let (_, variant) = variants.iter().find(|(first, _)| first.name == answer.name).expect("it is among them");
-            self.function_scope(false, |this| this.answer(answer, variant))
+            self.function_scope(None, |this| this.answer(answer, variant))
         });
         let (tests, gap): (Vec<_>, _) = (tests.collect(), self.printer.gap());
         let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{BinaryOp, Builtin, Clause, End, Expr, ExprKind, Flow, Op, Program, Step, VarId, entry_keys};
+use becalm_ir::{BinaryOp, Builtin, Clause, End, Expr, ExprKind, Flow, Op, Program, SettingId, Step, entry_keys};
 
 fn of_op(op: &Op) -> Vec<&Expr> {
     match op {
@@ -59,14 +59,19 @@ impl<'a> Rest<'a> {
         self.lines().into_iter().flat_map(|line| line.steps)
     }
 
-    pub fn variables(self) -> BTreeSet<VarId> {
+    /// Everything that it evaluates, with the addresses and bodies of the services that it calls.
+    pub fn expressions(self, program: &'a Program) -> Vec<&'a Expr> {
         let end = |line: Rest<'a>| match line.end {
             End::Reply { body: it, .. } | End::Error { detail: it, .. } => it,
         };
+        let called = self.all_steps().filter_map(|step| match step.op {
+            Op::Call { service, .. } => Some(&program.services[service]),
+            _ => None,
+        });
         self.all_steps()
             .flat_map(|step| of_op(&step.op))
             .chain(self.lines().into_iter().map(end))
-            .flat_map(Expr::variables)
+            .chain(called.flat_map(|service| [&service.url, &service.body]))
             .collect()
     }
 
@@ -83,26 +88,32 @@ pub fn all_steps(program: &Program) -> impl Iterator<Item = &Step> {
 }
 
 /// What an expression needs of the function that it is in.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Needs {
-    pub settings: bool,
+    /// Those that it uses, itself or through a function.
+    pub settings: BTreeSet<SettingId>,
     /// A way to return a fault.
     pub result: bool,
 }
 
 pub fn needs(expr: &Expr, functions: &[Needs]) -> Needs {
     use BinaryOp::{Add, Divide, Multiply, Remainder, Subtract};
-    let own = |expr: &Expr| match expr.kind {
-        ExprKind::Setting(_) => Needs { settings: true, result: false },
-        ExprKind::Call(function, _) => functions[function],
-        ExprKind::Binary(Add | Subtract | Multiply | Divide | Remainder, ..)
-        | ExprKind::Negate(_)
-        | ExprKind::Builtin(Builtin::Sum, _)
-        | ExprKind::TallyOf(..) => Needs { settings: false, result: true },
-        _ => Needs::default(),
-    };
-    let both = |a: Needs, b: Needs| Needs { settings: a.settings || b.settings, result: a.result || b.result };
-    expr.subexpressions().map(own).fold(Needs::default(), both)
+    let mut needs = Needs::default();
+    for expr in expr.subexpressions() {
+        match expr.kind {
+            ExprKind::Setting(setting) => needs.settings.extend([setting]),
+            ExprKind::Call(function, _) => {
+                needs.settings.extend(&functions[function].settings);
+                needs.result |= functions[function].result;
+            }
+            ExprKind::Binary(Add | Subtract | Multiply | Divide | Remainder, ..)
+            | ExprKind::Negate(_)
+            | ExprKind::Builtin(Builtin::Sum, _)
+            | ExprKind::TallyOf(..) => needs.result = true,
+            _ => {}
+        }
+    }
+    needs
 }
 
 pub fn needs_of_functions(program: &Program) -> Vec<Needs> {

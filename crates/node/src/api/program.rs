@@ -112,7 +112,7 @@ pub type RouteFn = fn(Cx, &Request) -> Result<Routed, Reply>;
 pub type WorkflowFn = fn(Cx, &[u8]) -> Flow;
 /// From the value so far (`None` at first) and the `event` of [`Op::Fold`](crate::Op::Fold), the next value; or
 /// `None` for a fault.
-pub type FoldFn = fn(&Settings, Option<&[u8]>, &[u8]) -> Option<Bytes>;
+pub type FoldFn = fn(Option<&[u8]>, &[u8]) -> Option<Bytes>;
 /// Everything that follows from one key's facts. More facts never give less.
 pub type RuleFn = fn(&Settings, &[u8], &Facts) -> Vec<Derived>;
 

@@ -139,7 +139,7 @@ impl Decider {
         }
         let update = self.program.as_of(version).fold(step)?;
         let (key, before) = value::<Bytes>(cx, table, key);
-        let outcome = match update(&cx.env.settings, before.as_ref().map(|value| &value[..]), event) {
+        let outcome = match update(before.as_ref().map(|value| &value[..]), event) {
             Some(after) => {
                 cx.proposer.put(key, &after);
                 Outcome::Folded { before, after }

@@ -1,0 +1,3 @@
+//! Emitted flows, driven by hand: each test plays the runtime's part.
+
+mod settings;
