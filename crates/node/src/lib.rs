@@ -7,6 +7,7 @@
 //! - `gateway` runs requests' flows; `member` is a node with a disk.
 //! - `client` is the calling side of every protocol; `replica` and `leader` are the two answering sides.
 //! - `group` is consensus, `disk` is the log and the cache, and `life` is how a node with a bad disk comes back.
+//! - `witness` exposes a node that has been rolled back, and `clocks` times outside calls.
 
 mod api;
 mod bytes;
@@ -25,6 +26,7 @@ mod outbox;
 pub mod probe;
 mod replica;
 mod wire;
+mod witness;
 
 pub use api::*;
 pub use bytes::Bytes;

@@ -48,17 +48,27 @@ impl Member {
         let life = Life::new(env, &disk, identity);
         let catch_up = (!identity.caught_up).then(CatchUp::default);
         let mut member = Member { program, disk, life, replica, catch_up, group: None, leader: None };
-        if member.life.reaches(found.anchor) {
-            // The data may be ahead of the anchor. Nothing is vouched for until a new batch has moved the anchor up.
-            member.disk.log(&Record::Nothing);
-            member.start_group(env, saved);
-        } else {
-            if found.anchor.is_some() || member.life.own() != 0 {
-                mark("started with a bad disk");
-                env.notice("the data is not known to be all that this node had; it will catch up before it serves");
+        match found.anchor {
+            _ if member.life.reaches(found.anchor) => {
+                // The data may be ahead of the anchor. Nothing is vouched for until a new batch has moved the anchor up.
+                member.disk.log(&Record::Nothing);
+                member.start_group(env, saved);
             }
-            member.life.identity.bereft = found.anchor.is_some();
-            member.begin_new_life(env, found.anchor.map_or(0, |anchor| anchor.life));
+            Some(anchor) => {
+                mark("started with a bad disk");
+                env.notice("the data is not all that this node had; it will catch up, if its peers have theirs");
+                member.life.await_data(env, anchor);
+            }
+            None => {
+                if member.life.own() != 0 {
+                    mark("started with a bad disk");
+                    env.notice("the data is not known to be all that this node had; it will catch up before it serves");
+                }
+                // Without an anchor it cannot know that it lost anything; or else an operator has accepted that.
+                member.life.identity.lost_data = false;
+                let life = member.life.successor(env, 0);
+                member.begin_new_life(env, life);
+            }
         }
         member
     }
@@ -68,9 +78,9 @@ impl Member {
         self.group = coordinated.then(|| Group::start(env, &self.life, saved));
     }
 
-    fn begin_new_life(&mut self, env: &mut Env, after: u64) {
+    fn begin_new_life(&mut self, env: &mut Env, life: u64) {
         env.outbox.clear();
-        self.life.begin_anew(env, &mut self.disk, after);
+        self.life.begin_anew(env, &mut self.disk, life);
         self.disk.log(&Record::Group(GroupRecord::Reset));
         self.catch_up = Some(CatchUp::default());
         self.start_group(env, Saved::default());
@@ -78,8 +88,9 @@ impl Member {
 
     fn end_life(&mut self, env: &mut Env, client: &mut Client, after: u64) {
         mark("a peer ended this life");
-        env.notice("a peer knows more of this node than its data does; it will catch up before it serves");
-        self.begin_new_life(env, after);
+        env.notice("another node knows more of this node than its data does; it will catch up before it serves");
+        let life = self.life.successor(env, after);
+        self.begin_new_life(env, life);
         self.follow_leadership(env, client);
     }
 
@@ -93,12 +104,31 @@ impl Member {
                 || self.leader.as_ref().is_some_and(Leader::is_overloaded),
             crowded: self.leader.as_ref().is_some_and(|leader| leader.is_crowded(env)),
             leader: self.group.as_ref().and_then(Group::leader),
+            lost_data: self.life.identity.lost_data,
+            next_life: self.life.next_life(),
+            progress: self.life.progress(&self.disk),
+            sighting: Default::default(),
         }
     }
 
     /// Whether to read the packet that bears this header.
     pub fn hear_header(&mut self, env: &mut Env, client: &mut Client, from: NodeId, header: &Header) -> bool {
-        if let Some((_, slot)) = env.place_of(from).filter(|place| place.0 == self.life.shard) {
+        let peer = env.place_of(from).filter(|place| place.0 == self.life.shard).map(|place| place.1);
+        if self.life.awaits_data() {
+            if let Some(life) = peer.and_then(|slot| self.life.stop_waiting(env, slot, header)) {
+                self.begin_new_life(env, life);
+            }
+            return false;
+        }
+        if self.life.is_rolled_back(&self.disk, &header.sighting) {
+            mark("a peer remembered a later position");
+            self.end_life(env, client, 0);
+        }
+        if let Some(slot) = peer {
+            if let Some(next_life) = header.next_life {
+                self.life.hear_of_wait(env.now, slot, next_life);
+                return false;
+            }
             if let Some(later) = self.life.learn(env, &mut self.disk, &header.lives) {
                 self.end_life(env, client, later);
             }
@@ -135,12 +165,10 @@ impl Member {
     pub fn hear(&mut self, env: &mut Env, client: &mut Client, node: NodeId, header: &Header, message: Message) {
         let sender = env.place_of(node);
         let peer = sender.filter(|&(shard, slot)| shard == self.life.shard && slot != self.life.slot);
-        if let (Message::Peer(PeerMessage::Beat(beat)), Some((_, slot))) = (&message, peer)
-            && self.life.hear_beat(env, slot, header.serving, beat)
-        {
-            self.end_life(env, client, 0);
+        if let (Message::Peer(PeerMessage::Beat(beat)), Some((_, slot))) = (&message, peer) {
+            self.life.hear_beat(env, slot, header, beat);
         }
-        if self.life.on_probation() {
+        if !self.life.is_trusted() {
             return;
         }
         let parts = Parts { env, disk: &mut self.disk, client };
@@ -182,21 +210,21 @@ impl Member {
 
     fn hear_peer(&mut self, env: &mut Env, from: &Reply, message: PeerMessage) {
         let Member { disk, life, replica, .. } = self;
-        let (their_life, bereft) = (from.header.lives[from.slot], life.identity.bereft);
+        let their_life = from.header.lives[from.slot];
         match (message, &mut self.group) {
             (PeerMessage::Pull { life, first, digests }, _) if life == their_life => {
                 let (end, entries) = replica.pull(env, disk, first, &digests);
-                let pulled = PeerMessage::Pulled { life, first, end, entries, bereft };
+                let pulled = PeerMessage::Pulled { life, first, end, entries };
                 env.outbox.send_durably(from.node, &Message::Peer(pulled));
             }
-            (PeerMessage::Pulled { life: mine, first, end, entries, bereft }, _) if mine == life.own() => {
+            (PeerMessage::Pulled { life: mine, first, end, entries }, _) if mine == life.own() => {
                 let Some(catch_up) = self.catch_up.as_mut().filter(|it| it.awaits(life, from.slot, first)) else {
                     return;
                 };
-                catch_up.hear(env, disk, replica, end, &entries, bereft);
-                if catch_up.finish(env, life) {
+                catch_up.hear(env, disk, replica, end, &entries);
+                if catch_up.is_finished(life) {
                     env.notice("caught up with its peers");
-                    (self.catch_up, life.identity.caught_up, life.identity.bereft) = (None, true, false);
+                    (self.catch_up, life.identity.caught_up, life.identity.lost_data) = (None, true, false);
                     life.save(disk);
                 }
             }
@@ -223,14 +251,11 @@ impl Member {
                     leader.hear_confirmed(life, group, their_life, round, clock);
                 }
             }
-            (PeerMessage::Fetch { transfer, first }, Some(group)) => {
-                group.hear_fetch(env, disk, from.node, transfer, first)
+            (PeerMessage::Fetch { request, copied }, Some(group)) => {
+                group.hear_fetch(env, disk, (from.slot, from.node), request, copied)
             }
-            (PeerMessage::FetchedBase { transfer, term, base }, Some(group)) if base.is_well_formed(env) => {
-                group.hear_base(their_life, transfer, term, base)
-            }
-            (PeerMessage::Fetched { transfer, first, end, applied, entries }, Some(group)) => {
-                group.hear_keys(env, disk, transfer, first..end, applied, &entries);
+            (PeerMessage::Fetched { request, piece }, Some(group)) => {
+                group.hear_piece(env, disk, their_life, request, piece);
                 // The last piece must be installed before any entry is applied.
                 group.pump(env, disk, life);
             }
@@ -256,18 +281,26 @@ impl Member {
         Some(act(self.leader.as_mut()?, Parts { env, disk: &mut self.disk, client }))
     }
 
+    /// Whether the shard has stopped for good, unless an operator lets it go on from this replica.
+    fn is_last_member(&self, now: Time) -> bool {
+        self.group.as_ref().map_or(self.life.peers_wait_in_vain(now), |group| group.is_last_member(now, &self.life))
+    }
+
     pub fn refound(&mut self, env: &mut Env) {
-        if let Some(group) = self.group.as_mut().filter(|group| group.is_last_member(env.now, &self.life)) {
-            env.notice("founds its shard's consensus group again, from its own log alone");
-            group.pump(env, &mut self.disk, &mut self.life);
-            group.refound(env, &mut self.disk, &self.life);
+        if self.is_last_member(env.now) {
+            env.notice("founds its shard again, from its own data alone");
+            self.life.learn(env, &mut self.disk, &self.life.lives_after_loss());
+            if let Some(group) = &mut self.group {
+                group.pump(env, &mut self.disk, &mut self.life);
+                group.refound(env, &mut self.disk, &self.life);
+            }
         }
     }
 
     /// The first half of a flush: timers, and whatever has been committed.
     pub fn advance(&mut self, env: &mut Env, client: &mut Client) {
         self.life.flush(env, &self.disk, self.group.as_ref().is_some_and(Group::has_state));
-        if self.life.on_probation() {
+        if !self.life.is_trusted() {
             return;
         }
         match &mut self.catch_up {
@@ -307,13 +340,13 @@ impl Member {
 
     /// The second half: one consensus entry and one log batch, for all that has built up.
     pub fn end_batch(&mut self, env: &mut Env) {
-        if let Some(group) = self.group.as_mut().filter(|_| !self.life.on_probation()) {
+        if let Some(group) = self.group.as_mut().filter(|_| self.life.is_trusted()) {
             if let Some(leader) = &mut self.leader {
                 leader.end_batch(env, &self.life, group);
             }
             group.pump(env, &mut self.disk, &mut self.life);
         }
-        if self.disk.checkpoint_is_due() {
+        if self.disk.checkpoint_is_due() && !self.life.awaits_data() {
             let mut meta = vec![Meta::Identity.entry(&self.life.identity)];
             meta.extend(self.replica.checkpoint());
             meta.extend(self.group.as_ref().map(Group::checkpoint));
@@ -323,7 +356,7 @@ impl Member {
     }
 
     pub fn next_timer(&self, now: Time) -> Time {
-        if self.life.on_probation() {
+        if !self.life.is_trusted() {
             return self.life.next_timer();
         }
         let repair = match &self.catch_up {
@@ -359,7 +392,8 @@ impl Member {
         status.clock_is_slow = env.clocks.is_slow(now);
         status.coordinated = group.is_some();
         status.leader = self.leader.is_some();
-        status.last_member = group.is_some_and(|group| group.is_last_member(now, &self.life));
+        status.last_member = self.is_last_member(now);
+        status.awaits_data = self.life.awaits_data();
         status.digest = replica.digest();
         status.settled &= status.ready
             && self.disk.is_idle()

@@ -6,11 +6,13 @@ use crate::env::Env;
 use crate::gateway::Gateway;
 use crate::member::Member;
 use crate::wire::{Header, Message, close_packet, open_packet};
+use crate::witness::Witness;
 use crate::{Config, Effect, Input, NodeId, Part, Program, Recovered, Status, Time, WorkflowPage};
 
 pub struct Node {
     env: Env,
     client: Client,
+    witness: Witness,
     kind: Kind,
     disk_failed: bool,
 }
@@ -32,7 +34,8 @@ impl Node {
             }
             _ => panic!("a node's program, its disk and its place in the layout must be for one role"),
         };
-        Node { client: Client::new(&mut env), env, kind, disk_failed: false }
+        let witness = Witness::new(env.config.layout.nodes);
+        Node { client: Client::new(&mut env), witness, env, kind, disk_failed: false }
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -74,6 +77,12 @@ impl Node {
             && !member.hear_header(&mut self.env, &mut self.client, node, &header)
         {
             return;
+        }
+        if let Some((_, slot)) = self.env.place_of(node)
+            && !self.witness.observe(node, header.lives[slot], &header.progress)
+        {
+            // Any packet shows it the sighting.
+            return self.env.outbox.send(node, &Message::Hello);
         }
         self.client.peers.hear(&self.env, node, &header);
         let mut some = Vec::with_capacity(32);
@@ -155,7 +164,7 @@ impl Node {
         };
         let mut to_self = Vec::new();
         for (to, mut packet) in self.env.outbox.take_ready() {
-            close_packet(&mut packet, &header);
+            close_packet(&mut packet, &Header { sighting: self.witness.sighting(to), ..header });
             if to == self.env.config.node {
                 to_self.push(packet);
             } else {

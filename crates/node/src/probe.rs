@@ -37,6 +37,8 @@ bugs! {
     EffectBeforeCommit,
     AnswerForgotten,
     TrustOldDisk,
+    NoWaitForData,
+    SnapshotMissesWrites,
     CatchUpFromOnePeer,
     ForwardingNotDurable,
     NoAntiEntropy,

@@ -6,15 +6,16 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
-use crate::group::{Base, RaftMessage};
-use crate::{Bytes, Delivery, FactsRef, Outcome, Position, Shard, StepId, TableId, Time, Version};
+use crate::group::{Copied, Piece, RaftMessage};
+use crate::witness::{Progress, Sighting};
+use crate::{Bytes, Delivery, FactsRef, Outcome, Shard, StepId, TableId, Time, Version};
 
 pub const MAX_REPLICAS: usize = 5;
 
 /// The latest known life of each replica of a shard, by its slot. See [`crate::life`].
 pub type Lives = [u64; MAX_REPLICAS];
 
-/// What the sender knows of itself and its shard. A gateway sends the default.
+/// What the sender knows of itself and its shard. A gateway sends the default, but for the `sighting`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
     pub lives: Lives,
@@ -26,6 +27,13 @@ pub struct Header {
     pub crowded: bool,
     /// A term of the shard's consensus group, and the slot of its leader.
     pub leader: Option<(u64, u8)>,
+    /// It has lost data, and has not caught up since.
+    pub lost_data: bool,
+    /// It awaits its data, and speaks only to say which life it would begin without.
+    pub next_life: Option<u64>,
+    pub progress: Progress,
+    /// Of the receiver.
+    pub sighting: Sighting,
 }
 
 /// Pairs a reply with what asked for it.
@@ -65,6 +73,8 @@ impl Phase {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message<'a> {
+    /// Only carries a header.
+    Hello,
     Ping,
     Pong,
     ToReplica(Tag, #[serde(borrow)] KeyRef<'a>, #[serde(borrow)] ToReplica<'a>),
@@ -194,8 +204,6 @@ pub enum PeerMessage<'a> {
         first: u32,
         end: u32,
         entries: Entries,
-        /// The sender has lost data too.
-        bereft: bool,
     },
     /// Anti-entropy: buckets, each with its digest; those that differ; a request for the fingerprints in some of
     /// those, and its answer; the entries that were not among them; and the receipt.
@@ -234,22 +242,14 @@ pub enum PeerMessage<'a> {
         /// See [`crate::clocks`].
         clock: Time,
     },
-    /// A consensus snapshot in pieces: first its base, then the stored keys from bucket `first` on.
+    /// A consensus snapshot: how much of it the sender has, and the next piece.
     Fetch {
-        transfer: u64,
-        first: Option<u32>,
-    },
-    FetchedBase {
-        transfer: u64,
-        term: u64,
-        base: Base,
+        request: u64,
+        copied: Copied,
     },
     Fetched {
-        transfer: u64,
-        first: u32,
-        end: u32,
-        applied: u64,
-        entries: Entries,
+        request: u64,
+        piece: Piece,
     },
 }
 
@@ -261,10 +261,8 @@ pub type Entries = Vec<(Bytes, Bytes)>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Beat {
-    pub progress: Progress,
-    /// The receiver's life as the sender knows it, and how far it has seen that life get.
+    /// The receiver's life as the sender knows it.
     pub your_life: u64,
-    pub your_progress: [Progress; 2],
     /// Whether the sender has ever held the state of the shard's consensus group.
     pub had_group: bool,
     /// Whether it holds some of that state in its present life.
@@ -272,13 +270,6 @@ pub struct Beat {
     pub low_on_space: bool,
     /// See [`crate::clocks`].
     pub clock: Time,
-}
-
-/// A durable position, and the start of the process that reached it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Progress {
-    pub boot: u64,
-    pub position: Position,
 }
 
 pub fn close_packet(packet: &mut Vec<u8>, header: &Header) {

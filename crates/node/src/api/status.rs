@@ -23,7 +23,7 @@ pub struct Status {
     /// Whether the shard needs a leader.
     pub coordinated: bool,
     pub leader: bool,
-    /// The shard's consensus group has stopped for good, and only this replica has its state.
+    /// The shard has stopped for good, and only this replica has its state.
     pub last_member: bool,
     /// Nothing is under way, and nothing is known to differ from a peer.
     pub settled: bool,

@@ -49,16 +49,17 @@ impl Log {
 
     /// Replaces any entries from its index on.
     pub fn append(&mut self, entry: Entry) {
+        assert!(entry.index > self.applied, "an applied entry is never replaced");
         let keep = (entry.index - self.before.0 - 1) as usize;
         self.bytes -= self.entries.drain(keep..).map(|entry| size(&entry)).sum::<usize>();
         self.bytes += size(&entry);
         self.entries.push_back(entry);
     }
 
-    /// Drops applied entries: those up to `unneeded`, and then as many as it takes to fit.
-    pub fn trim(&mut self, unneeded: u64, budget: usize) {
+    /// Drops applied entries: those up to `unneeded`, and then as many as it takes to fit, but none after `unpinned`.
+    pub fn trim(&mut self, unneeded: u64, unpinned: u64, budget: usize) {
         while (self.bytes > budget || self.before.0 < unneeded)
-            && self.before.0 < self.applied
+            && self.before.0 < self.applied.min(unpinned)
             && let Some(entry) = self.entries.pop_front()
         {
             self.bytes -= size(&entry);
@@ -68,6 +69,12 @@ impl Log {
 
     pub fn unapplied(&self) -> impl Iterator<Item = &Entry> {
         self.entries.range((self.applied - self.before.0) as usize..)
+    }
+
+    /// `None` if some have been trimmed, or that index has not been applied.
+    pub fn applied_after(&self, index: u64) -> Option<impl Iterator<Item = &Entry>> {
+        let offsets = (index.checked_sub(self.before.0)? as usize)..(self.applied - self.before.0) as usize;
+        (index <= self.applied).then(|| self.entries.range(offsets))
     }
 
     pub fn applied_term(&self) -> u64 {

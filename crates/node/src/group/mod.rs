@@ -10,8 +10,7 @@ mod vet;
 
 use std::collections::VecDeque;
 
-pub use log::Base;
-use log::{Hard, Log};
+use log::{Base, Hard, Log};
 use message::RaftEntry;
 pub use message::RaftMessage;
 use raft::eraftpb::{self, ConfChange, ConfChangeType, Entry, EntryType, MessageType};
@@ -19,7 +18,8 @@ use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 pub use recover::{GroupRecord, Saved};
 use serde::{Deserialize, Serialize};
 pub use state::{Change, Markers, Resident, ShelfSize};
-use transfer::Transfer;
+pub use transfer::{Copied, Piece};
+use transfer::{Pin, Transfer};
 
 use crate::bytes::{decode, encode};
 use crate::disk::{Disk, Record};
@@ -27,8 +27,8 @@ use crate::env::Env;
 use crate::leader::trace_notes;
 use crate::life::{Life, slot_of};
 use crate::probe::mark;
-use crate::wire::{Message, PeerMessage};
-use crate::{MILLISECOND, Position, SECOND, Time};
+use crate::wire::{MAX_REPLICAS, Message, PeerMessage};
+use crate::{MILLISECOND, Position, Time};
 
 const TICK: Time = 100 * MILLISECOND;
 const ELECTION_TICKS: usize = 7;
@@ -43,8 +43,8 @@ pub struct Group {
     tick_at: Time,
     ticks: u64,
     transfer: Option<Transfer>,
-    /// When a follower last fetched a piece of a snapshot from here.
-    fetched_at: Time,
+    /// By slot, for the followers that are fetching a snapshot from here.
+    pins: [Pin; MAX_REPLICAS],
 }
 
 /// A change of members, one at a time.
@@ -80,7 +80,7 @@ impl Group {
             tick_at: env.now + TICK,
             ticks: 0,
             transfer: None,
-            fetched_at: 0,
+            pins: Default::default(),
         }
     }
 
@@ -139,9 +139,8 @@ impl Group {
             StateRole::Leader => self.raft.raft.prs().iter().map(|(_, peer)| peer.matched).min().unwrap_or(0),
             _ => 0,
         };
-        let fetching = env.now < self.fetched_at + 5 * SECOND;
-        let budget = env.config.tuning.retained_bytes * if fetching { 8 } else { 1 };
-        self.raft.mut_store().trim(unneeded.saturating_sub(FAR_BEHIND), budget);
+        let unpinned = self.unpinned(env.now);
+        self.raft.mut_store().trim(unneeded.saturating_sub(FAR_BEHIND), unpinned, env.config.tuning.retained_bytes);
     }
 
     /// Removes a member whose life has ended, then adds its successor, which has a new id and so no past to forget.

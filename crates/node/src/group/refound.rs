@@ -17,8 +17,8 @@ const TERMS_SKIPPED: u64 = 1 << 16;
 impl Group {
     /// Whether no leader can ever be elected, and no other replica has a log that could disagree with this one.
     pub fn is_last_member(&self, now: Time, life: &Life) -> bool {
-        let voters = &self.raft.store().voters;
-        let ended = voters.iter().filter(|&&voter| voter < life.identity.lives[slot_of(voter)]);
+        let (voters, lives) = (&self.raft.store().voters, life.lives_after_loss());
+        let ended = voters.iter().filter(|&&voter| voter < lives[slot_of(voter)]);
         self.is_member() && 2 * ended.count() >= voters.len() && life.peers_have_no_group(now)
     }
 

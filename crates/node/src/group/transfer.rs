@@ -1,34 +1,72 @@
 //! Snapshots, fetched piece by piece while the group goes on.
 //!
-//! The follower takes the leader's base at some index, and then its stored keys as they are at that index *or later*.
-//! Entries are plain writes, so replaying the log from the base makes every key right. Nobody reads the keys before
-//! then: a member must hold every committed entry to be elected, and applies them all before it leads.
+//! Each piece has the next run of the leader's stored keys, and also what has since been written to those that were
+//! fetched before. So the follower's copy keeps up, and the leader need keep only the log of one round trip, however
+//! long the whole takes. The last piece brings the rest of the state.
+//!
+//! Until then the follower's keys are ahead of its own log. Entries are plain writes, so replaying the log makes every
+//! key right again if the transfer is abandoned. Nobody reads the keys before that: a member must hold every committed
+//! entry to be elected, and applies them all before it leads.
+
+use std::collections::BTreeMap;
 
 use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Serialize};
 
-use super::{Base, Group, GroupRecord};
+use super::{Base, Change, Group, GroupRecord};
+use crate::bytes::decode_each;
 use crate::disk::key::Space;
 use crate::disk::{Disk, Record};
 use crate::env::Env;
 use crate::leader::vet::is_stored;
 use crate::life::{Life, slot_of};
-use crate::probe::mark;
+use crate::probe::{Bug, mark, planted};
 use crate::wire::{self, Entries, PeerMessage};
-use crate::{MILLISECOND, NodeId, Time};
+use crate::{Bytes, MILLISECOND, NodeId, SECOND, Time};
 
 const RESEND: Time = 500 * MILLISECOND;
 const PAUSE: Time = 2 * MILLISECOND;
+/// How long the leader keeps its log for a follower that has got no further.
+const PATIENCE: Time = 5 * SECOND;
+/// Writes may take this many times the room of new keys in a piece, so that the copy gains on a busy leader.
+const WRITES_PER_CHUNK: usize = 16;
 
 pub struct Transfer {
-    id: u64,
+    /// Changes with each piece.
+    request: u64,
     /// The latest leader to invite this member, and its term.
     leader: u64,
     term: u64,
-    base: Option<Base>,
-    bucket: u32,
+    copied: Copied,
     /// An entry applied since could have set a fetched key back, so the transfer ends if this changes.
     applied: u64,
     pub send_at: Time,
+}
+
+/// The buckets below `end` are as the log had them at `index`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copied {
+    end: u32,
+    index: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
+    term: u64,
+    /// The first bucket of `keys`. It is 0 if the copy has to begin again.
+    first: u32,
+    /// To keys below that bucket.
+    writes: Entries,
+    keys: Entries,
+    copied: Copied,
+    base: Option<Base>,
+}
+
+/// Keeps the log that a copy needs from being trimmed.
+#[derive(Clone, Copy, Default)]
+pub struct Pin {
+    copied: Copied,
+    until: Time,
 }
 
 impl Group {
@@ -40,9 +78,7 @@ impl Group {
             return self.step_snapshot(invitation.from, invitation.term, base);
         }
         let (leader, term, applied) = (invitation.from, invitation.term, self.applied());
-        let new = Transfer { id: env.random(), leader, term, base: None, bucket: 0, applied, send_at: 0 };
-        // A new leader may not have applied as far as the old one's base, and may need this member to get there.
-        self.transfer.take_if(|old| term > old.term && old.base.as_ref().is_some_and(|base| base.index > index));
+        let new = Transfer { request: env.random(), leader, term, copied: Copied::default(), applied, send_at: 0 };
         let transfer = self.transfer.get_or_insert(new);
         if term > transfer.term {
             (transfer.leader, transfer.term) = (leader, term);
@@ -64,70 +100,95 @@ impl Group {
         self.transfer.take_if(|transfer| transfer.applied != applied);
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| env.now >= transfer.send_at) {
             transfer.send_at = env.now + RESEND;
-            let first = transfer.base.as_ref().map(|_| transfer.bucket);
-            let leader = env.replicas(life.shard)[slot_of(transfer.leader)];
-            env.outbox.send_durably(leader, &wire::Message::Peer(PeerMessage::Fetch { transfer: transfer.id, first }));
+            let fetch = PeerMessage::Fetch { request: transfer.request, copied: transfer.copied };
+            env.outbox.send_durably(env.replicas(life.shard)[slot_of(transfer.leader)], &wire::Message::Peer(fetch));
         }
     }
 
-    pub fn hear_fetch(&mut self, env: &mut Env, disk: &Disk, from: NodeId, transfer: u64, first: Option<u32>) {
+    pub fn hear_fetch(&mut self, env: &mut Env, disk: &Disk, (slot, node): (usize, NodeId), request: u64, had: Copied) {
         // Not `leading_term`: this follower may be needed to commit the term's first entry.
-        if self.raft.raft.state != raft::StateRole::Leader {
+        if self.raft.raft.state != raft::StateRole::Leader || had.end >= disk.keys.buckets() {
             return;
         }
-        self.fetched_at = env.now;
-        let reply = match first {
-            None => PeerMessage::FetchedBase { transfer, term: self.raft.raft.term, base: self.base() },
-            Some(first) if first < disk.keys.buckets() => {
-                let budget = env.config.tuning.chunk_bytes;
-                let (entries, end) = disk.cache.scan(Space::Group, first..disk.keys.buckets(), budget);
-                PeerMessage::Fetched { transfer, first, end, applied: self.applied(), entries }
-            }
-            Some(_) => return,
-        };
-        env.outbox.send(from, &wire::Message::Peer(reply));
-    }
-
-    pub fn hear_base(&mut self, leader: u64, id: u64, term: u64, base: Base) {
-        let wanted = |transfer: &&mut Transfer| transfer.id == id && transfer.base.is_none();
-        let Some(transfer) = self.transfer.as_mut().filter(wanted) else { return };
-        if term >= transfer.term {
-            (transfer.leader, transfer.term, transfer.base, transfer.send_at) = (leader, term, Some(base), 0);
+        let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
+        let (writes, mut copied) =
+            self.writes_since(disk, had, WRITES_PER_CHUNK * budget).unwrap_or((Vec::new(), anew));
+        let (first, mut keys) = (copied.end, Entries::new());
+        if copied.index == self.applied() {
+            (keys, copied.end) = disk.cache.scan(Space::Group, first..disk.keys.buckets(), budget);
         }
+        let needed = if first == 0 { anew } else { had };
+        if self.pins[slot].copied != needed {
+            self.pins[slot] = Pin { copied: needed, until: env.now + PATIENCE };
+        }
+        let base = (copied.end == disk.keys.buckets()).then(|| self.base());
+        let piece = Piece { term: self.raft.raft.term, first, writes, keys, copied, base };
+        env.outbox.send(node, &wire::Message::Peer(PeerMessage::Fetched { request, piece }));
     }
 
-    pub fn hear_keys(
-        &mut self,
-        env: &Env,
-        disk: &mut Disk,
-        id: u64,
-        buckets: std::ops::Range<u32>,
-        as_of: u64,
-        keys: &Entries,
-    ) {
+    /// What brings a copy up to date, or about `budget` bytes nearer. `None` if there is none, or the log cannot tell.
+    fn writes_since(&self, disk: &Disk, mut copied: Copied, budget: usize) -> Option<(Entries, Copied)> {
+        let (mut writes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), 0);
+        for entry in self.raft.store().applied_after(copied.index).filter(|_| copied.end > 0)? {
+            if size > budget {
+                break;
+            }
+            for change in decode_each(&entry.data) {
+                if let Change::Put(key, value) = change
+                    && disk.keys.bucket(key) < copied.end
+                    && !planted(Bug::SnapshotMissesWrites)
+                {
+                    mark("snapshot caught up with a write");
+                    size += writes.insert(key, value).map_or(key.len() + value.len(), |_| 0);
+                }
+            }
+            copied.index = entry.index;
+        }
+        Some((writes.into_iter().map(|(key, value)| (Bytes::from(key), Bytes::from(value))).collect(), copied))
+    }
+
+    /// The last index that no transfer needs the log up to.
+    pub(super) fn unpinned(&self, now: Time) -> u64 {
+        self.pins.iter().filter(|pin| now < pin.until).map(|pin| pin.copied.index).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn hear_piece(&mut self, env: &Env, disk: &mut Disk, leader: u64, request: u64, piece: Piece) {
         let applied = self.applied();
         let Some(transfer) = &mut self.transfer else { return };
-        let recent = transfer.base.as_ref().is_some_and(|base| as_of >= base.index.max(applied));
-        let within = buckets.start < buckets.end && buckets.end <= disk.keys.buckets();
-        let readable = keys.iter().all(|(key, value)| is_stored(env, key, value));
-        if !(recent && within && readable)
-            || (transfer.id, transfer.bucket, transfer.applied) != (id, buckets.start, applied)
-        {
+        let is_awaited = (transfer.request, transfer.applied) == (request, applied) && piece.term >= transfer.term;
+        let follows = [0, transfer.copied.end].contains(&piece.first) && piece.copied.index >= applied;
+        if !(is_awaited && follows && piece.is_well_formed(env, disk)) {
             return;
         }
         // After a refounding, an earlier life may have stored keys that the group has forgotten.
-        let (mut forgotten, _) = disk.cache.scan(Space::Group, buckets.clone(), usize::MAX);
-        forgotten.retain(|(key, _)| keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
+        let (mut forgotten, _) = disk.cache.scan(Space::Group, piece.first..piece.copied.end, usize::MAX);
+        forgotten.retain(|(key, _)| piece.keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
         forgotten.iter_mut().for_each(|(_, value)| value.clear());
-        for (key, value) in forgotten.iter().chain(keys) {
+        for (key, value) in forgotten.iter().chain(&piece.writes).chain(&piece.keys) {
             disk.log(&Record::Group(GroupRecord::Put(key, value)));
             disk.cache.put(key, value);
         }
-        (transfer.bucket, transfer.send_at) = (buckets.end, env.now + PAUSE);
-        if buckets.end < disk.keys.buckets() {
-            mark("snapshot came in several pieces");
-        } else if let Some(Transfer { leader, term, base: Some(base), .. }) = self.transfer.take() {
-            self.step_snapshot(leader, term, base);
+        let (request, term, send_at) = (request.wrapping_add(1), piece.term, env.now + PAUSE);
+        *transfer = Transfer { request, leader, term, copied: piece.copied, applied, send_at };
+        match piece.base {
+            None => mark("snapshot came in several pieces"),
+            Some(base) => {
+                self.transfer = None;
+                self.step_snapshot(leader, term, base);
+            }
         }
+    }
+}
+
+impl Piece {
+    fn is_well_formed(&self, env: &Env, disk: &Disk) -> bool {
+        let is_last = self.copied.end == disk.keys.buckets();
+        (self.first..=disk.keys.buckets()).contains(&self.copied.end)
+            && (1..1 << 62).contains(&self.term)
+            && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, key, value))
+            && self
+                .base
+                .as_ref()
+                .map_or(!is_last, |it| is_last && it.index == self.copied.index && it.is_well_formed(env))
     }
 }

@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::life::Life;
 use crate::probe::{Bug, planted};
 use crate::wire::{Entries, Message, PeerMessage};
-use crate::{MILLISECOND, SECOND, Time};
+use crate::{MILLISECOND, Time};
 
 /// The digests in one request.
 const WINDOW: u32 = 2048;
@@ -22,7 +22,6 @@ pub struct CatchUp {
     /// An index into the life's peers.
     peer: usize,
     bucket: u32,
-    met_a_survivor: bool,
     pub send_at: Time,
 }
 
@@ -45,16 +44,7 @@ impl CatchUp {
         life.peers[self.peer].0 == slot && first == self.bucket
     }
 
-    pub fn hear(
-        &mut self,
-        env: &Env,
-        disk: &mut Disk,
-        replica: &mut Replica,
-        end: u32,
-        entries: &Entries,
-        bereft: bool,
-    ) {
-        self.met_a_survivor |= !bereft;
+    pub fn hear(&mut self, env: &Env, disk: &mut Disk, replica: &mut Replica, end: u32, entries: &Entries) {
         replica.absorb_entries(disk, entries, Source::CatchUp);
         self.send_at = env.now + if entries.is_empty() { 0 } else { BULK_PAUSE };
         self.bucket = end;
@@ -63,16 +53,8 @@ impl CatchUp {
         }
     }
 
-    /// Whether the replica may serve. If all have lost data, as when a volume was not mounted, none may: they keep
-    /// asking each other, until an operator steps in.
-    pub fn finish(&mut self, env: &mut Env, life: &Life) -> bool {
-        let pulled_all = self.peer == life.peers.len() || self.peer == 1 && planted(Bug::CatchUpFromOnePeer);
-        if pulled_all && life.identity.bereft && !self.met_a_survivor {
-            env.notice("every replica of this shard has lost data, so it will not serve; see the manual");
-            *self = CatchUp { send_at: env.now + 10 * SECOND, ..CatchUp::default() };
-            return false;
-        }
-        pulled_all
+    pub fn is_finished(&self, life: &Life) -> bool {
+        self.peer == life.peers.len() || self.peer == 1 && planted(Bug::CatchUpFromOnePeer)
     }
 }
 
