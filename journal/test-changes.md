@@ -58,7 +58,8 @@ old generator the same 16 programs and 5 seeds pass, and never release a hold on
   was not run the old way.
 - **Done by the rule:** d4c999b made the simulator's last reads fail with 503, and a271473 changed the gateway.
 - **Untouched since they were written:** the load generator's `check/`, and every limit, rate and seed in
-  `crates/cli/tests/faults.rs`. Its partition tests pass with a printed `SKIPPED` where there is no root or nftables.
+  `crates/cli/tests/faults.rs`. Its partition tests used to pass with a printed `SKIPPED` where there was no root or
+  nftables. They are now marked `#[ignore]`, and `.ci/run` runs every ignored test.
 
 ## A second review, at 7c0ab13
 Two rules had been seen only by their authors. These are the verdicts of a second reviewer, who wrote neither, and who

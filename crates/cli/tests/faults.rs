@@ -3,7 +3,7 @@
 //! These tests judge answers and eventual progress, never speed. A fault is `ACTION:NODES@AT+SECONDS`; see
 //! `quillmart-load run --help`. A test that fails keeps its folder, with the nodes' logs and disks and the history.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -52,20 +52,18 @@ fn adds_go_on_with_every_checkout_and_stock_node_down() {
 }
 
 #[test]
+#[ignore = "needs root and nftables; `.ci/run` runs it"]
 fn a_minority_is_cut_off() {
-    if can_partition() {
-        let faults = "partition:cart.0/checkout.0/stock.0/gateway.0@2+6,partition:cart.1/checkout.2/stock.1@9+5";
-        let report = check(16, &format!("{RACING} --adds-go-on --faults {faults}"));
-        assert!(report.timeline.iter().any(|second| second.counts.refused > 0), "the partition had no effect");
-    }
+    let faults = "partition:cart.0/checkout.0/stock.0/gateway.0@2+6,partition:cart.1/checkout.2/stock.1@9+5";
+    let report = check(16, &format!("{RACING} --adds-go-on --faults {faults}"));
+    assert!(report.timeline.iter().any(|second| second.counts.refused > 0), "the partition had no effect");
 }
 
 #[test]
+#[ignore = "needs root and nftables; `.ci/run` runs it"]
 fn a_majority_is_out_of_reach() {
-    if can_partition() {
-        let report = check(18, &format!("{RACING} --faults partition:cart.0/cart.1@2+8,partition:stock@12+4"));
-        assert!(report.timeline.iter().any(|second| second.counts.refused > 0), "the partition had no effect");
-    }
+    let report = check(18, &format!("{RACING} --faults partition:cart.0/cart.1@2+8,partition:stock@12+4"));
+    assert!(report.timeline.iter().any(|second| second.counts.refused > 0), "the partition had no effect");
 }
 
 #[test]
@@ -99,15 +97,6 @@ fn the_provider_is_slow_and_lies_while_its_callers_die() {
 fn a_hot_item_sells_out_while_its_nodes_are_killed() {
     let faults = "kill:stock.0@1+2,kill:stock.1@4+2,kill:stock.2@7+2";
     check(14, &format!("--traffic hot --rate 400 --hot-stock 800 --hot-restock 6:800 --faults {faults}"));
-}
-
-fn can_partition() -> bool {
-    let can = faults::can_partition();
-    if !can {
-        // Not `eprintln!`, which the harness would hide.
-        std::io::stderr().write_all(b"SKIPPED: a partition needs root and nftables\n").unwrap();
-    }
-    can
 }
 
 /// Fills a new cluster, sends it traffic for `seconds`, and requires a clean history in which something was sold.

@@ -14,11 +14,6 @@ use anyhow::{Context, Result, ensure};
 /// Drops every packet between two sides, for as long as it lives.
 pub struct Partition(Child);
 
-/// Whether partitions can be made here: it takes root, `nft`, and Linux 5.13.
-pub fn can_partition() -> bool {
-    Partition::between(&[], &[]).is_ok()
-}
-
 impl Partition {
     pub fn between(side: &[Ipv4Addr], others: &[Ipv4Addr]) -> Result<Partition> {
         static TABLES: AtomicU32 = AtomicU32::new(0);

@@ -20,7 +20,6 @@ use crate::provider::Behaviour;
 use crate::shop::{Cart, Item};
 use crate::summary::Fault;
 use firewall::Partition;
-pub use firewall::can_partition;
 use nodes::Nodes;
 pub use nodes::kill_all;
 use spec::Action;
