@@ -19,6 +19,8 @@ pub struct Data {
     store: BTreeMap<Vec<u8>, Vec<u8>>,
     checkpoint: Position,
     log: BTreeMap<Position, Vec<u8>>,
+    /// Whether the store says that a read would wait for the disk.
+    pub slow: bool,
 }
 
 #[derive(Clone, Default)]
@@ -31,6 +33,10 @@ impl Store for Shared {
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.borrow().store.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+    }
+
+    fn is_slow(&self) -> bool {
+        self.0.borrow().slow
     }
 }
 
@@ -49,8 +55,14 @@ pub struct Cluster {
     requests: RequestId,
     /// For nodes started from now on.
     pub relays: bool,
+    pub cache_bytes: Option<usize>,
     pub cut_off: BTreeSet<NodeId>,
     pub cut_from_gateway: BTreeSet<NodeId>,
+    /// Senders and receivers between which packets are lost, in that direction alone; and the packets so lost.
+    pub cut_links: BTreeSet<(NodeId, NodeId)>,
+    pub lost: Vec<(NodeId, NodeId, Vec<u8>)>,
+    /// Nodes whose checkpoints never finish.
+    pub hung_stores: BTreeSet<NodeId>,
     /// Every packet ever delivered.
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and the body of those that get no answer.
@@ -77,6 +89,7 @@ impl Cluster {
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning = Tuning { relay_from_shards: if self.relays { 1 } else { 2 }, max_requests: 20, ..tuning };
+        let tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
         let config = Config {
             node,
@@ -181,7 +194,9 @@ impl Cluster {
             if let Some((from, to, mut packet)) = self.network.pop_front() {
                 self.tamper.iter_mut().for_each(|tamper| tamper(&mut packet));
                 let link_is_cut = self.cut_from_gateway.contains(&from.min(to)) && from.max(to) == GATE;
-                if !self.cut_off.contains(&from) && !self.cut_off.contains(&to) && !link_is_cut {
+                if self.cut_links.contains(&(from, to)) {
+                    self.lost.push((from, to, packet));
+                } else if !self.cut_off.contains(&from) && !self.cut_off.contains(&to) && !link_is_cut {
                     self.input(to, Input::Packet { from, bytes: &packet });
                     self.history.push((from, to, packet));
                 }
@@ -215,6 +230,7 @@ impl Cluster {
                     self.anchors.insert(node, anchor);
                     self.input(node, Input::Synced(anchor.position));
                 }
+                Effect::Checkpoint(_) if self.hung_stores.contains(&node) => {}
                 Effect::Checkpoint(checkpoint) => {
                     let mut data = disk.borrow_mut();
                     data.store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
@@ -229,7 +245,7 @@ impl Cluster {
                     let answered = self.stuck.is_none_or(|stuck| stuck.as_bytes() != &call.body[..]);
                     self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
                 }
-                Effect::Fetch { .. } => unreachable!("this store is never slow"),
+                Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(_) | Effect::Trace(_) => {}
             }
         }

@@ -1,10 +1,14 @@
 //! Awkward schedules, scripted. The simulator looks for the ones that nobody thought of.
 
+mod backpressure;
 mod clocks;
 mod cluster;
 mod damage;
+mod gateway;
 mod program;
+mod quorums;
 mod refound;
+mod routes;
 
 use becalm_node::SECOND;
 use cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};

@@ -1,0 +1,59 @@
+//! A disk that is slow, or has fallen behind, must neither hold up the node's thread nor fill its memory.
+
+use becalm_node::{MILLISECOND, SECOND};
+
+use crate::cluster::{Cluster, SETS};
+
+/// With 3 MiB, a node is overloaded at 1 MiB of changes that wait for a checkpoint, and ignores the network at 2 MiB.
+fn with_small_caches() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.cache_bytes = Some(3 << 20);
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster
+}
+
+fn add_100_kb(cluster: &mut Cluster, n: usize) -> String {
+    cluster.ask(&format!("add k{n} {}", "x".repeat(100_000)))
+}
+
+#[test]
+fn writes_are_refused_while_a_majority_cannot_finish_a_checkpoint() {
+    let mut cluster = with_small_caches();
+    cluster.hung_stores.extend(&SETS[1..]);
+    let answers: Vec<_> = (0..20).map(|n| add_100_kb(&mut cluster, n)).collect();
+    assert!(answers[..10].iter().all(|it| it == "Done") && answers[13..].iter().all(|it| it == "503"), "{answers:?}");
+    assert_eq!(cluster.ask("read k19"), "open ", "reads go on, and what was refused was not stored");
+}
+
+#[test]
+fn one_replica_that_cannot_finish_a_checkpoint_stops_no_write_and_stays_within_its_memory() {
+    let mut cluster = with_small_caches();
+    cluster.hung_stores.insert(SETS[0]);
+    (0..60).for_each(|n| assert_eq!(add_100_kb(&mut cluster, n), "Done"));
+    cluster.wait(3 * SECOND);
+    assert!(cluster.figure(SETS[0], "cache_bytes") < 3 << 20);
+}
+
+#[test]
+fn a_slow_store_is_read_off_the_nodes_thread_unless_the_key_is_cached() {
+    let mut cluster = Cluster::new();
+    let mut data = cluster.data(SETS[0]);
+    data.slow = true;
+    cluster.restart_with(SETS[0], data);
+    cluster.settle();
+    cluster.kill(SETS[1]);
+    for request in ["add k a", "add k b"] {
+        assert_eq!(cluster.ask(request), "Done");
+        assert_eq!(cluster.figure(SETS[0], "fetches"), 1);
+    }
+}
+
+#[test]
+fn a_write_on_an_idle_node_is_one_batch_of_its_log() {
+    let mut cluster = Cluster::new();
+    let before = cluster.figure(SETS[0], "log_batches");
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(MILLISECOND);
+    assert_eq!(cluster.figure(SETS[0], "log_batches"), before + 1);
+}

@@ -1,0 +1,93 @@
+//! What a caller makes of replies that differ. Packets here take no time, so a request that needed a resend is one
+//! whose first round went wrong, even if its answer came out right.
+
+use becalm_node::{MILLISECOND, NodeId};
+
+use crate::cluster::{Cluster, Data, GATE, SETS};
+
+const ROTATIONS: [[NodeId; 3]; 3] = [SETS, [SETS[1], SETS[2], SETS[0]], [SETS[2], SETS[0], SETS[1]]];
+
+/// Keeps anti-entropy from doing what the caller should.
+fn separate_the_replicas(cluster: &mut Cluster) {
+    cluster.cut_links.extend(SETS.into_iter().flat_map(|from| SETS.map(|to| (from, to))));
+}
+
+fn add_without(cluster: &mut Cluster, absent: NodeId, request: &str) {
+    cluster.cut_off.insert(absent);
+    assert_eq!(cluster.ask(request), "Done");
+    cluster.wait(MILLISECOND);
+    cluster.cut_off.clear();
+}
+
+fn lose_the_disk(cluster: &mut Cluster, node: NodeId) {
+    let life = cluster.anchors[&node].life;
+    cluster.restart_with(node, Data::default());
+    cluster.wait(300 * MILLISECOND);
+    assert!(cluster.status(node).ready && cluster.anchors[&node].life > life, "it has caught up, in a new life");
+}
+
+#[test]
+fn a_read_writes_back_only_when_the_replies_differ() {
+    let mut cluster = Cluster::new();
+    separate_the_replicas(&mut cluster);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    (0..3).for_each(|_| assert_eq!(cluster.ask("read k"), "open a"));
+    assert_eq!(cluster.figure(GATE, "write_backs"), 0);
+
+    add_without(&mut cluster, SETS[2], "add k b");
+    cluster.kill(SETS[0]);
+    (0..3).for_each(|_| assert_eq!(cluster.ask("read k"), "open ab"));
+    assert_eq!(cluster.figure(GATE, "write_backs"), 1);
+    assert_eq!(cluster.status(SETS[2]).digest, cluster.status(SETS[1]).digest);
+}
+
+#[test]
+fn a_fact_that_one_replica_had_room_for_is_pushed_past_the_limit_of_the_others() {
+    let mut cluster = Cluster::new();
+    separate_the_replicas(&mut cluster);
+    assert_eq!([cluster.ask("add k a"), cluster.ask("add k b")], ["Done", "Done"]);
+    add_without(&mut cluster, SETS[2], "add k c");
+    assert_eq!(cluster.ask("add k d"), "Done");
+    assert_eq!(cluster.figure(GATE, "resends"), 0);
+    cluster.kill(SETS[2]);
+    assert_eq!(cluster.ask("read k"), "open abcd");
+}
+
+#[test]
+fn an_acknowledgement_stops_counting_when_its_replica_loses_its_disk() {
+    for [loser, second, third] in ROTATIONS {
+        let mut cluster = Cluster::new();
+        cluster.ask("add j a");
+        cluster.cut_from_gateway.extend([second, third]);
+        let add = cluster.send("add k a");
+        cluster.wait(MILLISECOND);
+        cluster.cut_from_gateway.insert(loser);
+        lose_the_disk(&mut cluster, loser);
+        cluster.cut_from_gateway.remove(&second);
+        assert_eq!(cluster.answer(add), "504", "only one copy has been acknowledged and still exists");
+    }
+}
+
+#[test]
+fn a_late_acknowledgement_from_a_disk_that_has_been_lost_does_not_count() {
+    for [loser, second, third] in ROTATIONS {
+        let mut cluster = Cluster::new();
+        cluster.ask("add j a");
+        cluster.wait(MILLISECOND);
+        cluster.cut_links.insert((loser, GATE));
+        cluster.cut_from_gateway.extend([second, third]);
+        let add = cluster.send("add k a");
+        cluster.wait(MILLISECOND);
+        let late = std::mem::take(&mut cluster.lost);
+        assert_eq!(late.len(), 1);
+
+        cluster.cut_links = [(GATE, loser)].into();
+        lose_the_disk(&mut cluster, loser);
+        cluster.cut_from_gateway.remove(&second);
+        let merges = cluster.figure(second, "merges");
+        cluster.wait(500 * MILLISECOND);
+        assert_eq!(cluster.figure(second, "merges"), merges + 1, "one live replica has acknowledged it");
+        cluster.deliver_again(late);
+        assert_eq!(cluster.answer(add), "504");
+    }
+}
