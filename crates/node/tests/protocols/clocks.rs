@@ -69,3 +69,115 @@ fn a_replica_that_missed_the_start_outvotes_a_clock_that_was_set_back_during_an_
         [FLOWS[0], FLOWS[2]].into_iter().for_each(|node| cluster.start(node));
     });
 }
+
+#[test]
+fn a_leader_whose_clock_jumps_ahead_cuts_no_call_short() {
+    check(&[], |_| {}, |cluster| _ = cluster.fast.insert(FLOWS[0], HOURS));
+}
+
+#[test]
+fn a_jump_that_is_mended_strands_no_call_even_after_every_node_restarts() {
+    let jump_and_mend = |cluster: &mut Cluster| {
+        cluster.fast.insert(FLOWS[0], HOURS);
+        cluster.wait(5 * SECOND);
+        cluster.fast.clear();
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+    };
+    check(&[], |_| {}, jump_and_mend);
+}
+
+#[test]
+fn two_clocks_that_disagree_hold_retries_back_only_until_the_third_returns() {
+    let disagree = |cluster: &mut Cluster| {
+        cluster.kill(FLOWS[2]);
+        cluster.fast.insert(FLOWS[1], HOURS);
+        cluster.wait(3 * SECOND);
+        let calls = cluster.calls.len();
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.calls.len(), calls, "either clock could be the right one");
+        cluster.start(FLOWS[2]);
+    };
+    check(&[], |_| {}, disagree);
+}
+
+#[test]
+fn a_replica_that_missed_the_start_is_not_misled_by_a_clock_that_was_behind() {
+    let lose_one = |cluster: &mut Cluster| {
+        cluster.fast.extend([(FLOWS[1], HOURS), (FLOWS[2], HOURS)]);
+        cluster.wait(SECOND);
+        cluster.kill(FLOWS[2]);
+        cluster.wait(3 * SECOND);
+    };
+    check(&[], lose_one, |cluster| {
+        cluster.fast.insert(FLOWS[0], HOURS);
+        cluster.start(FLOWS[2]);
+    });
+}
+
+/// Its machine is frozen for three times `retry for`, and its clock goes on from where it stopped.
+#[test]
+fn a_leader_whose_clock_stood_still_does_not_call_again() {
+    for lead_in in [3, 7, 12, 20, 30, 40, 50, 60].map(|tenths| tenths * SECOND / 10) {
+        let mut cluster = stocked(1);
+        let old = cluster.leader(FLOWS);
+        cluster.fast.extend(FLOWS.map(|node| (node, HOURS)));
+        cluster.wait(2 * SECOND);
+        cluster.stuck = Some("k");
+        let began = cluster.now;
+        cluster.send("buy k 1");
+        cluster.wait(lead_in);
+        let fell_asleep = cluster.now;
+        cluster.pause(old, |cluster| {
+            cluster.stuck = None;
+            cluster.wait(5 * SECOND);
+            assert_eq!(cluster.ask("buy k 1"), "sealed ", "the new leader has charged");
+            (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+            *cluster.fast.get_mut(&old).unwrap() -= cluster.now - fell_asleep;
+        });
+        // Its connections to its peers take a while to come back, but the service is in reach.
+        cluster.cut_off.insert(old);
+        cluster.wait(SECOND / 2);
+        cluster.cut_off.clear();
+        cluster.wait(5 * SECOND);
+        assert!(cluster.last_call - began < RETRY_FOR, "called after {} µs", cluster.last_call - began);
+    }
+}
+
+/// Lets time pass while a clock runs for only `percent` of it.
+fn run_slow(cluster: &mut Cluster, node: NodeId, percent: Time, span: Time, each: impl Fn(&mut Cluster)) {
+    let (step, end) = (SECOND / 10, cluster.now + span);
+    while cluster.now < end {
+        each(cluster);
+        cluster.wait(step * percent / 100);
+        cluster.pause(node, |cluster| cluster.now += step - step * percent / 100);
+        *cluster.fast.get_mut(&node).unwrap() -= step - step * percent / 100;
+    }
+}
+
+fn with_a_stuck_call() -> Cluster {
+    let mut cluster = stocked(1);
+    cluster.fast.insert(FLOWS[0], HOURS);
+    cluster.wait(2 * SECOND);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster
+}
+
+#[test]
+fn a_leader_whose_clock_runs_at_half_speed_stops_in_time() {
+    let mut cluster = with_a_stuck_call();
+    let began = cluster.now;
+    run_slow(&mut cluster, FLOWS[0], 50, 3 * RETRY_FOR, |_| {});
+    assert_eq!(cluster.leader(FLOWS), FLOWS[0]);
+    let retried = cluster.last_call - began;
+    assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR).contains(&retried), "retried for {retried} µs");
+}
+
+/// Its entries keep its followers from standing for election, although it sends next to no heartbeats.
+#[test]
+fn a_busy_leader_whose_clock_has_all_but_stopped_gives_way() {
+    let mut cluster = with_a_stuck_call();
+    run_slow(&mut cluster, FLOWS[0], 1, 10 * SECOND, |cluster| _ = cluster.send(&format!("pay j {}", cluster.now)));
+    assert!(cluster.status(FLOWS[0]).clock_is_slow);
+    assert_ne!(cluster.leader(FLOWS), FLOWS[0]);
+}

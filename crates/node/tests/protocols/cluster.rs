@@ -56,6 +56,11 @@ pub struct Cluster {
     /// For nodes started from now on.
     pub relays: bool,
     pub cache_bytes: Option<usize>,
+    pub tune: Option<fn(&mut Tuning)>,
+    /// What the nodes of `FLOWS` run, if it is not the usual program.
+    pub edited: Option<&'static Program>,
+    /// How long a start takes, between the node's first look at the clock and its first turn.
+    pub start_takes: Time,
     pub cut_off: BTreeSet<NodeId>,
     pub cut_from_gateway: BTreeSet<NodeId>,
     /// Senders and receivers between which packets are lost, in that direction alone; and the packets so lost.
@@ -65,7 +70,7 @@ pub struct Cluster {
     pub hung_stores: BTreeSet<NodeId>,
     /// Every packet ever delivered.
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
-    /// The idempotency key of each call, and the body of those that get no answer.
+    /// The idempotency key of each call, and how the bodies of those that get no answer begin.
     pub calls: Vec<String>,
     pub last_call: Time,
     /// How long each request is said to have waited at the gateway's door.
@@ -77,7 +82,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Cluster {
-        let mut cluster = Cluster { now: 1_000_000 * SECOND, ..Cluster::default() };
+        Cluster::tuned(|_| {})
+    }
+
+    pub fn tuned(tune: fn(&mut Tuning)) -> Cluster {
+        let mut cluster = Cluster { now: 1_000_000 * SECOND, tune: Some(tune), ..Cluster::default() };
         (0..=GATE).for_each(|node| cluster.start(node));
         cluster.settle();
         cluster
@@ -89,7 +98,8 @@ impl Cluster {
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning = Tuning { relay_from_shards: if self.relays { 1 } else { 2 }, max_requests: 20, ..tuning };
-        let tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
+        let mut tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
+        self.tune.iter().for_each(|tune| tune(&mut tuning));
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
         let config = Config {
             node,
@@ -105,8 +115,8 @@ impl Cluster {
         let Data { checkpoint, log, .. } = disk.0.borrow().clone();
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
         let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor };
-        let started = match ROLES.get(node as usize / 3) {
-            Some(program) => Node::start(self.clock(node), program, config, Some(found)),
+        let started = match self.edited.filter(|_| FLOWS.contains(&node)).or(ROLES.get(node as usize / 3)) {
+            Some(program) => Node::start(self.clock(node) - self.start_takes, program, config, Some(found)),
             None => Node::start(self.clock(node), &GATEWAY, config, None),
         };
         self.nodes.insert(node, started);
@@ -127,12 +137,23 @@ impl Cluster {
         self.nodes.insert(node, paused);
     }
 
+    /// Takes the node out with its memory, as a snapshot of its machine would, and puts another in its place.
+    pub fn swap(&mut self, node: NodeId, other: Option<Node>) -> Option<Node> {
+        let before = self.nodes.remove(&node);
+        self.nodes.extend(other.map(|other| (node, other)));
+        before
+    }
+
+    pub fn put_data(&mut self, node: NodeId, data: Data) {
+        *self.disks[&node].0.borrow_mut() = data;
+    }
+
     pub fn data(&self, node: NodeId) -> Data {
         self.disks[&node].0.borrow().clone()
     }
 
     pub fn restart_with(&mut self, node: NodeId, data: Data) {
-        *self.disks[&node].0.borrow_mut() = data;
+        self.put_data(node, data);
         self.start(node);
     }
 
@@ -144,6 +165,17 @@ impl Cluster {
     pub fn figure(&self, node: NodeId, name: &str) -> u64 {
         let status = self.status(node);
         status.counters.into_iter().chain(status.gauges).find(|figure| figure.0 == name).unwrap().1
+    }
+
+    /// All of a leader's workflows.
+    pub fn workflows(&mut self, node: NodeId) -> Vec<WorkflowSummary> {
+        let (now, mut all, mut next) = (self.clock(node), Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page = self.nodes.get_mut(&node).unwrap().workflows(now, from, 7).unwrap();
+            all.extend(page.workflows);
+            next = page.next;
+        }
+        all
     }
 
     pub fn leader(&self, shard: [NodeId; 3]) -> NodeId {
@@ -187,7 +219,7 @@ impl Cluster {
         });
     }
 
-    fn run_until(&mut self, done: impl Fn(&Cluster) -> bool) {
+    pub fn run_until(&mut self, done: impl Fn(&Cluster) -> bool) {
         let limit = self.now + 200 * SECOND;
         while !done(self) {
             assert!(self.now < limit, "stuck: {:?}", self.nodes.keys().map(|&n| self.status(n)).collect::<Vec<_>>());
@@ -242,7 +274,7 @@ impl Cluster {
                 Effect::Call { id, idempotency_key, call } => {
                     self.calls.push(idempotency_key);
                     self.last_call = self.now;
-                    let answered = self.stuck.is_none_or(|stuck| stuck.as_bytes() != &call.body[..]);
+                    let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
                 }
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),

@@ -4,11 +4,16 @@ mod backpressure;
 mod clocks;
 mod cluster;
 mod damage;
+mod edits;
 mod gateway;
 mod program;
 mod quorums;
 mod refound;
+mod rollback;
 mod routes;
+mod shelf;
+mod snapshots;
+mod volumes;
 
 use becalm_node::SECOND;
 use cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};

@@ -29,7 +29,15 @@ thread_local! {
 }
 
 pub static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route }, earlier: &[] };
-pub static ROLES: [Program; 3] = [role(0, &[]), role(1, &[(0, buy)]), role(2, &[])];
+pub static ROLES: [Program; 3] = [role(0, &[]), role(1, &[(0, buy::<1>), (10, ship), (20, pay)]), role(2, &[])];
+
+/// An edit that takes two units and not one; by itself, and with the usual program kept beside it.
+pub static GREEDY: Program =
+    Program { schema: &Schema { version: 2, ..SCHEMA }, ..role(1, &[(0, buy::<2>), (10, ship), (20, pay)]) };
+pub static GREEDY_WITH_EARLIER: Program = Program { earlier: &[&ROLES[1]], ..GREEDY };
+/// An edit that answers at once.
+pub static HASTY: Program =
+    Program { part: role(1, &[(0, |_, _| Box::pin(async { show(Outcome::Done) }))]).part, ..GREEDY };
 
 const fn role(role: RoleId, workflows: &'static [(StepId, WorkflowFn)]) -> Program {
     Program { schema: &SCHEMA, part: Part::Role { role, workflows, folds: &[], rules: &[] }, earlier: &[] }
@@ -45,19 +53,20 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         "count" => Op::Peek { table: UNITS, keys: vec![key], may_give_up: false },
         _ => Op::Once { role: 1, key: key.clone(), identity: word.into(), event: key },
     };
+    let step = [("ship", 10), ("pay", 20)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
     let durable = matches!(op, Op::Once { .. });
-    Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(0, op).await) }) })
+    Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
 }
 
-/// Seals the set, takes a unit of the counter `u`, and calls out.
-fn buy(cx: Cx, event: &[u8]) -> Flow {
+/// Seals the set, takes units of the counter `u`, and calls out.
+fn buy<const UNITS_TAKEN: u64>(cx: Cx, event: &[u8]) -> Flow {
     let key = Bytes::from(event);
     Box::pin(async move {
         let cut = cx.perform(1, Op::Seal { table: SETS, key: key.clone() }).await;
         if !matches!(cut, Outcome::Cut(_)) {
             return show(cut);
         }
-        let taken = cx.perform(2, Op::Take { table: UNITS, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        let taken = cx.perform(2, Op::Take { table: UNITS, amounts: vec![(b"u"[..].into(), UNITS_TAKEN)] }).await;
         if taken != Outcome::Done {
             return show(taken);
         }
@@ -69,6 +78,25 @@ fn buy(cx: Cx, event: &[u8]) -> Flow {
         cx.perform(4, Op::Settle { holds }).await;
         show(cut)
     })
+}
+
+/// Waits until the set has something.
+fn ship(cx: Cx, event: &[u8]) -> Flow {
+    let read = Op::Read { table: SETS, keys: vec![event.into()], may_give_up: false };
+    Box::pin(async move {
+        loop {
+            match cx.perform(11, read.clone()).await {
+                Outcome::Facts(facts) if facts[0].is_empty() => cx.perform(11, Op::Again).await,
+                outcome => return show(outcome),
+            };
+        }
+    })
+}
+
+/// Puts something in the set.
+fn pay(cx: Cx, event: &[u8]) -> Flow {
+    let merge = Op::Merge { table: SETS, writes: vec![(event.into(), Facts::one(b"paid", b""))] };
+    Box::pin(async move { show(cx.perform(21, merge).await) })
 }
 
 fn show(outcome: Outcome) -> Reply {

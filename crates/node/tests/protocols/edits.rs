@@ -1,0 +1,111 @@
+//! A workflow finishes as it was admitted, or waits for the program that can finish it. It never takes another path.
+
+use becalm_node::{Input, Program, SECOND, WaitsFor};
+
+use crate::cluster::{Cluster, FLOWS, UNITS};
+use crate::program::{GREEDY, GREEDY_WITH_EARLIER, HASTY};
+use crate::stocked;
+
+pub fn run(cluster: &mut Cluster, program: Option<&'static Program>) {
+    cluster.edited = program;
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(3 * SECOND);
+}
+
+fn at_its_call() -> Cluster {
+    let mut cluster = stocked(5);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.stuck = None;
+    cluster
+}
+
+/// The counter has the take, and its answer is lost.
+fn at_its_take() -> Cluster {
+    let mut cluster = stocked(5);
+    cluster.cut_links.extend(UNITS.into_iter().flat_map(|from| FLOWS.map(|to| (from, to))));
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.cut_links.clear();
+    cluster
+}
+
+#[test]
+fn the_version_that_admitted_a_workflow_finishes_it() {
+    for mut cluster in [at_its_call(), at_its_take()] {
+        run(&mut cluster, Some(&GREEDY_WITH_EARLIER));
+        assert_eq!([cluster.ask("buy k 1"), cluster.ask("count u")], ["sealed ", "Units([4])"]);
+        assert_eq!([cluster.ask("buy j 1"), cluster.ask("count u")], ["sealed ", "Units([2])"]);
+    }
+}
+
+#[test]
+fn without_that_version_it_is_parked_with_its_holds_until_it_is_back() {
+    for edit in [&GREEDY, &HASTY] {
+        for mut cluster in [at_its_call(), at_its_take()] {
+            let calls = cluster.calls.len();
+            run(&mut cluster, Some(edit));
+            assert_eq!([cluster.ask("buy k 1"), cluster.ask("count u")], ["504", "Units([4])"]);
+            cluster.wait(60 * SECOND);
+            assert_eq!((cluster.status(cluster.leader(FLOWS)).parked.len(), cluster.calls.len()), (1, calls));
+
+            run(&mut cluster, None);
+            assert_eq!([cluster.ask("buy k 1"), cluster.ask("count u")], ["sealed ", "Units([4])"]);
+            assert_eq!(cluster.status(cluster.leader(FLOWS)).parked, []);
+        }
+    }
+}
+
+#[test]
+fn a_parked_workflow_keeps_its_key_locked() {
+    let mut cluster = at_its_call();
+    run(&mut cluster, Some(&GREEDY));
+    assert_eq!(cluster.ask("buy k 2"), "Busy");
+}
+
+#[test]
+fn a_commit_that_has_begun_is_finished_everywhere_by_any_program() {
+    let mut cluster = at_its_call();
+    cluster.cut_off.extend(UNITS);
+    cluster.run_until(|cluster| cluster.figure(FLOWS[0], "jobs") > 0);
+    cluster.wait(SECOND / 2);
+    run(&mut cluster, Some(&GREEDY));
+    cluster.cut_off.clear();
+    cluster.wait(5 * SECOND);
+    assert_eq!([cluster.ask("read k"), cluster.ask("count u")], ["sealed ", "Units([4])"]);
+    ["buy i 1", "buy j 1", "deliver u more"].into_iter().for_each(|request| _ = cluster.ask(request));
+    assert_eq!(cluster.ask("buy l 1"), r#"Short(["u"])"#, "the unit is sold, and not just held");
+}
+
+#[test]
+fn a_workflow_that_has_answered_only_pays_its_debts() {
+    let mut cluster = at_its_call();
+    cluster.cut_off.extend(UNITS);
+    assert_eq!(cluster.ask("buy k 1"), "sealed ");
+    run(&mut cluster, Some(&GREEDY));
+    cluster.cut_off.clear();
+    cluster.settle();
+    assert_eq!([cluster.ask("buy k 1"), cluster.ask("count u")], ["sealed ", "Units([4])"]);
+}
+
+#[test]
+fn an_operator_cancels_a_parked_workflow_unless_it_has_called() {
+    for (mut cluster, after) in
+        [(at_its_take(), ["409", "Units([5])", "Done"]), (at_its_call(), ["504", "Units([4])", "504"])]
+    {
+        run(&mut cluster, Some(&GREEDY));
+        let leader = cluster.leader(FLOWS);
+        let parked = cluster.workflows(leader).remove(0);
+        assert_eq!((parked.waits_for, parked.holds, parked.version), (WaitsFor::Program, 2, 1));
+        assert_eq!(parked.may_be_cancelled, after[0] == "409");
+        cluster.input(leader, Input::Cancel { workflow: parked.workflow });
+        // A new leader finishes the cancellation.
+        cluster.cut_off.extend(UNITS);
+        cluster.wait(SECOND / 2);
+        run(&mut cluster, Some(&GREEDY));
+        cluster.cut_off.clear();
+        cluster.wait(3 * SECOND);
+        assert_eq!(["buy k 1", "count u", "add k a"].map(|request| cluster.ask(request)), after);
+    }
+}

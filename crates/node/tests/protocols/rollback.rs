@@ -1,0 +1,73 @@
+//! A whole machine goes back to a snapshot, anchor and all. Anyone who remembers more of it exposes that.
+
+use becalm_node::{MILLISECOND, SECOND};
+
+use crate::cluster::{Cluster, GATE, SETS};
+
+/// The first replica forgets an add that the third never had. Only the gateway and the second know better.
+fn roll_back(before_it_starts: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::new();
+    let (data, anchor) = (cluster.data(SETS[0]), cluster.anchors[&SETS[0]]);
+    cluster.kill(SETS[2]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(SECOND);
+    cluster.kill(SETS[0]);
+    before_it_starts(&mut cluster);
+    cluster.anchors.insert(SETS[0], anchor);
+    cluster.restart_with(SETS[0], data);
+    cluster.start(SETS[2]);
+    cluster
+}
+
+#[test]
+fn a_long_start_does_not_use_up_the_wait_for_a_peer_that_knows_better() {
+    let mut cluster = roll_back(|cluster| {
+        cluster.start_takes = 5 * SECOND;
+        cluster.start(GATE);
+        cluster.cut_from_gateway.insert(SETS[1]);
+        // Its connections take a moment.
+        cluster.cut_links.extend([(SETS[1], SETS[0]), (SETS[1], SETS[2])]);
+    });
+    let read = cluster.send("read k");
+    cluster.wait(150 * MILLISECOND);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(read), "open a");
+}
+
+#[test]
+fn the_gateway_that_was_acknowledged_is_witness_enough() {
+    let mut cluster = roll_back(|cluster| cluster.kill(SETS[1]));
+    cluster.wait(SECOND);
+    assert_eq!(cluster.ask("read k"), "503");
+    cluster.start(SETS[1]);
+    cluster.settle();
+    assert_eq!(cluster.ask("read k"), "open a");
+}
+
+#[test]
+fn a_witness_keeps_its_evidence_while_the_replica_writes_past_it() {
+    let mut cluster = roll_back(|cluster| {
+        cluster.start(GATE);
+        cluster.cut_from_gateway.insert(SETS[1]);
+        cluster.cut_links.insert((SETS[1], SETS[0]));
+    });
+    let life = cluster.anchors[&SETS[0]].life;
+    (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
+    cluster.wait(SECOND);
+    cluster.cut_links.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.anchors[&SETS[0]].life > life);
+}
+
+/// The same history is run twice, and the node of the run that stopped early is put into the other.
+#[test]
+fn a_snapshot_that_includes_memory_is_exposed_too() {
+    let (mut earlier, mut cluster) = (Cluster::new(), Cluster::new());
+    cluster.cut_off.insert(SETS[2]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(SECOND);
+    cluster.swap(SETS[0], earlier.swap(SETS[0], None));
+    cluster.put_data(SETS[0], earlier.data(SETS[0]));
+    cluster.cut_off = [SETS[1]].into();
+    assert_eq!(cluster.ask("read k"), "503");
+}

@@ -1,0 +1,114 @@
+//! Workflows that wait leave memory, keep nobody out, and lose nothing by it.
+
+use becalm_node::{Input, MILLISECOND, SECOND, WaitsFor};
+
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::edits::run;
+use crate::stocked;
+
+/// With room for eight workflows in memory.
+fn cramped(units: usize) -> Cluster {
+    let mut cluster = stocked(units);
+    cluster.tune = Some(|tuning| (tuning.max_workflows, tuning.max_requests) = (8, 1000));
+    cluster.start(GATE);
+    run(&mut cluster, None);
+    cluster
+}
+
+/// Leaves them waiting, with their clients gone.
+fn begin(cluster: &mut Cluster, requests: impl Iterator<Item = String>) {
+    for request in requests {
+        cluster.send(&request);
+        cluster.wait(50 * MILLISECOND);
+    }
+    cluster.wait(50 * SECOND);
+}
+
+fn shelved(cluster: &Cluster) -> u64 {
+    cluster.figure(FLOWS[2], "workflows_shelved")
+}
+
+#[test]
+fn what_would_wake_the_waiting_is_admitted() {
+    let mut cluster = cramped(0);
+    begin(&mut cluster, (0..40).map(|n| format!("ship k{n}")));
+    assert_eq!(shelved(&cluster), 40);
+    assert!(!cluster.status(cluster.leader(FLOWS)).full);
+    (0..40).step_by(2).for_each(|n| assert_eq!(cluster.ask(&format!("pay k{n}")), "Done"));
+    cluster.wait(3 * SECOND);
+    assert_eq!(shelved(&cluster), 20, "they go on without being asked");
+    assert_eq!([cluster.ask("ship k0"), cluster.ask("ship k1")], ["open paid", "504"]);
+    (1..40).step_by(2).for_each(|n| assert_eq!(cluster.ask(&format!("pay k{n}")), "Done"));
+    cluster.settle();
+}
+
+#[test]
+fn a_client_that_asks_again_brings_its_workflow_back() {
+    let mut cluster = cramped(0);
+    begin(&mut cluster, ["ship k".to_owned()].into_iter());
+    let ship = cluster.send("ship k");
+    cluster.wait(SECOND);
+    cluster.ask("pay k");
+    assert_eq!((cluster.answer(ship), cluster.figure(FLOWS[0], "workflows")), ("open paid".to_owned(), 2));
+}
+
+#[test]
+fn stuck_calls_keep_their_holds_through_restarts_and_each_takes_effect_once() {
+    let mut cluster = cramped(50);
+    cluster.stuck = Some("stuck");
+    begin(&mut cluster, (0..40).map(|n| format!("buy stuck{n} 1")));
+    assert_eq!((shelved(&cluster), cluster.figure(UNITS[1], "markers")), (40, 0));
+    [FLOWS, UNITS].concat().into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(15 * SECOND);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).stuck_calls.len(), 40);
+    assert_eq!(["buy stuck7 2", "buy k 1", "count u"].map(|it| cluster.ask(it)), ["Busy", "sealed ", "Units([9])"]);
+
+    cluster.stuck = None;
+    cluster.settle();
+    let history = cluster.history.clone();
+    cluster.deliver_again(history);
+    assert_eq!(
+        ["buy stuck7 1", "buy stuck7 3", "count u"].map(|it| cluster.ask(it)),
+        ["sealed ", "Sealed", "Units([9])"]
+    );
+    cluster.calls.sort();
+    cluster.calls.dedup();
+    assert_eq!((cluster.calls.len(), cluster.status(cluster.leader(FLOWS)).stuck_calls.len()), (41, 0));
+    assert_eq!(cluster.ask("deliver u last"), "Done");
+    (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("buy j{n} 1")), "sealed ", "no unit is still held"));
+}
+
+#[test]
+fn an_operator_lists_them_and_cancels_those_that_have_not_called() {
+    let mut cluster = cramped(1);
+    cluster.stuck = Some("stuck");
+    begin(&mut cluster, (0..10).map(|n| format!("ship k{n}")).chain(["buy stuck 1".to_owned()]));
+    cluster.send("ship new");
+    cluster.wait(MILLISECOND);
+    let leader = cluster.leader(FLOWS);
+    let listed = cluster.workflows(leader);
+    let count =
+        |waits_for, shelved| listed.iter().filter(|it| (it.waits_for, it.shelved) == (waits_for, shelved)).count();
+    assert_eq!([count(WaitsFor::Data, true), count(WaitsFor::Call, true), count(WaitsFor::Data, false)], [10, 1, 1]);
+
+    listed.iter().for_each(|it| cluster.input(leader, Input::Cancel { workflow: it.workflow }));
+    cluster.wait(SECOND);
+    assert_eq!(["ship k3", "ship new", "buy stuck 1"].map(|it| cluster.ask(it)), ["409", "409", "504"]);
+    let [left] = &cluster.workflows(leader)[..] else { panic!("one is left") };
+    cluster.settle_by_hand(leader, left.workflow);
+    assert_eq!(cluster.ask("buy stuck 1"), "sealed ");
+}
+
+#[test]
+fn a_shard_that_is_full_of_work_says_so_and_refuses_more() {
+    let mut cluster = cramped(0);
+    cluster.ask("pay early");
+    cluster.cut_off.extend(SETS);
+    (0..8).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
+    cluster.wait(SECOND);
+    assert!(cluster.status(cluster.leader(FLOWS)).full);
+    assert_eq!(cluster.ask("pay early"), "Done", "with this answer the gateway hears of it");
+    assert_eq!(cluster.ask("pay j"), "503");
+    cluster.cut_off.clear();
+    cluster.settle();
+}
