@@ -153,13 +153,15 @@ impl Life {
     }
 
     /// For a node that awaits its data: the life to begin, if a majority has its own data, or the last has been ended.
-    pub fn stop_waiting(&mut self, env: &mut Env, slot: usize, header: &Header) -> Option<u64> {
+    pub fn stop_waiting(&mut self, env: &mut Env, slot: usize, header: &Header, beat: &Beat) -> Option<u64> {
         let Standing::AwaitingData { anchored, next } = self.standing else { return None };
-        let lost_data = header.lost_data || header.next_life.is_some();
-        self.seen[slot] = Seen { heard_at: env.now, lost_data, ..Seen::default() };
+        // A beat that does not know of this wait may be from before its sender lost its own data.
+        if beat.your_life == next {
+            self.seen[slot] = Seen { heard_at: env.now, lost_data: header.lost_data, ..Seen::default() };
+        }
         match header.lives[self.slot] {
             known if known == next => Some(next),
-            known if known > anchored && header.next_life.is_none() => Some(self.successor(env, known)),
+            known if known > anchored => Some(self.successor(env, known)),
             _ => Some(next).filter(|_| self.is_majority(self.peers_with_data(env.now)) || planted(Bug::NoWaitForData)),
         }
     }
@@ -174,6 +176,9 @@ impl Life {
 
     pub fn hear_of_wait(&mut self, now: Time, slot: usize, next_life: u64) {
         if next_life > self.identity.lives[slot] && slot_of(next_life) == slot {
+            if self.seen[slot].next_life != Some(next_life) {
+                self.beat_at = now;
+            }
             self.seen[slot] = Seen { heard_at: now, lost_data: true, next_life: Some(next_life), ..Seen::default() };
         }
     }
@@ -244,7 +249,7 @@ impl Life {
         self.beat_at = env.now + BEAT_EVERY;
         for &(slot, node) in &self.peers {
             let beat = Beat {
-                your_life: self.identity.lives[slot],
+                your_life: self.lives_after_loss()[slot],
                 had_group: self.identity.had_group,
                 has_group,
                 low_on_space: disk.is_low,

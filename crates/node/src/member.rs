@@ -114,13 +114,7 @@ impl Member {
     /// Whether to read the packet that bears this header.
     pub fn hear_header(&mut self, env: &mut Env, client: &mut Client, from: NodeId, header: &Header) -> bool {
         let peer = env.place_of(from).filter(|place| place.0 == self.life.shard).map(|place| place.1);
-        if self.life.awaits_data() {
-            if let Some(life) = peer.and_then(|slot| self.life.stop_waiting(env, slot, header)) {
-                self.begin_new_life(env, life);
-            }
-            return false;
-        }
-        if self.life.is_rolled_back(&self.disk, &header.sighting) {
+        if !self.life.awaits_data() && self.life.is_rolled_back(&self.disk, &header.sighting) {
             mark("a peer remembered a later position");
             self.end_life(env, client, 0);
         }
@@ -129,6 +123,9 @@ impl Member {
                 self.life.hear_of_wait(env.now, slot, next_life);
                 return false;
             }
+            if self.life.awaits_data() {
+                return true;
+            }
             if let Some(later) = self.life.learn(env, &mut self.disk, &header.lives) {
                 self.end_life(env, client, later);
             }
@@ -136,7 +133,7 @@ impl Member {
                 return false;
             }
         }
-        !self.disk.is_swamped()
+        !self.disk.is_swamped() && !self.life.awaits_data()
     }
 
     /// Readies the cache for messages that are about to be heard.
@@ -166,7 +163,11 @@ impl Member {
         let sender = env.place_of(node);
         let peer = sender.filter(|&(shard, slot)| shard == self.life.shard && slot != self.life.slot);
         if let (Message::Peer(PeerMessage::Beat(beat)), Some((_, slot))) = (&message, peer) {
-            self.life.hear_beat(env, slot, header, beat);
+            if !self.life.awaits_data() {
+                self.life.hear_beat(env, slot, header, beat);
+            } else if let Some(life) = self.life.stop_waiting(env, slot, header, beat) {
+                return self.begin_new_life(env, life);
+            }
         }
         if !self.life.is_trusted() {
             return;

@@ -261,7 +261,7 @@ pub type Entries = Vec<(Bytes, Bytes)>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Beat {
-    /// The receiver's life as the sender knows it.
+    /// The receiver's life as the sender knows it; or if it awaits its data, the one that it would begin.
     pub your_life: u64,
     /// Whether the sender has ever held the state of the shard's consensus group.
     pub had_group: bool,
