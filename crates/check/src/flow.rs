@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{
-    Arm, Clause, End, Expr, Flow, Key, Op, Outcome, PathPart, Request, Span, StateId, StateKind, Step, StepId, VarId,
+    Arm, Clause, Expr, Flow, Key, Op, Outcome, PathPart, Request, Span, StateId, StateKind, Step, StepId, VarId,
     entry_keys,
 };
 use becalm_syntax::Diagnostic;
@@ -272,22 +272,6 @@ impl<'a> Checker<'a> {
             Op::Read { .. } => path.stream.weaken(Determinism::LowerBound),
             Op::Seal { name, .. } | Op::Take { name, .. } => path.holds.push(HoldState::new(step, *name)),
             _ => {}
-        }
-    }
-
-    fn end(&mut self, end: &End, path: &Path) {
-        let (End::Reply { body, span, .. } | End::Error { detail: body, span, .. }) = end;
-        let trend = self.values.growth.shape(body).worst();
-        if trend.loss().is_some() {
-            self.misuse(trend, body.span, Need::Answer);
-        }
-        self.no_leaks(*span, path);
-        if let (End::Reply { .. }, Some(merge)) = (end, path.refused) {
-            let error = Diagnostic::new("a success reply before the data is durable", *span, "this says it was saved")
-                .also(merge, "on this path, this merge was turned away")
-                .explain("The client would stop retrying, and the data would be nowhere.")
-                .hint("answer with `error`, or merge the data somewhere else first");
-            self.errors.push(error);
         }
     }
 }

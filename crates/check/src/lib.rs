@@ -4,6 +4,7 @@
 //! gets a [`Shape`], which says how it would differ had the lattices behind it been read later. The rules compare
 //! these with what each step needs; `docs/language.md` has them as a table.
 
+mod answer;
 mod flow;
 mod growth;
 mod holds;

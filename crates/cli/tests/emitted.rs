@@ -66,6 +66,19 @@ borrow |> let tagged = tag(id) |> once tagged at Desk[who] ordered "first" |> re
     assert!(!changes("/lend", "/loans"));
 }
 
+#[test]
+fn openapi_tells_a_lower_bound_from_a_final_answer() {
+    let text = r#"role Poll by poll: Text, replicas 3
+        state voters at Poll: Set<Text> sealed with {}
+        request turnout(poll: Text) = GET "/polls/{poll}"
+        turnout |> read voters[poll] as all else sealed => reply count(all) |> reply so far count(all)"#;
+    let document = with_source("poll", text, becalm_emit::openapi);
+    let schema =
+        &document["paths"]["/polls/{poll}"]["get"]["responses"]["200"]["content"]["application/json"]["schema"];
+    let bounds: Vec<_> = schema["anyOf"].as_array().unwrap().iter().map(|it| it["x-lower-bound"] == true).collect();
+    assert_eq!(bounds, [true, false]);
+}
+
 /// `BECALM_PROGRAMS=5000` tries more.
 #[test]
 fn awkward_and_random_programs_compile_without_a_warning() {

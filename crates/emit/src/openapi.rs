@@ -9,6 +9,9 @@ use crate::Source;
 use crate::parts::parameters;
 use crate::walk::Rest;
 
+const LOWER_BOUND: &str = "A lower bound: what had arrived so far. Nothing in it is taken back, but later a collection \
+                           can have more items, a count or maximum can be higher, a minimum lower, and a flag true.";
+
 pub fn openapi(Source { name, program, .. }: Source) -> Value {
     let mut paths = json!({ "/healthz": { "get": { "responses": {
         "200": { "description": "The gateway can serve." },
@@ -80,7 +83,14 @@ fn responses(program: &Program, request: &Request) -> Value {
     let mut bodies: BTreeMap<u16, Vec<Value>> = BTreeMap::new();
     for line in Rest::of(&request.flow).lines() {
         match line.end {
-            End::Reply { status, body, .. } => add(bodies.entry(*status).or_default(), schemas.of(&body.ty.erased())),
+            End::Reply { status, so_far, body, .. } => {
+                let mut schema = schemas.of(&body.ty.erased());
+                if so_far.is_some() {
+                    schema["description"] = LOWER_BOUND.into();
+                    schema["x-lower-bound"] = true.into();
+                }
+                add(bodies.entry(*status).or_default(), schema);
+            }
             End::Error { status, code, .. } => add(codes.entry(*status).or_default(), code),
         }
     }

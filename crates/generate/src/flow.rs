@@ -242,16 +242,17 @@ impl Generator {
             return format!("error {status} \"{code}\" {}", self.expr(&TEXT, 1));
         }
         let mut shown: Vec<_> = self.fixed.iter().rev().take(3).map(|(name, _)| name.clone()).collect();
-        for (name, lattice) in self.growing.clone() {
-            shown.push(self.lower_bound(&name, &lattice));
-        }
+        let bounds: Vec<_> = self.growing.clone().iter().map(|(name, it)| self.lower_bound(name, it)).collect();
+        shown.extend(bounds.iter().cloned());
         let ty = self.common_type();
         shown.push(self.value(&ty));
         let status = self.dice.pick(&["", "", "", "201 "]);
+        let reply = |grows: bool| format!("reply {status}{}", if grows { "so far " } else { "" });
         if self.dice.percent(15) {
-            return format!("reply {status}({})", self.dice.pick(&shown));
+            let one = self.dice.pick(&shown);
+            return format!("{}({one})", reply(bounds.contains(&one)));
         }
         let fields: Vec<_> = self.field_names(shown.len()).into_iter().zip(shown).collect();
-        format!("reply {status}{}", self.record(&fields, |_, value| value.clone()))
+        reply(!bounds.is_empty()) + &self.record(&fields, |_, value| value.clone())
     }
 }

@@ -19,8 +19,9 @@ pub struct Flow {
 
 #[derive(Clone, Debug)]
 pub enum End {
-    /// `reply [STATUS] value`: JSON, with status 200 unless another 2xx is given.
-    Reply { status: u16, body: Expr, span: Span },
+    /// `reply [STATUS] [so far] value`: JSON, with status 200 unless another 2xx is given. `so far` declares that the
+    /// value is only a lower bound, and changes nothing in what is sent.
+    Reply { status: u16, so_far: Option<Span>, body: Expr, span: Span },
     /// `error STATUS "code" detail`: a problem document with `status`, `code` and `detail`.
     Error { status: u16, code: String, detail: Expr, span: Span },
 }

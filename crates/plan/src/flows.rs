@@ -6,7 +6,7 @@ use becalm_check::{Bound, Checked, Determinism, Duplication, Location, Order, St
 use becalm_ir::{self as ir, Key, Op, Outcome, Program, RoleId, Segment, Span, StateId, StateKind, Step, VarId};
 
 use crate::source::Source;
-use crate::{Coordination, Edge, Flow, GATEWAY, Mechanism, Plan, Race, Stream};
+use crate::{Coordination, Edge, Flow, GATEWAY, LowerBound, Mechanism, Plan, Race, Stream};
 
 pub fn plan(program: &Program, checked: &Checked, source: &Source) -> Plan {
     let mut planner = Planner { program, checked, source, holds: BTreeMap::new(), plan: Plan::default() };
@@ -75,6 +75,9 @@ impl Planner<'_> {
                 };
                 self.steps(&arm.flow, location, &[arms, &[name]].concat(), flow);
             }
+        }
+        if let ir::End::Reply { so_far: Some(span), .. } = steps.end {
+            self.plan.lower_bounds.push(LowerBound { flow: flow.name.clone(), line: self.source.line(span) });
         }
     }
 

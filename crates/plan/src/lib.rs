@@ -33,6 +33,7 @@ pub struct Plan {
     pub edges: Vec<Edge>,
     pub coordination: Vec<Coordination>,
     pub races: Vec<Race>,
+    pub lower_bounds: Vec<LowerBound>,
     pub storage: Vec<Storage>,
 }
 
@@ -117,6 +118,13 @@ pub struct Race {
     pub line: usize,
     pub operator: String,
     pub reason: String,
+}
+
+/// A `reply so far`: the same request can be told more later.
+#[derive(Clone, Debug, Serialize)]
+pub struct LowerBound {
+    pub flow: String,
+    pub line: usize,
 }
 
 /// One kind of thing that a role stores.

@@ -15,6 +15,7 @@ pub fn page(plan: &Plan, title: &str, source: &str) -> String {
         [link(point.line), code(&point.operator), escape(&point.scope()), escape(point.how), escape(&why)]
     });
     let races = plan.races.iter().map(|race| [link(race.line), code(&race.operator), escape(&race.reason)]);
+    let lower_bounds = plan.lower_bounds.iter().map(|reply| [link(reply.line), code(&reply.flow)]);
     let storage = plan.storage.iter().map(|it| [&it.role, &it.what, &it.lifetime.to_string()].map(|cell| escape(cell)));
     let title = escape(title);
     [
@@ -23,6 +24,7 @@ pub fn page(plan: &Plan, title: &str, source: &str) -> String {
         diagram(plan),
         table("Coordination", ["Line", "Step", "What", "How", "Why"], coordination),
         table("Marked as depending on order, but not coordinated", ["Line", "Step", "Why"], races),
+        table("Replies that are only lower bounds", ["Line", "Request"], lower_bounds),
         table("Storage", ["Role", "What", "For how long"], storage),
         format!("<h2>Source</h2>\n<pre class='source'>{}</pre>\n</html>\n", listing(plan, source)),
     ]

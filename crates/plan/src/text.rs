@@ -14,6 +14,8 @@ impl Display for Plan {
         }
         let races = self.races.iter().map(|race| [line(race.line), race.operator.clone(), quoted(&race.reason)]);
         section(f, "Marked as depending on order, but not coordinated", races)?;
+        let lower_bounds = self.lower_bounds.iter().map(|reply| [line(reply.line), reply.flow.clone()]);
+        section(f, "Replies that are only lower bounds", lower_bounds)?;
         self.write_roles(f)?;
         self.write_network(f)?;
         self.flows.iter().try_for_each(|flow| streams(f, flow))?;

@@ -95,6 +95,16 @@ fn a_number_after_reply_is_a_status_only_if_a_value_follows() {
 }
 
 #[test]
+fn so_and_far_are_keywords_only_together_and_before_a_value() {
+    let says_so_far = |reply: &str| {
+        let requests = "request go(so: Int) = GET \"/go\"\nrequest far() = GET \"/far\"";
+        let program = accepted(&format!("{requests}\ngo |> reply {reply}\nfar |> reply 1"));
+        matches!(program.requests[0].flow.end, End::Reply { so_far: Some(_), .. })
+    };
+    assert_eq!(["so far so", "201 so far { so }", "so", "201 so"].map(says_so_far), [true, true, false, false]);
+}
+
+#[test]
 fn streams_are_spliced_into_their_request_whatever_their_order() {
     let program = accepted(
         r#"second |> let c = twice(b) |> reply c

@@ -246,6 +246,7 @@ pub enum Op {
     Release(Vec<Name>),
     Reply {
         status: Option<Number>,
+        so_far: Option<Span>,
         body: Expr,
     },
     Error {

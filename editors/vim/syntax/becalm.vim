@@ -14,6 +14,7 @@ syntax match becalmKeyword /\.\@1<!\<\(as\|at\|by\|into\|from\|to\|until\|with\|
 syntax match becalmKeyword /\<sealed\ze\s\+with\>/
 syntax match becalmStep /\([|=]>\_s*\)\@40<=\<\(merge\|read\|close\|once\|seal\|take\|fold\|first\|last\|call\|commit\|release\|reply\|error\|each\|filter\)\>\ze\(\s*[[:alnum:]_"{[]\|\s\+-\w\|\s\+(\|\s*$\)/
 syntax match becalmMark /\<\(ordered\|global\)\ze\s*"/
+syntax match becalmMark /\<so\s\+far\>/
 syntax match becalmComment "//.*" contains=@Spell
 syntax region becalmText start=/"/ end=/"/ end=/$/ contains=becalmEscape,becalmInterpolation
 syntax match becalmEscape /\\./ contained

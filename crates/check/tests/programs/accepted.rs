@@ -36,32 +36,32 @@ programs! { accept;
           |> read scores[key] as table
           |> let answer = { players: count(table), mine: get(table, id) ?? 0, all: sum(values(table)) * 2 / 3 }
           |> let leaders = [name for name, score in table if score >= n]
-          |> reply { answer, leaders, best: max(values(table)) }"#
+          |> reply so far { answer, leaders, best: max(values(table)) }"#
     list_whose_items_grow: r#"
         go
           |> read names[key] as all
           |> read banned[key] as out
           |> let rows = [{ name, banned: name in out } for name in all]
-          |> reply rows"#
+          |> reply so far rows"#
     join_across_keys: r#"
         go |> read names[key] as friends |> read names[friend] for friend in friends as theirs
            |> let second = set([name for friend, names in theirs for name in names])
-           |> reply second"#
+           |> reply so far second"#
     sum_under_a_guard: r#"
         go |> read votes[key] as cast
            |> let weight = sum([vote.weight for vote in cast if vote.weight > 0])
            |> let heads = tally [vote.voter => 1 for vote in cast]
-           |> reply { weight, heads }"#
+           |> reply so far { weight, heads }"#
     minimum_and_first_field_of_a_maximum: r#"
         go |> read low[key] as least |> read bid[key] as best
            |> let version = [it.version for it in best]
            |> let cheap = match least { some(it) => it < 10, none => false }
-           |> reply { least, version, cheap }"#
+           |> reply so far { least, version, cheap }"#
     double_negation: r#"
         fn missing(wanted: Set<Int>, have: Set<Int>) -> Int = count([it for it in wanted if it not in have])
         go |> read numbers[key] as have until missing(ids, have) == 0 |> reply {}"#
     threshold_without_an_else: r#"
-        go |> read votes[key] as cast until count(cast) >= 3 |> merge true into raised[key] |> reply count(cast)"#
+        go |> read votes[key] as cast until count(cast) >= 3 |> merge true into raised[key] |> reply so far count(cast)"#
     threshold_in_a_rule: r#"
         watch votes[key] as cast |> merge count(cast) >= 3 into raised[key]
         watch votes[key] as cast |> merge count(cast) into high["most"]
@@ -89,7 +89,7 @@ programs! { accept;
     refused_facts_stored_elsewhere: r#"
         go |> merge id into basket[key] else sealed => merge id into names[key] |> reply "late" |> reply "in time""#
     sealed_key_is_final: r#"
-        go |> read basket[key] as items else sealed => reply { missing: id not in items } |> reply items"#
+        go |> read basket[key] as items else sealed => reply { missing: id not in items } |> reply so far items"#
 
     snapshot_as_an_answer: r#"
         go

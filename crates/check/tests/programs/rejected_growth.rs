@@ -35,6 +35,13 @@ programs! { reject;
           |> read banned[key] as guilty
           |> reply { members: count(innocent), none_banned: count(guilty) == 0 }"#
 
+    lower_bound_as_a_final_answer: r#"
+        go |> read upload[key] as file until file.done |> reply { final_total: count(file.parts) }"#
+    final_answer_as_a_lower_bound: r#"
+        go |> read basket[key] as items else sealed => reply so far items |> reply so far items"#
+    negation_as_a_lower_bound: r#"
+        go |> read names[key] as seen |> reply so far { free: id not in seen }"#
+
     threshold_with_an_else_branch: r#"
         go
           |> read votes[key] as cast

@@ -109,7 +109,7 @@ fn identities_of_two_types_are_two_deliveries_even_if_their_bytes_are_alike() {
         state coins at Jar: Counter
         request twice(jar: Text, id: Text) = POST "/jars/{jar}/{id}"
         twice |> merge 1 into coins[jar] by id |> merge 1 into coins[jar] by { id }
-          |> read coins[jar] as total |> reply total"#;
+          |> read coins[jar] as total |> reply so far total"#;
     fs::write(folder.path().join("jars.calm"), program).unwrap();
     let cluster = Cluster::up(folder.path(), &folder.path().join("cluster"), &[]);
     assert_eq!(Client(cluster.address).ok("POST /jars/j/a"), 2);

@@ -65,9 +65,9 @@ impl Resolver {
     fn end(&mut self, step: &ast::Step, after_once: bool) -> Resolved<End> {
         let span = step.span;
         match &step.op {
-            Op::Reply { status, body } => {
+            Op::Reply { status, so_far, body } => {
                 let status = status.map_or(Ok(200), |status| self.status(status, 200..=299, "a `reply`"));
-                Ok(End::Reply { body: self.infer(body)?, status: status?, span })
+                Ok(End::Reply { body: self.infer(body)?, status: status?, so_far: *so_far, span })
             }
             Op::Error { status, .. } if after_once && matches!(status.value, 503 | 504) => self.fail(
                 Diagnostic::new(

@@ -4,6 +4,7 @@ use super::{Parsed, Parser, Reported};
 use crate::Diagnostic;
 use crate::ast::{Arm, Clause, Keep, Merge, Name, Op, PathPart, Place, Step};
 use crate::lexer::Kind;
+use becalm_ir::Span;
 
 const STEPS: &str = "the steps are let, if, merge, read, close, once, seal, take, fold, first, last, call, commit, \
                      release, reply and error; after `watch` they are each, filter, let and merge";
@@ -175,7 +176,13 @@ impl Parser<'_> {
                 kind => matches!(kind, Kind::Number | Kind::Text) || matches!(next.text, "{" | "[" | "("),
             };
         let status = has_status.then(|| self.number("a status")).transpose()?;
-        Ok(Op::Reply { status, body: self.expr()? })
+        Ok(Op::Reply { status, so_far: self.so_far(), body: self.expr()? })
+    }
+
+    /// Neither word is reserved: `reply so` shows a variable, even if the next item is the pipeline `far |> …`.
+    fn so_far(&mut self) -> Option<Span> {
+        let is_next = self.at("so") && self.ahead(1).text == "far" && self.ahead(2).text != "|>";
+        is_next.then(|| Span { start: self.advance().span.start, end: self.advance().span.end })
     }
 
     fn error(&mut self) -> Parsed<Op> {
