@@ -1,17 +1,17 @@
 //! The walk down every path of a flow, which types each stream and applies each step's rule.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use becalm_ir::{
-    Arm, Clause, Expr, Flow, Key, Op, Outcome, PathPart, Request, Span, StateId, StateKind, Step, StepId, VarId,
-    entry_keys,
+    Arm, Clause, Expr, Flow, Key, Op, Outcome, PathPart, Request, Span, StateId, StateKind, Step, VarId, entry_keys,
 };
 use becalm_syntax::Diagnostic;
 
 use crate::growth::{Shape, Trend};
 use crate::holds::HoldState;
 use crate::misuse::{Need, Origin, OriginKind};
-use crate::order::{Branch, Workflow};
+use crate::order::Workflow;
+use crate::retry::{Branch, Fork};
 use crate::values::{Inputs, Snapshot};
 use crate::{Bound, Checker, Determinism, Order, StreamType};
 
@@ -25,7 +25,7 @@ pub struct Path {
     /// The snapshots that decided that the event comes this way, each with the test that looked at it.
     pub control: BTreeMap<Snapshot, Span>,
     /// The steps before `once` at which a retry could have gone another way.
-    pub forks: Vec<(StepId, Span, Branch)>,
+    pub forks: Vec<Fork>,
     /// The merge that turned the event's facts away, unless something was stored since.
     pub refused: Option<Span>,
 }
@@ -33,7 +33,7 @@ pub struct Path {
 impl<'a> Checker<'a> {
     pub(crate) fn request(&mut self, request: &'a Request) {
         for &param in &request.params {
-            self.values.bind(param, Shape::FIXED, &Inputs { event: true, snapshots: BTreeSet::new() });
+            self.values.bind(param, Shape::FIXED, &Inputs::EVENT);
         }
         let path = Path {
             stream: StreamType::of_request(self.program, request),
@@ -55,12 +55,14 @@ impl<'a> Checker<'a> {
             self.values.end_step();
 
             let racy = self.fork(step, &inputs, &mut path);
+            let fork =
+                |branch| racy.then_some(Fork { step: step.id, span: step.span, branch, setting: inputs.setting });
             for (index, arm) in step.arms.iter().enumerate() {
                 let mut path = path.clone();
-                path.forks.extend(racy.then_some((step.id, step.span, Branch::Arm(index))));
+                path.forks.extend(fork(Branch::Arm(index)));
                 self.arm(step, arm, &inputs, path);
             }
-            path.forks.extend(racy.then_some((step.id, step.span, Branch::Main)));
+            path.forks.extend(fork(Branch::Main));
             self.main_line(step, &mut path);
             self.streams.insert(step.id, path.stream.clone());
         }
@@ -87,7 +89,8 @@ impl<'a> Checker<'a> {
             Op::Read { state, key, clauses, name, until } => {
                 self.read(step, *state, key, clauses, *name, until.as_ref())
             }
-            Op::Close { key, path: parts, item, identity, manifest, name, .. } => {
+            Op::Close { state, key, path: parts, item, identity, manifest, name } => {
+                self.state_key(*state, key);
                 let inputs = self.close(step, key, parts, identity, manifest.as_ref());
                 self.results([*item, *name], inputs)
             }
@@ -159,12 +162,14 @@ impl<'a> Checker<'a> {
         if let Some(culprit) = culprit.filter(|_| is_snapshot || until.is_some()) {
             self.misuse(keys, culprit, Need::Key);
         }
-        self.uncoordinated(key);
+        self.state_key(state, key);
         let mut inputs = self.values.inputs(clauses.iter().map(Clause::input).chain([&key.value]));
 
         if let Some(lattice) = lattice {
             let value = Shape::of_lattice(lattice, name);
-            self.values.bind(name, if clauses.is_empty() { value } else { Shape::collection(keys, value) }, &inputs);
+            let shape = if clauses.is_empty() { value } else { Shape::collection(keys, value) };
+            // Even under a constant key, its facts are what events brought.
+            self.values.bind(name, shape, &Inputs { event: true, ..inputs.clone() });
             let kind = if until.is_some() { OriginKind::ReadUntil } else { OriginKind::Read };
             self.origins.insert(name, Origin { span: step.span, state, kind, blamed: false });
         }
@@ -208,7 +213,6 @@ impl<'a> Checker<'a> {
         identity: &Expr,
         manifest: Option<&Expr>,
     ) -> Inputs {
-        self.uncoordinated(key);
         entry_keys(parts).for_each(|key| self.require_fixed(key, Need::Key));
         self.require_fixed(identity, Need::Identity);
         match manifest {
@@ -234,7 +238,11 @@ impl<'a> Checker<'a> {
         if !is_local {
             path.stream.order = Order::Unordered;
         }
-        path.workflow.is_none() && !step.arms.is_empty() && (!is_local || !inputs.snapshots.is_empty())
+        if let Op::Close { .. } = step.op {
+            path.stream.weaken(Determinism::Racy);
+        }
+        let can_differ = !is_local || !inputs.snapshots.is_empty() || inputs.setting.is_some();
+        path.workflow.is_none() && !step.arms.is_empty() && can_differ
     }
 
     fn arm(&mut self, step: &Step, arm: &'a Arm, inputs: &Inputs, mut path: Path) {

@@ -1,6 +1,6 @@
 //! Holds: each is settled exactly once on every path, and none is kept through a wait that might not end.
 
-use becalm_ir::{Hold, Key, Op, RoleId, Span, StateId, StateKind, Step, VarId};
+use becalm_ir::{Hold, Key, Merge, Op, RoleId, Span, StateId, StateKind, Step, VarId};
 use becalm_syntax::Diagnostic;
 
 use crate::flow::Path;
@@ -69,7 +69,7 @@ impl Checker<'_> {
         self.errors.push(error);
     }
 
-    /// A take never waits for a hold and a seal answers `busy`, so with this rule no cycle of waits can form.
+    /// A take never waits for a hold and a seal answers `busy`, so with this rule no holder waits for another.
     pub(crate) fn may_wait(&mut self, step: &Step, path: &Path) {
         let mut held = path.holds.iter().filter(|hold| hold.fate == Fate::Held);
         let is_sealable =
@@ -80,15 +80,16 @@ impl Checker<'_> {
                 "this may wait for ever",
                 "If the data never comes, the hold is never settled and all who need it are stuck.",
             ),
-            Op::Merge(becalm_ir::Merge { state, .. }) | Op::Read { state, .. } | Op::Seal { state, .. }
-                if is_sealable(*state) =>
-            {
-                (
-                    held.find(|hold| hold.is_seal),
-                    "this waits while any event holds a seal on its key",
-                    "It could wait for this event's own seal, or for an event that is waiting for this one.",
-                )
-            }
+            Op::Merge(Merge { state, .. }) | Op::Read { state, .. } if is_sealable(*state) => (
+                held.next(),
+                "this waits while any event holds a seal on its key",
+                "That can last as long as an outside call, or for ever if the seal is this event's own.",
+            ),
+            Op::Seal { .. } => (
+                held.find(|hold| hold.is_seal),
+                "this asks for a second seal",
+                "It could meet this event's own seal, or that of an event which needs this one's.",
+            ),
             _ => return,
         };
         let Some(hold) = hold else { return };

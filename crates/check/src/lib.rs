@@ -11,6 +11,7 @@ mod holds;
 mod merge;
 mod misuse;
 mod order;
+mod retry;
 mod rules;
 mod stream;
 mod values;
@@ -61,8 +62,9 @@ struct Checker<'a> {
     origins: BTreeMap<VarId, misuse::Origin>,
     /// Where the seals seen so far of each state keep their locks.
     locks: BTreeMap<StateId, holds::Lock>,
-    /// For each step that can turn a retry another way: the first branch seen to reach a `once`, and that `once`.
-    onces: BTreeMap<StepId, (order::Branch, Span)>,
+    /// For each step that can turn a retry another way: the first branch seen to reach something that must not happen
+    /// on two of them, and where that is.
+    effects: BTreeMap<StepId, (retry::Branch, Span)>,
     streams: BTreeMap<StepId, StreamType>,
     errors: Vec<Diagnostic>,
 }
@@ -75,7 +77,7 @@ impl<'a> Checker<'a> {
             feeds: rules::Feeds::new(program),
             origins: BTreeMap::new(),
             locks: BTreeMap::new(),
-            onces: BTreeMap::new(),
+            effects: BTreeMap::new(),
             streams: BTreeMap::new(),
             errors: Vec::new(),
         }

@@ -28,6 +28,10 @@ impl<'a> Checker<'a> {
             None => (path.request, "a client may send this any number of times"),
         };
         self.monotone(merge, step.span, duplicates);
+        if path.workflow.is_none() && *target(self.program, merge) == Lattice::Counter {
+            self.same_delivery_on_retry(merge);
+            self.on_one_branch(step.span, path.forks.iter().filter(|fork| fork.setting.is_some()));
+        }
         let operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let inputs = self.values.inputs(operands);
 
@@ -76,7 +80,7 @@ impl<'a> Checker<'a> {
         if let (trend, Some(culprit)) = self.values.clauses(&merge.clauses) {
             self.require_rising(trend, culprit, Need::Facts);
         }
-        self.uncoordinated(&merge.key);
+        self.state_key(merge.state, &merge.key);
         entry_keys(&merge.path).for_each(|key| self.require_fixed(key, Need::Key));
         let at = merge.value.span;
         let rank = self.values.growth.shape(&merge.value).rank(at);
@@ -90,11 +94,23 @@ impl<'a> Checker<'a> {
         }
     }
 
+    fn identity(&mut self, identity: &Expr) {
+        self.require_fixed(identity, Need::Identity);
+        if !self.values.depends_on_event(identity) && self.values.snapshots(identity).is_empty() {
+            let error = Diagnostic::new("a constant identity", identity.span, "no data of the event is in this")
+                .explain(
+                    "Different events with the same amount would be taken for copies of one, and count once in all.",
+                )
+                .hint("use an id from the request; for one delivery under each key, let the key be the identity");
+            self.errors.push(error);
+        }
+    }
+
     fn delivery(&mut self, merge: &'a Merge, span: Span, duplicates: (Span, &str)) {
         self.require_fixed(&merge.value, Need::Amount);
         let state = &self.program.states[merge.state];
         if let Some(identity) = &merge.identity {
-            self.require_fixed(identity, Need::Identity);
+            self.identity(identity);
         } else {
             let role = &self.program.roles[state.role].name;
             let label = format!("this may be delivered to `{role}` more than once");

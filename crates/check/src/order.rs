@@ -1,6 +1,6 @@
 //! The rules of coordination: what must be marked, what must come after `once`, and what its keys may be.
 
-use becalm_ir::{Expr, Key, Mark, Op, RoleId, Span, StateKind, Step};
+use becalm_ir::{Expr, Key, Mark, Op, RoleId, Span, StateId, StateKind, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::flow::Path;
@@ -16,13 +16,6 @@ pub struct Workflow {
     pub key: Span,
     pub key_number: Number,
     pub key_is_constant: bool,
-}
-
-/// A way out of a step.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Branch {
-    Main,
-    Arm(usize),
 }
 
 const ADD_MARK: &str = "add `ordered \"why any order will do\"`";
@@ -65,6 +58,10 @@ impl Checker<'_> {
         match op {
             Op::Once { .. } => Some(("`once`", "Of different events with one identity, only the first goes on.")),
             Op::Seal { .. } => Some(("`seal`", "A merge that races with the seal lands either inside it or outside.")),
+            Op::Close { .. } => Some((
+                "`close`",
+                "If two elements have one identity, it goes on before the second arrives, and gives `conflict` after.",
+            )),
             Op::Take { .. } => Some(("`take`", "When units run short, those who come first get them.")),
             Op::Fold { .. } => Some((
                 "`fold`, `first` or `last`",
@@ -87,7 +84,7 @@ impl Checker<'_> {
     }
 
     pub(crate) fn once(&mut self, step: &Step, identity: &[Expr], role: RoleId, key: &Key, path: &mut Path) {
-        let key_is_constant = self.coordination_key(key);
+        self.coordination_key(key);
         identity.iter().for_each(|field| self.require_fixed(field, Need::Identity));
         if let Some(earlier) = &path.workflow {
             let error = Diagnostic::new("a path has more than one `once`", step.span, "the second is here")
@@ -96,6 +93,7 @@ impl Checker<'_> {
             return self.errors.push(error);
         }
         self.same_on_retry(step, identity, key, path);
+        let key_is_constant = self.values.definition(&key.value).variables().next().is_none();
         let key_number = self.values.number(&key.value);
         path.workflow = Some(Workflow { span: step.span, role, key: key.value.span, key_number, key_is_constant });
         path.stream.location = Location::Role { role, key: key.value.span };
@@ -103,31 +101,6 @@ impl Checker<'_> {
         path.stream.duplication = Duplication::ExactlyOnce(fields.collect());
         path.stream.durable = true;
         path.stream.determinism = Determinism::Logged;
-    }
-
-    /// A retry must come to this very `once`, with the same key and identity, or it is not known for a retry.
-    fn same_on_retry(&mut self, step: &Step, identity: &[Expr], key: &Key, path: &Path) {
-        const TWICE: &str = "A retry would be taken for a new event: it would run, and make its calls, a second time.";
-        for field in std::iter::once(&key.value).chain(identity) {
-            if let Some(snapshot) = self.values.snapshots(field).first() {
-                let error = Diagnostic::new("the identity of an event can differ on a retry", field.span, "this can")
-                    .also(snapshot.span, "a retry reads this again, and may see another value")
-                    .explain(TWICE)
-                    .hint("identify the event by fields of the request, and read after `once`");
-                self.errors.push(error);
-            }
-        }
-        for &(fork, span, branch) in &path.forks {
-            let (first_branch, first) = *self.onces.entry(fork).or_insert((branch, step.span));
-            if first_branch != branch {
-                let error = Diagnostic::new("a retry can come to another `once`", step.span, "one try can come here")
-                    .also(first, "and another here")
-                    .also(span, "this can go either way")
-                    .explain(TWICE)
-                    .hint("put one `once` before the paths part");
-                return self.errors.push(error);
-            }
-        }
     }
 
     /// The rules that `seal`, `take` and `fold` share.
@@ -158,28 +131,29 @@ impl Checker<'_> {
         self.errors.push(error);
     }
 
-    /// Says whether the key is a constant.
-    fn coordination_key(&mut self, key: &Key) -> bool {
+    fn coordination_key(&mut self, key: &Key) {
         self.require_fixed(&key.value, Need::Key);
-        let is_constant = !self.values.depends_on_event(&key.value);
-        match &key.global {
-            Some(mark) if is_constant => self.reason(mark),
-            Some(mark) => self.needless_global(mark, "its key depends on the event"),
-            None if is_constant => self.errors.push(
-                Diagnostic::new("coordination on a constant key", key.value.span, "this is the same for every event")
-                    .explain("All events would queue at one group of machines, however many machines there are.")
+        match (&key.global, self.values.depends_on_event(&key.value)) {
+            (Some(mark), false) => self.reason(mark),
+            (Some(mark), true) => self.needless_global(mark, "its key depends on the event"),
+            (None, false) => self.errors.push(
+                Diagnostic::new("coordination on a constant key", key.value.span, "no data of the event is in this")
+                    .explain("All events would queue at the same few machines, however many machines there are.")
                     .hint("use a key that comes from the request, or add `global \"why one queue will do\"`"),
             ),
-            None => {}
+            (None, true) => {}
         }
-        is_constant
     }
 
-    /// The key of a merge, read or close, which may be a constant: nothing queues behind it.
-    pub(crate) fn uncoordinated(&mut self, key: &Key) {
+    /// The key of a merge, read or close. For a lattice it may be a constant, since nothing queues behind it. Any other
+    /// state is reached through the leader of its key.
+    pub(crate) fn state_key(&mut self, state: StateId, key: &Key) {
+        if !matches!(self.program.states[state].kind, StateKind::Lattice { .. }) {
+            return self.coordination_key(key);
+        }
         self.require_fixed(&key.value, Need::Key);
         if let Some(mark) = &key.global {
-            self.needless_global(mark, "only `once`, `seal`, `take` and `fold` make events queue");
+            self.needless_global(mark, "a lattice has no leader for events to queue at");
         }
     }
 

@@ -45,12 +45,14 @@ impl<'a> Checker<'a> {
         let mut recursive = BTreeSet::new();
         for rule in &self.program.rules {
             let StateKind::Lattice { lattice, .. } = &self.program.states[rule.state].kind else { continue };
-            let inputs = Inputs { event: true, snapshots: BTreeSet::new() };
-            self.values.bind(rule.key, Shape::FIXED, &inputs);
-            self.values.bind(rule.name, Shape::of_lattice(lattice, rule.name), &inputs);
+            self.values.bind(rule.key, Shape::FIXED, &Inputs::EVENT);
+            self.values.bind(rule.name, Shape::of_lattice(lattice, rule.name), &Inputs::EVENT);
             let span = self.program.variables[rule.name].span;
             self.origins.insert(rule.name, Origin { span, state: rule.state, kind: OriginKind::Watch, blamed: false });
             self.monotone(&rule.merge, rule.merge.value.span, (span, "every replica forwards this, and may repeat it"));
+            if *target(self.program, &rule.merge) == Lattice::Counter {
+                self.same_delivery_on_retry(&rule.merge);
+            }
             if self.feeds.reaches(rule.merge.state, rule.state) {
                 recursive.insert(rule.id);
                 self.comes_to_rest(rule, &mut inventions);

@@ -1,5 +1,5 @@
-//! What is known of each variable of a flow: how it grows, whether it depends on the event, which snapshots it was
-//! computed from, and which other values it is equal to.
+//! What is known of each variable of a flow: how it grows, whether it depends on the event, which snapshots and
+//! settings it was computed from, and which other values it is equal to.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -18,8 +18,15 @@ pub struct Snapshot {
 /// What a value was computed from.
 #[derive(Clone, Debug, Default)]
 pub struct Inputs {
+    /// Whether data of the event is in it. A choice among constants has none, even if the event makes the choice.
     pub event: bool,
     pub snapshots: BTreeSet<Snapshot>,
+    /// A place where a setting comes in.
+    pub setting: Option<Span>,
+}
+
+impl Inputs {
+    pub const EVENT: Inputs = Inputs { event: true, snapshots: BTreeSet::new(), setting: None };
 }
 
 /// Expressions with the same number have the same value for any one event.
@@ -30,9 +37,12 @@ pub struct Replaced(VarId, Shape, Inputs);
 
 pub struct Values<'a> {
     pub growth: Growth<'a>,
-    /// The same analysis, comparing two events instead of two moments: what it calls fixed is a constant.
+    /// The same analysis, comparing two events instead of two moments: what it calls fixed is one of a few constants.
     variation: Growth<'a>,
-    snapshots: Vec<BTreeSet<Snapshot>>,
+    /// By `VarId`.
+    inputs: Vec<Inputs>,
+    /// For each function, a place where it uses a setting.
+    settings: Vec<Option<Span>>,
     /// For a variable bound by `let`: its expression, past any other such variables, and that expression's number.
     definitions: HashMap<VarId, (&'a Expr, Number)>,
     numbers: HashMap<(String, Vec<Number>), Number>,
@@ -40,13 +50,18 @@ pub struct Values<'a> {
 
 impl<'a> Values<'a> {
     pub fn new(program: &'a Program) -> Self {
-        Values {
+        let mut values = Values {
             growth: Growth::new(program),
-            variation: Growth::new(program),
-            snapshots: vec![BTreeSet::new(); program.variables.len()],
+            variation: Growth::ignoring_choices(program),
+            inputs: vec![Inputs::default(); program.variables.len()],
+            settings: Vec::new(),
             definitions: HashMap::new(),
             numbers: HashMap::new(),
+        };
+        for function in &program.functions {
+            values.settings.push(values.setting(&function.body));
         }
+        values
     }
 
     /// Binds a value that comes from outside the flow.
@@ -54,14 +69,12 @@ impl<'a> Values<'a> {
         let trend = if inputs.event { Trend::Unstable(Loss { origin: name, cause: None }) } else { Trend::Fixed };
         self.growth.bind(name, shape);
         self.variation.bind(name, Shape::whole(trend));
-        self.snapshots[name] = inputs.snapshots.clone();
+        self.inputs[name] = inputs.clone();
     }
 
     /// Binds a name anew for the length of an arm, after which [`Values::restore`] undoes that.
     pub fn replace(&mut self, name: VarId, shape: Shape, inputs: &Inputs) -> Replaced {
-        let event = !self.variation.variable(name).is_fixed();
-        let before = Inputs { event, snapshots: self.snapshots[name].clone() };
-        let replaced = Replaced(name, self.growth.variable(name).clone(), before);
+        let replaced = Replaced(name, self.growth.variable(name).clone(), self.inputs[name].clone());
         self.bind(name, shape, inputs);
         replaced
     }
@@ -75,7 +88,7 @@ impl<'a> Values<'a> {
             let shape = analysis.shape(value);
             analysis.bind(name, shape);
         }
-        self.snapshots[name] = self.snapshots(value);
+        self.inputs[name] = self.inputs([value]);
         self.remember(name, value);
     }
 
@@ -87,7 +100,7 @@ impl<'a> Values<'a> {
     /// Binds the pattern's variable, and says how whether it fits can change.
     pub fn narrow(&mut self, pattern: &Pattern, value: &Expr) -> Trend {
         if let Pattern::Variant(_, Some(name)) = pattern {
-            self.snapshots[*name] = self.snapshots(value);
+            self.inputs[*name] = self.inputs([value]);
         }
         let [choice, _] = [&mut self.growth, &mut self.variation].map(|analysis| {
             let shape = analysis.shape(value);
@@ -106,7 +119,7 @@ impl<'a> Values<'a> {
                 (all, culprit) = (trend, Some(clause.input().span));
             }
             for name in clause.bound() {
-                self.snapshots[name] = self.snapshots(clause.input());
+                self.inputs[name] = self.inputs([clause.input()]);
             }
             if let Clause::Let(name, value) = clause {
                 self.remember(*name, value);
@@ -126,7 +139,20 @@ impl<'a> Values<'a> {
     }
 
     pub fn snapshots(&self, expr: &Expr) -> BTreeSet<Snapshot> {
-        expr.variables().flat_map(|variable| &self.snapshots[variable]).copied().collect()
+        let mut snapshots = BTreeSet::new();
+        for variable in BTreeSet::from_iter(expr.variables()) {
+            snapshots.extend(&self.inputs[variable].snapshots);
+        }
+        snapshots
+    }
+
+    pub fn setting(&self, expr: &Expr) -> Option<Span> {
+        expr.subexpressions().find_map(|part| match part.kind {
+            ExprKind::Setting(_) => Some(part.span),
+            ExprKind::Var(variable) => self.inputs[variable].setting,
+            ExprKind::Call(function, _) => self.settings[function],
+            _ => None,
+        })
     }
 
     pub fn inputs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Inputs {
@@ -134,6 +160,7 @@ impl<'a> Values<'a> {
         for expr in exprs {
             inputs.event |= self.depends_on_event(expr);
             inputs.snapshots.extend(self.snapshots(expr));
+            inputs.setting = inputs.setting.or_else(|| self.setting(expr));
         }
         inputs
     }

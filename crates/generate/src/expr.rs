@@ -51,7 +51,7 @@ impl Generator {
     /// A variable of the type or a field of one, if there is one; usually.
     fn variable(&mut self, ty: &Type) -> Option<String> {
         // Of two variables with one name, the later hides the earlier.
-        let mut places = Vec::from_iter(BTreeMap::from_iter(self.fixed.clone()));
+        let mut places = Vec::from_iter(BTreeMap::from_iter(self.fixed.iter().skip(self.hidden).cloned()));
         let mut next = 0;
         while let Some((place, of)) = places.get(next).cloned() {
             if let Type::Record(fields) = of {

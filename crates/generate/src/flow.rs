@@ -3,6 +3,7 @@
 use becalm_ir::{Lattice, StateId, Type};
 
 use crate::growth::Walk;
+use crate::ordered::MARK;
 use crate::types::{INT, TEXT, is_scalar, map, set};
 use crate::{Decider, Generator, Kind};
 
@@ -26,6 +27,8 @@ pub(crate) struct Path {
     pub snapshots: Vec<StateId>,
     /// Whether a retry might have gone another way by now.
     pub racy: bool,
+    /// Whether settings are used before `once`. Nothing is counted there then, and no `once` is left to chance.
+    uses_settings: bool,
     /// Whether a merge was turned away, after which there can be no success to report.
     refused: bool,
     /// How many arms deep it is.
@@ -33,8 +36,8 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    pub(crate) fn new(params: Vec<(String, Type)>) -> Path {
-        Path { params, ..Path::default() }
+    pub(crate) fn new(params: Vec<(String, Type)>, uses_settings: bool) -> Path {
+        Path { params, uses_settings, ..Path::default() }
     }
 
     pub(crate) fn holds_a_seal(&self) -> bool {
@@ -94,18 +97,19 @@ impl Generator {
     /// Gives nothing if the kind of step that it chose is not allowed here.
     fn any_step(&mut self, path: &mut Path) -> Option<String> {
         let state = self.dice.below(self.states.len());
-        let may_touch = self.states[state].seal().is_none() || !path.holds_a_seal();
+        let may_touch = self.states[state].seal().is_none() || path.holds.is_empty();
         match self.dice.below(if path.once.is_some() { 16 } else { 10 }) {
             0 | 1 => Some(self.local_step(path)),
             2..5 => {
                 let is_stale = path.snapshots.iter().any(|&seen| path.once.is_none() || self.reaches(state, seen));
                 let mergeable = !matches!(self.states[state].kind, Kind::Ordered(_));
-                (may_touch && mergeable && !is_stale).then(|| self.merge_step(path, state))
+                let may_count_twice = path.uses_settings && path.once.is_none() && self.states[state].counts();
+                (may_touch && mergeable && !is_stale && !may_count_twice).then(|| self.merge_step(path, state))
             }
             5..8 => may_touch.then(|| self.read(path, state)),
             8 => self.close(path, state),
             9 if path.once.is_some() => self.settle(path),
-            9 if path.racy && self.has_once => None,
+            9 if path.uses_settings || path.racy && self.has_once => None,
             9 => {
                 let decider = self.decider();
                 Some(self.once(path, decider))
@@ -158,12 +162,26 @@ impl Generator {
         }
     }
 
+    /// `[key]`. If the state has a leader, the key has the request's own in it, or else is `global`.
+    fn indexed(&mut self, path: &Path, state: StateId, key: &str) -> String {
+        let role = self.states[state].role;
+        let own = &path.params[role].0;
+        if self.states[state].lattice().is_some() || key == own {
+            format!("[{key}]")
+        } else if self.dice.percent(20) {
+            self.place(path, Decider { role, global: true })
+        } else {
+            format!("[if {} then {own} else {key}]", self.expr(&Type::Bool, 1))
+        }
+    }
+
     fn merge_step(&mut self, path: &mut Path, state: StateId) -> String {
         let mut step = self.scoped(|this| {
             let mut walk = if this.dice.percent(70) { this.walk_any().unwrap_or_default() } else { Walk::default() };
             walk.clauses.extend(this.dice.percent(25).then(|| this.clauses(&this.key_type(state), 0)));
             let key = if walk.clauses.is_empty() { this.key(path, state) } else { this.value(&this.key_type(state)) };
-            [vec![this.merge(state, &key, &walk)], walk.clauses].concat().join(" ")
+            let (index, id) = (this.indexed(path, state, &key), this.dice.pick(&path.params).0);
+            [vec![this.merge(state, &index, &id, &walk)], walk.clauses].concat().join(" ")
         });
         let refusals = [("sealed", self.states[state].seal().is_some()), ("full", self.states[state].is_limited())];
         for (outcome, _) in refusals.into_iter().filter(|(_, can_happen)| *can_happen) {
@@ -176,12 +194,15 @@ impl Generator {
     fn read(&mut self, path: &mut Path, id: StateId) -> String {
         let (state, key_type) = (self.states[id].clone(), self.key_type(id));
         let is_plural = state.seal().is_none() && self.dice.percent(25);
-        let (clauses, key) = self.scoped(|this| match is_plural {
-            true => (format!(" {}", this.clauses(&key_type, 0)), this.expr(&key_type, 0)),
-            false => (String::new(), this.key(path, id)),
+        let (clauses, index) = self.scoped(|this| {
+            let (clauses, key) = match is_plural {
+                true => (format!(" {}", this.clauses(&key_type, 0)), this.expr(&key_type, 0)),
+                false => (String::new(), this.key(path, id)),
+            };
+            (clauses, this.indexed(path, id, &key))
         });
         let name = self.local_name();
-        let mut step = format!("read {}[{key}]{clauses} as {name}", state.name);
+        let mut step = format!("read {}{index}{clauses} as {name}", state.name);
 
         let lattice = state.lattice().cloned();
         let lattice = lattice.map(|it| if is_plural { Lattice::Map(key_type.clone(), Box::new(it)) } else { it });
@@ -232,7 +253,8 @@ impl Generator {
         path.racy = true;
         let (key, manifest, arm) = (self.key(path, id), self.expr(&set(&ty), 0), self.arm(path, "conflict", None));
         let name = self.bind(&set(&element));
-        Some(format!("close {}[{key}]{within} by {item} => {identity} expecting {manifest} as {name}{arm}", state.name))
+        let place = format!("{}[{key}]{within}", state.name);
+        Some(format!("close {place} by {item} => {identity} expecting {manifest} as {name} {MARK}{arm}"))
     }
 
     /// Shows the newest variables, so that a wrong value reaches a client.

@@ -87,8 +87,8 @@ impl Generator {
         })
     }
 
-    /// `merge … into state[key].path [by …]`, without clauses.
-    pub(crate) fn merge(&mut self, state: StateId, key: &str, walk: &Walk) -> String {
+    /// `merge … into state[key].path [by …]`, without clauses. `id` is some data of the event.
+    pub(crate) fn merge(&mut self, state: StateId, index: &str, id: &str, walk: &Walk) -> String {
         let state = self.states[state].clone();
         let (path, leaf) = self.path(state.lattice().unwrap_or(&Lattice::Counter));
         let value = match (&leaf, &walk.moving) {
@@ -97,10 +97,10 @@ impl Generator {
             (Lattice::Flag, _) => self.value(&Type::Bool),
             _ => self.amount(),
         };
-        let mut merge = format!("merge {value} into {}[{key}]{path}", state.name);
+        let mut merge = format!("merge {value} into {}{index}{path}", state.name);
         if leaf == Lattice::Counter {
-            let identity = self.common_type();
-            merge += &format!(" by {}", self.value(&identity));
+            let more = self.dice.percent(60).then(|| self.common_type()).map(|ty| self.value(&ty));
+            merge += &more.map_or(format!(" by {id}"), |more| format!(" by {{ id: {id}, more: {more} }}"));
         }
         merge
     }
@@ -121,6 +121,7 @@ impl Generator {
 
     pub(crate) fn rule(&mut self, watched: StateId, target: StateId) -> String {
         self.recursive = self.reaches(target, watched);
+        self.hidden = if self.states[target].counts() { self.fixed.len() } else { 0 };
         let [watched_key, target_key] = [watched, target].map(|state| self.key_type(state));
         let state = self.states[watched].clone();
         let (key, name) = (self.bind(&watched_key), self.local_name());
@@ -136,8 +137,8 @@ impl Generator {
             Some(("if", rest)) => format!("filter {rest}"),
             _ => clause.clone(),
         }));
-        let key = self.value(&target_key);
-        steps.push(self.merge(target, &key, &walk));
+        let index = format!("[{}]", self.value(&target_key));
+        steps.push(self.merge(target, &index, &key, &walk));
         self.recursive = false;
         steps.join("\n  |> ")
     }

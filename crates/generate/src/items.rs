@@ -194,6 +194,9 @@ impl Generator {
     /// Every request has a key of every role among its parameters.
     fn request(&mut self, number: usize, purpose: Purpose) -> String {
         let name = self.item_name("stream");
+        let counts = matches!(purpose, Purpose::Merge(state) if self.states[state].counts());
+        let uses_settings = !counts && !self.fixed.is_empty() && self.dice.percent(40);
+        self.hidden = if uses_settings { 0 } else { self.fixed.len() };
         let mut types: Vec<_> = self.roles.iter().map(|role| role.key.clone()).collect();
         types.extend(self.several(1, 2, Self::common_type));
         let params: Vec<_> = types.into_iter().map(|ty| (self.bind(&ty), ty)).collect();
@@ -214,7 +217,7 @@ impl Generator {
         let head = format!("request {name}({}) = {method} \"{route}\"{}", written.join(", "), self.bearer(15));
 
         self.has_once = false;
-        let steps = self.flow(Path::new(params), purpose);
+        let steps = self.flow(Path::new(params, uses_settings), purpose);
         // Some pipelines are written in two parts.
         let cut = self.dice.below(steps.len() * 4);
         if (1..steps.len()).contains(&cut) {

@@ -44,6 +44,8 @@ struct Generator {
     services: Vec<Service>,
     /// Settings, and variables whose values will not change.
     fixed: Vec<(String, Type)>,
+    /// How many of those may not be used: the settings, where a retry must do just what its first try did.
+    hidden: usize,
     /// Variables that hold a lattice as it was read, which must be used monotonically.
     growing: Vec<(String, Lattice)>,
     /// Inside a recursive rule, which comes to rest only if it computes no new values.
@@ -135,8 +137,9 @@ impl Dice {
 impl Generator {
     /// The variables that `inside` binds are out of scope afterwards.
     fn scoped<T>(&mut self, inside: impl FnOnce(&mut Self) -> T) -> T {
-        let (fixed, growing) = (self.fixed.len(), self.growing.len());
+        let (fixed, growing, hidden) = (self.fixed.len(), self.growing.len(), self.hidden);
         let result = inside(self);
+        self.hidden = hidden;
         self.fixed.truncate(fixed);
         self.growing.truncate(growing);
         result
@@ -175,6 +178,18 @@ impl State {
 
     fn seal(&self) -> Option<&Seal> {
         if let Kind::Lattice { seal, .. } = &self.kind { seal.as_ref() } else { None }
+    }
+
+    /// Whether a merge into it may be a delivery to a counter.
+    fn counts(&self) -> bool {
+        fn counts(lattice: &Lattice) -> bool {
+            match lattice {
+                Lattice::Map(_, value) => counts(value),
+                Lattice::Record(fields) => fields.iter().any(|(_, field)| counts(field)),
+                leaf => *leaf == Lattice::Counter,
+            }
+        }
+        self.lattice().is_none_or(counts)
     }
 
     fn is_limited(&self) -> bool {

@@ -6,12 +6,12 @@ use crate::flow::Path;
 use crate::types::{INT, map, set};
 use crate::{Decider, Generator, Kind};
 
-const MARK: &str = "ordered \"any order will do\"";
+pub(crate) const MARK: &str = "ordered \"any order will do\"";
 const GLOBAL: &str = "global \"one queue will do\"";
 
 impl Generator {
     pub(crate) fn once(&mut self, path: &mut Path, decider: Decider) -> String {
-        (path.once, self.has_once) = (Some(decider), true);
+        (path.once, self.has_once, self.hidden) = (Some(decider), true, 0);
         // Mostly every parameter but the keys, so that many events are new and yet some bodies differ.
         let mut identity: Vec<_> = path.params[self.roles.len()..].iter().map(|(name, _)| name.clone()).collect();
         identity.extend(self.dice.percent(50).then(|| self.dice.pick(&path.params).0));
@@ -20,7 +20,7 @@ impl Generator {
     }
 
     /// `[key]`, which is the request's key for the role or else the role's constant.
-    fn place(&self, path: &Path, at: Decider) -> String {
+    pub(crate) fn place(&self, path: &Path, at: Decider) -> String {
         match self.roles[at.role].constant.filter(|_| at.global) {
             Some(constant) => format!("[{constant}] {GLOBAL}"),
             None => format!("[{}]", path.params[at.role].0),

@@ -20,8 +20,10 @@ fn examples_keep_their_plans() {
 
 #[test]
 fn monotone_examples_are_not_coordinated() {
-    for plan in ["poll", "reach"].map(|name| plan_of(&example(name))) {
-        assert!(plan.coordination.is_empty() && plan.races.is_empty());
+    for (name, races) in [("poll", vec!["close ballots[poll]"]), ("reach", vec![])] {
+        let plan = plan_of(&example(name));
+        assert!(plan.coordination.is_empty());
+        assert_eq!(plan.races.iter().map(|race| &race.operator).collect::<Vec<_>>(), races);
         assert!(plan.edges.iter().all(|edge| !edge.coordinated));
     }
 }

@@ -23,6 +23,7 @@ pub(crate) struct Growth<'a> {
     /// For each function, its result for the argument shapes seen so far. Where that does not help, the work is still
     /// bounded: `resolve` limits a program's size and depth with all of its calls written out.
     results: Vec<HashMap<Vec<Shape>, Shape>>,
+    ignores_choices: bool,
 }
 
 impl<'a> Growth<'a> {
@@ -32,7 +33,17 @@ impl<'a> Growth<'a> {
             shapes: vec![Shape::FIXED; program.variables.len()],
             sharpened: Vec::new(),
             results: vec![HashMap::new(); program.functions.len()],
+            ignores_choices: false,
         }
+    }
+
+    /// An analysis in which `if` and `match` count as fixed choices, so that a value moves only if its data does.
+    pub fn ignoring_choices(program: &'a Program) -> Self {
+        Growth { ignores_choices: true, ..Growth::new(program) }
+    }
+
+    fn choice(&self, trend: Trend) -> Trend {
+        if self.ignores_choices { Trend::Fixed } else { trend }
     }
 
     pub fn bind(&mut self, variable: VarId, shape: Shape) {
@@ -136,7 +147,7 @@ impl<'a> Growth<'a> {
         if let Pattern::Variant(_, Some(name)) = pattern {
             self.shapes[*name] = payload;
         }
-        choice
+        self.choice(choice)
     }
 
     fn matching(&mut self, value: &Expr, arms: &[(Pattern, Expr)], expr: &Expr) -> Shape {
@@ -218,7 +229,7 @@ impl<'a> Growth<'a> {
     fn guard(&mut self, condition: &Expr) -> Trend {
         let trend = self.shape(condition).rank(condition.span).tested(condition.span);
         self.assume(condition);
-        trend
+        self.choice(trend)
     }
 
     /// Learns from `x.y >= 0` and the like that a number is not negative.

@@ -67,13 +67,6 @@ programs! { accept;
         watch votes[key] as cast |> merge count(cast) into high["most"]
         watch votes[key] as cast |> each vote in cast |> merge vote.weight into scores["all"][vote.voter] by key
         go |> reply {}"#
-    close_by_manifest: r#"
-        go
-          |> close upload[key].parts by it => it.part expecting ids as parts
-               else conflict => error 409 "conflict" "A part was sent in two versions."
-          |> if count(parts) == 0 => error 422 "empty" "There is nothing in it."
-          |> merge count(parts) into numbers[key]
-          |> reply { last_part: get(tail(sorted(parts), 1), 0) }"#
     reachability: r#"
         watch graph[key] as node
           |> each edge in node.edges |> each origin in node.reached
@@ -91,6 +84,13 @@ programs! { accept;
     sealed_key_is_final: r#"
         go |> read basket[key] as items else sealed => reply { missing: id not in items } |> reply so far items"#
 
+    close_by_manifest: r#"
+        go
+          |> close upload[key].parts by it => it.part expecting ids as parts ordered "a second version is an error"
+               else conflict => error 409 "conflict" "A part was sent in two versions."
+          |> if count(parts) == 0 => error 422 "empty" "There is nothing in it."
+          |> merge count(parts) into numbers[key]
+          |> reply { last_part: get(tail(sorted(parts), 1), 0) }"#
     snapshot_as_an_answer: r#"
         go
           |> read bid[key] as best ordered "the bid of the moment"
@@ -135,6 +135,33 @@ programs! { accept;
           |> fold log["all"] global "one sequence" from old to new = concat(old, ["next"]) ordered "any order"
           |> fold log["{count(new)}"] from nothing to entry = [id] ordered "only one event has this number"
           |> reply count(new)"#
+    one_leader_when_it_says_so: r#"
+        go
+          |> merge n into units["all"] global "a few deliveries a day" by id
+          |> read log[if n > 0 then "in" else "out"] global "a few readers" as lines ordered "any moment"
+          |> once 0 at Desk[if n > 0 then key else "spare"] ordered "one event for each key"
+          |> reply lines"#
+    identities_from_what_was_stored: r#"
+        go
+          |> read names["all"] as members
+          |> merge 1 into total[key] by name for name in members
+          |> once id at Desk[key] ordered "the first body counts"
+          |> read high["season"] as season ordered "any recent season"
+          |> merge 1 into spent[key] by season
+          |> reply {}"#
+    settings_that_a_retry_can_outlive: r#"
+        setting open: Bool
+        setting fee: Int
+        watch numbers[key] as all |> each it in all |> merge it + fee into high[key]
+        go
+          |> if not open => error 403 "closed" "Not now."
+          |> merge fee into numbers[key]
+          |> merge n into total[key] by id
+          |> let price = n + fee
+          |> once id at Desk[key] ordered "the first body counts"
+          |> if fee == 0 => merge 1 into total[key] by id |> reply 0
+          |> merge price into spent[key] by id
+          |> reply price"#
     a_once_on_each_side_of_a_plain_test: r#"
         go |> if n > 0 => once id at Desk[key] ordered "first" |> reply 1
            |> once id at Other[key] ordered "first" |> reply 2"#

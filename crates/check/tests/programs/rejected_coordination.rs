@@ -10,6 +10,8 @@ programs! { reject;
           |> once id at Desk[key] ordered "the first body counts"
           |> merge n into total[key]
           |> reply {}"#
+    constant_identity: r#"
+        go |> merge n into total[key] by 0 |> merge n into units[key] by if n > 9 then "big" else "small" |> reply {}"#
     fold_of_duplicates: r#"
         go |> fold log[key] from old to new = concat(old, [id]) ordered "any order" |> reply new"#
     take_without_once: r#"
@@ -36,6 +38,11 @@ programs! { reject;
           |> read units[key] as free
           |> read log[key] as lines
           |> reply { free, lines }"#
+    close_as_a_lock: r#"
+        go
+          |> merge id into names[key]
+          |> close names[key] by name => 0 expecting set([0]) as only else conflict => error 409 "taken" "Taken."
+          |> reply { yours: true }"#
     marks_that_say_nothing: r#"
         go
           |> merge id into names[key] ordered "just in case"
@@ -105,6 +112,35 @@ programs! { reject;
     two_onces_on_a_path: r#"
         go |> once id at Desk[key] ordered "first" |> once n at Other[key] ordered "first" |> reply {}"#
 
+    setting_in_the_identity_of_an_event: r#"
+        setting region: Text
+        fn local(key: Text) -> Text = "{region}/{key}"
+        go |> let home = local(key) |> once id, region at Desk[home] ordered "first" |> reply {}"#
+    setting_that_chooses_a_once: r#"
+        setting moved: Bool
+        go |> if moved => once id at Other[key] ordered "first" |> reply 1
+           |> once id at Desk[key] ordered "first" |> reply 2"#
+    setting_in_a_delivery: r#"
+        setting fee: Int
+        go
+          |> merge n + fee into units[key] by id
+          |> merge n into total[key] by { id, fee }
+          |> merge n into scores[key]["{fee}"] by id
+          |> merge n into spent[name] by id for name in [if fee > 0 then key else id]
+          |> reply {}"#
+    setting_in_the_delivery_of_a_rule: r#"
+        setting fee: Int
+        watch names[key] as all |> each name in all |> merge fee into total[key] by name
+        go |> reply {}"#
+    setting_that_chooses_a_delivery: r#"
+        setting double: Bool
+        go |> if double => merge 2 into total[key] by id |> reply {}
+           |> merge 1 into total[key] by id |> reply {}"#
+    setting_that_chooses_between_a_delivery_and_a_once: r#"
+        setting careful: Bool
+        go |> if not careful => merge n into total[key] by id |> reply {}
+           |> once id at Desk[key] ordered "first" |> merge n into spent[key] by id |> reply {}"#
+
     hold_leaked_on_one_branch: r#"
         go
           |> once id at Desk[key] ordered "the first body counts"
@@ -137,6 +173,21 @@ programs! { reject;
                else short => reply 0 else busy => reply 0 else unavailable => reply 0
           |> read raised[key] as approved until approved
           |> commit held
+          |> reply 1"#
+    units_held_through_the_seal_of_another: r#"
+        go
+          |> once id at Desk[key] ordered "the first body counts"
+          |> take 1 from units[key] as held ordered "first come" else short, busy, unavailable => reply 0
+          |> merge id into basket[key] else sealed => release held |> error 409 "sealed" "Too late."
+          |> read basket[id] as items else sealed => release held |> reply 0
+          |> commit held
+          |> reply 1"#
+    two_seals_at_a_time: r#"
+        go
+          |> once id at Desk[key] ordered "the first body counts"
+          |> seal basket[key] as items ordered "one side" else sealed, busy, unavailable => reply 0
+          |> seal basket[key] as again ordered "one side" else sealed, busy, unavailable => release items |> reply 0
+          |> release items, again
           |> reply 1"#
     waiting_for_its_own_seal: r#"
         go
@@ -173,6 +224,26 @@ programs! { reject;
 
     coordination_on_a_constant_key: r#"
         go |> once id at Desk["main"] ordered "the first body counts" |> reply {}"#
+    one_leader_for_every_merge_and_read: r#"
+        go
+          |> merge 1 into units["all"] by id
+          |> read units["all"] as free ordered "any moment"
+          |> read log["all"] as lines ordered "any moment"
+          |> reply { free, lines }"#
+    global_on_a_lattice: r#"
+        go |> merge id into names["all"] global "just in case" |> reply {}"#
+    constant_key_behind_a_choice: r#"
+        fn desk(key: Text) -> Text = if key == "" then "main" else "main"
+        go
+          |> once id at Desk[desk(key)] ordered "the first body counts"
+          |> last id into winner[match max(ids) { some(it) => "some", none => "none" }] as latest ordered "any order"
+          |> reply latest"#
+    sealing_under_a_choice_of_global_keys: r#"
+        go
+          |> once id at Desk[if n > 0 then "a" else "b"] global "two queues will do" ordered "the first body counts"
+          |> seal basket[key] as items ordered "one side" else sealed, busy, unavailable => reply 0
+          |> commit items with 1
+          |> reply 1"#
     constant_key_in_disguise: r#"
         fn shard(key: Text) -> { name: Text, of: Text } = { name: "main", of: key }
         go

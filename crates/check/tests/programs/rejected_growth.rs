@@ -70,13 +70,13 @@ programs! { reject;
           |> reply {}"#
     close_without_a_manifest: r#"
         go
-          |> close upload[key].parts by it => it.part as parts
+          |> close upload[key].parts by it => it.part as parts ordered "a second version is an error"
                else conflict => error 409 "conflict" "A part was sent in two versions."
           |> reply parts"#
     manifest_that_is_still_growing: r#"
         go
           |> read numbers[key] as announced
-          |> close upload[key].parts by it => it.part expecting announced as parts
+          |> close upload[key].parts by it => it.part expecting announced as parts ordered "a second version is an error"
                else conflict => error 409 "conflict" "A part was sent in two versions."
           |> reply parts"#
 
