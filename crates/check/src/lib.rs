@@ -10,6 +10,7 @@ mod growth;
 mod holds;
 mod merge;
 mod misuse;
+mod novelty;
 mod order;
 mod retry;
 mod rules;

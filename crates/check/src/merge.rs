@@ -42,7 +42,8 @@ impl<'a> Checker<'a> {
             path.holds.iter().all(|hold| hold.name != snapshot.name || matches!(hold.fate, Fate::Released(_)))
         };
         let stale: Vec<_> = by_control.chain(by_data).filter(|(snapshot, _)| is_stale(snapshot)).collect();
-        if let Some(&(snapshot, test)) = stale.iter().find(|(read, _)| self.feeds.reaches(merge.state, read.state)) {
+        let changed = self.feeds.reached_from(merge.state);
+        if let Some(&(snapshot, test)) = stale.iter().find(|(read, _)| changed.contains(&read.state)) {
             self.check_then_act(step, merge, snapshot, test);
         } else if let (Some(&(snapshot, test)), None) = (stale.first(), &path.workflow) {
             let error = Diagnostic::new("what is merged can differ on a retry", step.span, "each try merges its own")

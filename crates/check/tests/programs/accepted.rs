@@ -79,6 +79,13 @@ programs! { accept;
           |> let further = far + edge.cost + 1
           |> merge further into graph[edge.to].distance
         go |> reply {}"#
+    recursion_that_only_selects_and_regroups: r#"
+        fn far_end(edge: { to: Text, cost: Int }) -> Text = edge.to
+        watch graph[key] as node
+          |> each name in concat([far_end(edge) for edge in node.edges], sorted(node.reached))
+          |> let edge = { to: max([name, key]) ?? key, cost: 2 * (if count(name) > 3 then 1 else 5) }
+          |> merge edge into graph[name].edges
+        go |> reply {}"#
     refused_facts_stored_elsewhere: r#"
         go |> merge id into basket[key] else sealed => merge id into names[key] |> reply "late" |> reply "in time""#
     sealed_key_is_final: r#"

@@ -111,6 +111,25 @@ programs! { reject;
         watch names[key] as known |> each name in known |> merge name into banned[child(key)]
         watch banned[key] as known |> each name in known |> merge name into names[key]
         go |> reply {}"#
+    recursion_that_makes_ever_longer_lists: r#"
+        state nests at Box: Set<Set<List<Int>>>
+        watch nests[key] as all
+          |> each nest in all
+          |> merge keys([x => 0 for part in [nest, set([[0 for y in nest]])] for x in part]) into nests[key]
+        go |> reply {}"#
+    recursion_that_makes_every_subset: r#"
+        state groups at Box: Set<Set<Int>>
+        watch groups[key] as all |> each a in all |> each b in all |> merge concat(a, b) into groups[key]
+        go |> reply {}"#
+    countdown_behind_a_sum: r#"
+        watch low[key] as least
+          |> each it in least
+          |> let less = it - 1
+          |> merge 0 + (if less >= 0 then less else 0) into low[key]
+        go |> reply {}"#
+    countdown_by_a_length_that_moves: r#"
+        watch low[key] as least |> each it in least |> merge -1 + (if it >= 0 then it else 0) into low[key]
+        go |> reply {}"#
     shortest_paths_with_costs_that_may_be_negative: r#"
         watch graph[key] as node
           |> each edge in node.edges

@@ -4,6 +4,7 @@
 //! one as the analysis said it would.
 
 mod generate;
+mod rest;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
