@@ -20,7 +20,7 @@ mod values;
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{Program, Span, StateId, StepId, VarId};
-use becalm_syntax::Diagnostic;
+use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use growth::{Loss, Shape, Trend};
 pub use stream::{Bound, Determinism, Duplication, Location, Order, StreamType};
@@ -36,12 +36,14 @@ pub struct Checked {
     pub recursive_rules: BTreeSet<StepId>,
 }
 
-/// Checks the whole program, and gives every error that it finds in the order of the text.
+/// Checks the whole program, and gives its errors, up to [`MAX_DIAGNOSTICS`], in the order of the text.
 pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
     let mut checker = Checker::new(program);
     checker.limits();
     for request in &program.requests {
-        checker.request(request);
+        if checker.errors.len() < MAX_DIAGNOSTICS {
+            checker.request(request);
+        }
     }
     let recursive_rules = checker.rules();
     let Checker { mut errors, streams, values, .. } = checker;
@@ -51,6 +53,7 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
     errors.sort_by_key(|error| error.primary.span);
     // An arm for several outcomes is checked once for each.
     errors.dedup();
+    errors.truncate(MAX_DIAGNOSTICS);
     Err(errors)
 }
 

@@ -5,7 +5,7 @@ use becalm_ir::{Program, Type};
 /// Uses the program's own names for records, and for texts and numbers that have a rule.
 pub fn describe(program: &Program, ty: &Type) -> String {
     let named = |alias: &Type| match ty {
-        Type::Record(_) => matches!(alias, Type::Record(_)) && alias.erased() == ty.erased(),
+        Type::Record(_) => interchangeable(alias, ty),
         Type::Int(Some(_)) | Type::Text(Some(_)) => alias == ty,
         _ => false,
     };
@@ -30,5 +30,21 @@ pub fn describe(program: &Program, ty: &Type) -> String {
             format!("{{ {} }}", fields.join(", "))
         }
         Type::Enum(id) => program.enums[*id].name.clone(),
+    }
+}
+
+/// Whether the two are equal once erased. This is asked of every alias for every part of a type, so it copies neither.
+fn interchangeable(left: &Type, right: &Type) -> bool {
+    use Type::*;
+    match (left, right) {
+        (Int(_), Int(_)) | (Text(_), Text(_)) => true,
+        (Option(left), Option(right)) | (List(left), List(right)) | (Set(left), Set(right)) => {
+            interchangeable(left, right)
+        }
+        (Map(key, value), Map(other_key, other)) => interchangeable(key, other_key) && interchangeable(value, other),
+        (Record(left), Record(right)) => {
+            left.len() == right.len() && left.iter().zip(right).all(|(a, b)| a.0 == b.0 && interchangeable(&a.1, &b.1))
+        }
+        _ => left == right,
     }
 }

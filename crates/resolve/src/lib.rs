@@ -76,6 +76,8 @@ struct Resolver {
     program: Program,
     links: Vec<Link>,
     diagnostics: Vec<Diagnostic>,
+    /// How many errors have been found, repeats included.
+    reports: usize,
     names: Names,
     /// What each declared type stands for.
     meanings: Vec<types::Meaning>,
@@ -105,6 +107,7 @@ const MAX_EXPANDED_SIZE: usize = 1_000_000;
 
 impl Resolver {
     fn report(&mut self, error: Diagnostic) -> Reported {
+        self.reports += 1;
         // An arm for several outcomes is resolved once for each.
         if self.diagnostics.len() < MAX_DIAGNOSTICS && !self.diagnostics.contains(&error) {
             self.diagnostics.push(error);
@@ -136,6 +139,11 @@ impl Resolver {
         }
         let error = Diagnostic::new("this program is too large", span, "the limit is reached here");
         self.fail(error.explain("Its size is counted with every function call and type name written out in full."))
+    }
+
+    /// Fails once the program is too large or has too many errors. Each costs time to find, and none would be shown.
+    fn go_on(&self) -> Resolved<()> {
+        if self.cost.size > MAX_EXPANDED_SIZE || self.reports >= MAX_DIAGNOSTICS { Err(Reported) } else { Ok(()) }
     }
 
     /// A type as a message shows it.

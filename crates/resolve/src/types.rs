@@ -39,7 +39,7 @@ pub(crate) struct Meaning {
 /// Of a type with its enums written out.
 #[derive(Clone, Copy)]
 pub(crate) struct Size {
-    parts: usize,
+    pub parts: usize,
     depth: usize,
 }
 
@@ -199,7 +199,12 @@ impl Resolver {
             return self.fail(Diagnostic::new("this is not an alphabet", alphabet.span, label));
         }
         ranges.sort_unstable();
-        ranges.dedup();
+        // Every use of the type copies these, so those that overlap are joined: at most 128 are left.
+        ranges.dedup_by(|(low, high), (_, end)| {
+            let overlaps = low <= end;
+            *end = if overlaps { *high.max(end) } else { *end };
+            overlaps
+        });
         Ok(ranges)
     }
 
@@ -214,7 +219,7 @@ impl Resolver {
         Ok(())
     }
 
-    fn size(&self, ty: &Type) -> Size {
+    pub(crate) fn size(&self, ty: &Type) -> Size {
         match ty {
             Type::Bool | Type::Int(_) | Type::Text(_) | Type::Secret => Size::around(std::iter::empty()),
             Type::Option(item) | Type::List(item) | Type::Set(item) => Size::around([self.size(item)].into_iter()),

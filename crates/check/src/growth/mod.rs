@@ -9,7 +9,7 @@ mod trend;
 
 use std::collections::HashMap;
 
-use becalm_ir::{BinaryOp, Clause, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
+use becalm_ir::{BinaryOp, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
 
 pub use shape::Shape;
 pub use trend::{Loss, Trend};
@@ -124,21 +124,28 @@ impl<'a> Growth<'a> {
             (None, Type::Enum(_)) => Shape::FIXED,
             (None, _) => Shape::Least,
             (Some(payload), Type::Enum(id)) => {
-                let mut payloads = vec![Shape::Least; self.program.enums[*id].variants.len()];
-                payloads[index] = payload;
+                let mut payloads = vec![Shape::Least; self.payloads_before(usize::MAX, *id)];
+                payloads[self.payloads_before(index, *id)] = payload;
                 Shape::Parts(payloads)
             }
             (Some(payload), _) => Shape::option(Trend::Fixed, payload),
         }
     }
 
+    /// Plain variants have no part in a shape, so that no shape is larger than its type, whose size is limited.
+    fn payloads_before(&self, variant: usize, id: EnumId) -> usize {
+        self.program.enums[id].variants.iter().take(variant).filter(|(_, payload)| payload.is_some()).count()
+    }
+
     /// Binds the pattern's variable, and says how the choice of variant can change. For an option, it rises when the
     /// option can turn from `none` to `some`.
     pub fn pattern(&mut self, pattern: &Pattern, shape: &Shape, value: &Expr) -> Trend {
-        let (choice, payload) = match (shape, pattern) {
-            _ if matches!(value.ty, Type::Option(_)) => shape.open(&value.ty, value.span),
-            (Shape::Parts(payloads), Pattern::Variant(index, _)) => (Trend::Fixed, payloads[*index].clone()),
-            (Shape::Parts(_), Pattern::Any) => (Trend::Fixed, Shape::FIXED),
+        let (choice, payload) = match (shape, pattern, &value.ty) {
+            (_, _, Type::Option(_)) => shape.open(&value.ty, value.span),
+            (Shape::Parts(payloads), Pattern::Variant(index, Some(_)), Type::Enum(id)) => {
+                (Trend::Fixed, payloads[self.payloads_before(*index, *id)].clone())
+            }
+            (Shape::Parts(_), ..) => (Trend::Fixed, Shape::FIXED),
             _ => {
                 let shape = Shape::opaque([shape], value.span, "this can become another variant");
                 (shape.worst(), shape)
@@ -241,7 +248,8 @@ impl<'a> Growth<'a> {
             BinaryOp::Less | BinaryOp::LessOrEqual => (right, left),
             _ => return,
         };
-        if matches!(floor.kind, ExprKind::Int(0..)) {
+        // Anything but a place has been evaluated once already, and to do so again would double with each nested guard.
+        if matches!(floor.kind, ExprKind::Int(0..)) && is_place(place) {
             let trend = self.shape(place).rank(place.span);
             self.sharpen(place, Shape::Whole { trend, non_negative: true });
         }
@@ -274,6 +282,14 @@ impl<'a> Growth<'a> {
         for (variable, before) in self.sharpened.drain(kept..).rev() {
             self.shapes[variable] = before;
         }
+    }
+}
+
+/// A variable, or a field of a place.
+fn is_place(expr: &Expr) -> bool {
+    match &expr.kind {
+        ExprKind::Field(record, _) => is_place(record),
+        other => matches!(other, ExprKind::Var(_)),
     }
 }
 

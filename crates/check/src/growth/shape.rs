@@ -11,7 +11,7 @@ pub enum Shape {
     Least,
     /// The value moves as a whole, in the total order of its type. `non_negative` speaks only of an `Int`.
     Whole { trend: Trend, non_negative: bool },
-    /// A record, field by field; or an enum that keeps its variant, with a payload for each variant.
+    /// A record, field by field; or an enum that keeps its variant, with a part for each variant that has a payload.
     Parts(Vec<Shape>),
     /// A list, set, map or option.
     ///

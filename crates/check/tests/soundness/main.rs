@@ -19,7 +19,7 @@ use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
 
 const PRELUDE: &str = r#"
 type Pair = { a: Int, b: Int }
-enum Choice { left(Int), right(Set<Int>), neither }
+enum Choice { neither, left(Int), right(Set<Int>) }
 role Box by key: Int, replicas 3
 state all at Box: {
   ints: Set<Int>, pairs: Set<Pair>, high: Max<Int>, low: Min<Int>, best: Max<Pair>, least: Min<Pair>,
@@ -88,7 +88,8 @@ fn related(shape: &Shape, now: &Value, later: &Value) -> bool {
             Trend::Unstable(_) => true,
         },
         (Shape::Parts(parts), Value::Variant(variant, now), Value::Variant(same, later)) => {
-            variant == same && now.iter().zip(later).all(|(now, later)| related(&parts[*variant], now, later))
+            // Only the first variant of `Choice` has no payload.
+            variant == same && now.iter().zip(later).all(|(now, later)| related(&parts[variant - 1], now, later))
         }
         (Shape::Parts(parts), ..) => (0..parts.len()).all(|i| related(&parts[i], &now.fields()[i], &later.fields()[i])),
         (Shape::Items { members, item, .. }, ..) => {

@@ -126,6 +126,57 @@ fn whatever_can_grow_has_a_limit() {
     }
 }
 
+/// `count` copies of `part`, numbered at `#`, with commas between them.
+fn several(part: &str, count: usize) -> String {
+    chain(&format!("{part},"), count).replace('\n', "").trim_end_matches(',').to_owned()
+}
+
+/// A request that has a variable `b` of a type with 1,846 parts, and whose `arm` is resolved 120 times.
+fn in_a_shared_arm(arm: &str) -> String {
+    format!(
+        r#"type A = {{ {} }}  type B = {{ {} }}  role R by k: Int, replicas 3
+        service ask() = POST "http://a.test/" {{ json {{}} retry for 1 day answer 200 yes: {{}} {} }}
+        request go(b: B, lost: Missing, n: Int) = POST "/"
+        go |> once n at R[n] ordered "x" |> call ask() as yes else {} => {arm} |> reply 1"#,
+        several("a#: Int", 40),
+        several("b#: A", 45),
+        chain("answer 200 no#: {}", 120),
+        several("no#", 120),
+    )
+}
+
+/// Nothing is timed: a stage that did any of these the long way would take many minutes, or hours.
+#[test]
+fn work_that_can_multiply_is_done_once_or_given_up() {
+    let guards = nest("(if ", "x0", " > 0 then 1 else 0)", 30);
+    assert_eq!(compile(&request(&format!("|> let y = {guards} ").repeat(250))), None);
+
+    let large = format!("reply {{ {} }}", several(&format!("c#: {{ {} }}", several("d#: b == b", 100)), 150));
+    let sound = |source: String| source.replace("lost: Missing, ", "");
+    assert_eq!(compile(&sound(in_a_shared_arm(&large))).as_deref(), Some("this program is too large"));
+
+    let failing = several(&format!("[{}]", several("lost", 200)), 200);
+    let source = in_a_shared_arm(&format!("let y: List<List<B>> = [{failing}] |> reply 1"));
+    assert_eq!(compile(&source).as_deref(), Some("there is no type called `Missing`"));
+}
+
+#[test]
+fn what_is_copied_for_every_use_is_no_larger_than_its_type() {
+    let variants = several("v#", 250);
+    let source = format!("enum E {{ {variants}, some_int(Int) }} type T = Text(1..9, \"a-zb-yc-xd0-45-9\")\n");
+    let program = becalm_resolve::resolve(&(source + &value("some_int(x0)"))).unwrap();
+    let shapes = becalm_check::check(&program).unwrap().shapes;
+    assert!(matches!(shapes.last(), Some(becalm_check::Shape::Parts(parts)) if parts.len() == 1));
+    let becalm_ir::Type::Text(Some(rule)) = &program.aliases[0].1 else { unreachable!() };
+    assert_eq!(rule.alphabet, Some(vec![(b'0', b'4'), (b'5', b'9'), (b'a', b'z')]));
+}
+
+#[test]
+fn the_checker_gives_no_more_errors_than_anyone_would_read() {
+    let program = becalm_resolve::resolve(&request(&"|> release x0 ".repeat(200))).unwrap();
+    assert_eq!(becalm_check::check(&program).unwrap_err().len(), becalm_syntax::MAX_DIAGNOSTICS);
+}
+
 #[test]
 fn a_program_at_the_limits_fits_in_the_stack_of_a_thread() {
     let deepest = format!("|> let y = {}", nest("(1 + ", "f120(x0)", ")", 30));

@@ -26,6 +26,7 @@ type Typed = (ExprKind, Type);
 
 impl Resolver {
     pub(crate) fn check(&mut self, expr: &ast::Expr, expected: &Type) -> Resolved<Expr> {
+        self.go_on()?;
         let expected = expected.erased();
         let expr = self.guided(expr, Some(&expected))?;
         if expr.ty == expected { Ok(expr) } else { Err(self.mismatch(&expr, &expected)) }
@@ -44,6 +45,13 @@ impl Resolver {
 
     /// Gives the expression the expected type if it can. The caller sees whether it has.
     fn guided(&mut self, expr: &ast::Expr, expected: Option<&Type>) -> Resolved<Expr> {
+        self.go_on()?;
+        // An expression that fails has taken time as well, and it may fail without a word.
+        self.typed(expr, expected)
+            .or_else(|Reported| self.spend(expected.map_or(1, |ty| self.size(ty).parts), expr.span).and(Err(Reported)))
+    }
+
+    fn typed(&mut self, expr: &ast::Expr, expected: Option<&Type>) -> Resolved<Expr> {
         use ast::ExprKind as Written;
         let span = expr.span;
         let typed = match &expr.kind {

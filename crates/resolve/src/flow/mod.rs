@@ -46,6 +46,7 @@ impl Resolver {
 
     /// Leaves the step's name in scope for those that follow.
     fn step(&mut self, step: &ast::Step, stream: Option<&Name>, after_once: bool) -> Resolved<Step> {
+        self.go_on()?;
         let id = self.next_step_id();
         let op = self.scoped(|resolver| resolver.op(step));
         let arms = self.arms(step, op.as_ref().ok(), after_once);

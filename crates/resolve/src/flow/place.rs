@@ -14,6 +14,10 @@ impl Resolver {
 
     pub(super) fn state_and_key(&mut self, place: &Place) -> Resolved<(StateId, Key)> {
         let state = self.lookup(Kind::State, &place.name)?;
+        // A step costs as much as its state's types, written out.
+        for ty in self.seal_note(state).into_iter().chain([self.value_type(state)]) {
+            self.admit(&ty, place.span)?;
+        }
         Ok((state, self.key(self.program.states[state].role, place)?))
     }
 
