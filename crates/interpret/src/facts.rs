@@ -85,6 +85,11 @@ impl Facts {
         self.0.iter()
     }
 
+    /// Each fact by itself.
+    pub(crate) fn singly(&self) -> impl Iterator<Item = Facts> {
+        self.iter().map(|fact| Facts([fact.clone()].into()))
+    }
+
     /// What a `limit` counts.
     pub fn len(&self) -> usize {
         self.0.len()

@@ -4,9 +4,10 @@
 //!
 //! - [`Context::route`] turns an HTTP request into an [`Event`], or refuses it.
 //! - An [`Event`] evaluates until it needs the world, asks for an [`Action`] and is resumed with an [`Outcome`].
-//! - The [`World`] is every key of every state in one place, and gives those outcomes.
+//! - The [`World`] is every key of every state in one place, and gives those outcomes, one key at a time. Where the
+//!   language allows several, a [`Schedule`] chooses.
 //!
-//! `becalm run` joins the three. The simulator instead resumes events with the outcomes that a cluster gave.
+//! `becalm run` joins them. The simulator instead resumes events with the outcomes that a cluster gave.
 
 mod action;
 mod answer;
@@ -17,6 +18,7 @@ mod facts;
 mod json;
 mod route;
 mod rules;
+mod schedule;
 mod value;
 mod world;
 
@@ -29,6 +31,7 @@ pub use facts::{Fact, Facts, Leaf, Place};
 pub use json::Invalid;
 pub use route::{HttpRequest, MAX_BODY_BYTES, Routed};
 pub use rules::derive;
+pub use schedule::{Mishap, Schedule};
 pub use value::Value;
 pub use world::World;
 

@@ -121,7 +121,8 @@ fn held_units_make_a_rival_busy_and_taken_ones_make_it_short() {
     let mut machine = operators();
     check(&mut machine, &[("POST /grow/0/3", "200 {}"), ("POST /grow/1/4", "200 {}")]);
     let [holder, rival] = ["POST /buy/0/2/1", "POST /buy/0/2/2"].map(|it| machine.start(it).unwrap());
-    assert!([holder, holder, rival, rival].map(|event| machine.step(event)) == [true; 4]);
+    // The `once`, and then a turn for each of two keys.
+    assert!([holder, holder, holder, rival, rival, rival].map(|event| machine.step(event)) == [true; 6]);
     assert_eq!(machine.answer(rival), "409 busy");
     check(
         &mut machine,

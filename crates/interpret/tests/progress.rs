@@ -10,7 +10,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
-use support::Machine;
+use support::{InOrder, Machine};
 
 static PROGRAM: LazyLock<Context> = LazyLock::new(|| support::load(include_str!("operators.calm")));
 
@@ -71,7 +71,7 @@ proptest! {
         for (event, run_rules) in schedule {
             scattered.step(event.index(scattered.events.len()));
             if run_rules {
-                scattered.world.derive();
+                scattered.world.work_in_background(&mut InOrder);
             }
         }
         scattered.settle();

@@ -1,10 +1,11 @@
-//! Takes each event to its end, one action at a time, in the one world that they share.
+//! Takes each event to its end, one key at a time, in the one world that they share.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
-use becalm_interpret::{Action, Answer, Context, Event, Next, Resumed, Routed, World};
+use becalm_interpret::{Action, Answer, Context, Event, Mishap, Next, Resumed, Routed, Schedule, World};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use super::outside::Outside;
 
@@ -23,35 +24,59 @@ impl Events {
         Events { context, world, changed: Notify::new(), started: AtomicU64::new(0), outside: Outside::new() }
     }
 
-    pub async fn run(&self, routed: Routed) -> Answer {
+    /// `None` if the event was cut short at the deadline, as it would be at a gateway. Past its `once`, it never is.
+    pub async fn run(&self, routed: Routed, deadline: Instant) -> Option<Answer> {
         let id = self.started.fetch_add(1, Ordering::Relaxed);
         let mut event = Event::start(self.context, routed);
         loop {
             let changed = self.changed.notified();
-            if self.world().advance(id, &mut event) {
-                self.changed.notify_waiters();
-                // The fixed point may be far off, so other events get their turns on the way.
-                while self.world().derive() {
-                    self.changed.notify_waiters();
-                    tokio::task::yield_now().await;
-                }
+            if self.world().advance(id, &mut event, &mut Chance) {
+                self.pass_the_turn().await;
                 continue;
             }
             match event.next() {
                 Next::Answer(answer) => {
                     self.changed.notify_waiters();
-                    return answer.clone();
+                    return Some(answer.clone());
                 }
                 Next::Action { step, action: Action::Call(call) } => {
                     let outcome = self.outside.settle(self.context, call, &format!("{id}-{step}")).await;
                     assert_eq!(event.resume(outcome), Resumed::Moved);
                 }
+                Next::Action { .. } if Instant::now() < deadline => _ = timeout_at(deadline, changed).await,
+                Next::Action { .. } if self.world().cut_short(id) => return None,
                 Next::Action { .. } => changed.await,
             }
         }
     }
 
+    /// Does what no event waits for, and never returns.
+    pub async fn work_in_background(&self) {
+        loop {
+            let changed = self.changed.notified();
+            if self.world().work_in_background(&mut Chance) { self.pass_the_turn().await } else { changed.await }
+        }
+    }
+
+    async fn pass_the_turn(&self) {
+        self.changed.notify_waiters();
+        tokio::task::yield_now().await;
+    }
+
     fn world(&self) -> MutexGuard<'_, World<'static>> {
         self.world.lock().expect("the interpreter does not panic")
+    }
+}
+
+/// Races go either way, and nothing fails.
+struct Chance;
+
+impl Schedule for Chance {
+    fn pick(&mut self, among: usize) -> usize {
+        fastrand::usize(..among)
+    }
+
+    fn allows(&mut self, _: Mishap) -> bool {
+        false
     }
 }

@@ -12,7 +12,7 @@ use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tokio::net::TcpListener;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::events::Events;
 
@@ -53,9 +53,9 @@ async fn respond(
             let flow = &events.context.program.requests[routed.request].flow;
             let has_once = flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
             let patience = if has_once { PATIENCE_WITH_ONCE } else { PATIENCE };
-            // As a task of its own, the event outlives both this wait and the connection.
-            match timeout(patience, tokio::spawn(events.run(routed))).await {
-                Ok(Ok(answer)) => answer,
+            // As a task of its own, an event that is past its `once` outlives both this wait and the connection.
+            match timeout(patience, tokio::spawn(events.run(routed, Instant::now() + patience))).await {
+                Ok(Ok(Some(answer))) => answer,
                 _ => Answer::unknown(),
             }
         }

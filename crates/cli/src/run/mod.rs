@@ -32,11 +32,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let openapi = Box::leak(Box::new(becalm_emit::openapi(loaded.to_emit())));
     let program = Box::leak(Box::new(loaded.program));
     let settings = becalm_interpret::settings(program, &pairs(&args.settings)?)?.leak();
-    let events = Box::leak(Box::new(events::Events::new(Context { program, settings })));
+    let events = &*Box::leak(Box::new(events::Events::new(Context { program, settings })));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await;
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         println!("listening on http://{}", listener.local_addr()?);
+        tokio::spawn(events.work_in_background());
         http::serve(listener, events, openapi).await
     })
 }

@@ -1,11 +1,25 @@
 //! A program, its world and its events, under a schedule that the test chooses.
 
-use becalm_interpret::{Answer, Context, Event, HttpRequest, Next, World};
+use becalm_interpret::{Answer, Context, Event, HttpRequest, Mishap, Next, Schedule, World};
 
+#[derive(Clone)]
 pub struct Machine {
     context: Context<'static>,
     pub world: World<'static>,
     pub events: Vec<Event<'static>>,
+}
+
+/// Takes the keys of a step in their order, and lets nothing go wrong.
+pub struct InOrder;
+
+impl Schedule for InOrder {
+    fn pick(&mut self, _: usize) -> usize {
+        0
+    }
+
+    fn allows(&mut self, _: Mishap) -> bool {
+        false
+    }
 }
 
 pub fn load(source: &str) -> Context<'static> {
@@ -28,17 +42,18 @@ impl Machine {
         Ok(self.events.len() - 1)
     }
 
+    /// One turn, which is a whole step only if that has one key.
     pub fn step(&mut self, event: usize) -> bool {
-        self.world.advance(event as u64, &mut self.events[event])
+        self.world.advance(event as u64, &mut self.events[event], &mut InOrder)
     }
 
-    /// Runs the events and the rules until all that is left is waiting.
+    /// Runs the events and the background until all that is left is waiting.
     pub fn settle(&mut self) {
         // A round can end with an answer that a repeat is waiting for, so it takes two idle rounds to be sure.
         let mut idle_rounds = 0;
         while idle_rounds < 2 {
             let moved = (0..self.events.len()).filter(|&event| self.step(event)).count() > 0;
-            idle_rounds = if self.world.derive() || moved { 0 } else { idle_rounds + 1 };
+            idle_rounds = if self.world.work_in_background(&mut InOrder) || moved { 0 } else { idle_rounds + 1 };
         }
     }
 

@@ -1,0 +1,70 @@
+//! One key of one state. Whatever happens to a cell happens at once and as a whole, and nothing larger does.
+
+use std::collections::BTreeMap;
+
+use crate::{Facts, Leaf, Mishap, Outcome, Schedule, Value};
+
+/// Each kind of state uses its own fields.
+#[derive(Clone, Debug, Default)]
+pub struct Cell {
+    /// Of a lattice, or the deliveries to a bounded counter.
+    pub facts: Facts,
+    /// For each event that is in the middle of reading a lattice, what it has seen so far.
+    pub readers: BTreeMap<u64, Facts>,
+    pub phase: Phase,
+    /// Of a bounded counter.
+    pub taken: i128,
+    pub held: i128,
+    /// Of an ordered state, after its first fold.
+    pub folded: Option<Value>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    #[default]
+    Open,
+    Held,
+    /// With the note.
+    Sealed(Value),
+}
+
+pub static UNTOUCHED: Cell =
+    Cell { facts: Facts::EMPTY, readers: BTreeMap::new(), phase: Phase::Open, taken: 0, held: 0, folded: None };
+
+impl Cell {
+    /// Why the key turns these facts away, if it does. One that has them already never does.
+    pub fn refusal(&self, facts: &Facts, limit: usize, schedule: &mut dyn Schedule) -> Option<Outcome> {
+        if self.facts.covers(facts) {
+            return None;
+        }
+        if self.phase != Phase::Open {
+            return Some(Outcome::Sealed);
+        }
+        // A better candidate for a maximum or a minimum takes the place of the old one, and needs no room.
+        let needs_room = || self.facts.iter().chain(facts.iter()).cloned().collect::<Facts>().len() > self.facts.len();
+        (self.facts.len() >= limit && needs_room() && !schedule.allows(Mishap::Overshoot)).then_some(Outcome::Full)
+    }
+
+    /// Says whether any fact was news. Each read that is under way sees all of the facts or none.
+    pub fn grow(&mut self, facts: &Facts, schedule: &mut dyn Schedule) -> bool {
+        for seen in self.readers.values_mut() {
+            if !seen.covers(facts) && schedule.pick(2) == 0 {
+                seen.merge(facts);
+            }
+        }
+        self.facts.merge(facts)
+    }
+
+    /// The units that would be free if every hold were released. Unlike a `Counter`, it loses none at the largest `Int`.
+    pub fn untaken(&self) -> i128 {
+        let delivered = self.facts.iter().map(|fact| match fact.leaf {
+            Leaf::Delivery { amount, .. } => i128::from(amount),
+            _ => 0,
+        });
+        delivered.sum::<i128>() - self.taken
+    }
+
+    pub fn free(&self) -> i128 {
+        self.untaken() - self.held
+    }
+}

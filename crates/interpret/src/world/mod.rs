@@ -1,0 +1,178 @@
+//! Every key of every state, in one place.
+//!
+//! Nothing here is atomic across keys. An event's turn touches one [`cell`], so a step on several keys takes a turn for
+//! each of its [`parts`], and other events may take theirs in between. Some work is left for the [`background`].
+
+mod background;
+mod cell;
+mod parts;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_ir::{self as ir, StateId, StateKind, StepId};
+
+use crate::{Action, Answer, Context, Event, Facts, Mishap, Next, Outcome, Resumed, Schedule, Scope, Value};
+use background::Task;
+use cell::{Cell, Phase, UNTOUCHED};
+use parts::UnderWay;
+
+#[derive(Clone, Debug)]
+pub struct World<'p> {
+    context: Context<'p>,
+    cells: BTreeMap<Address, Cell>,
+    /// The answer of the first event through a `once`, when it has one.
+    answers: BTreeMap<Ticket, Option<Answer>>,
+    /// The ticket of each event that is past its `once` and not yet answered.
+    running: BTreeMap<u64, Ticket>,
+    /// The step that each event is in the middle of.
+    under_way: BTreeMap<u64, UnderWay>,
+    tasks: Vec<Task>,
+    /// Keys that have grown since the rules last saw them.
+    grown: BTreeSet<Address>,
+    /// How often a key has grown or been unlocked.
+    changes: u64,
+    /// Events that read too little to go on, with the count of changes at which they began to. Only another change
+    /// makes it worth reading again.
+    waiting: BTreeMap<u64, u64>,
+}
+
+/// One key of one state.
+type Address = (StateId, Value);
+
+/// The step, key and identity of a `once`.
+type Ticket = (StepId, Value, Vec<Value>);
+
+impl<'p> World<'p> {
+    pub fn new(context: Context<'p>) -> World<'p> {
+        let (cells, answers, running, under_way, tasks, grown, waiting) = Default::default();
+        World { context, cells, answers, running, under_way, tasks, grown, changes: 0, waiting }
+    }
+
+    /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under way.
+    ///
+    /// Says whether it could use the turn. It cannot if it has its answer, if it is at a call, which the caller must
+    /// make, or if it must wait: for a threshold, a manifest, a held key, or the answer of the event that it repeats.
+    pub fn advance(&mut self, id: u64, event: &mut Event<'p>, schedule: &mut dyn Schedule) -> bool {
+        let (step, action) = match event.next() {
+            Next::Action { step, action } => (*step, action),
+            Next::Answer(answer) => {
+                if let Some(ticket) = self.running.remove(&id) {
+                    self.answers.insert(ticket, Some(answer.clone()));
+                }
+                return false;
+            }
+        };
+        let outcome = match action {
+            Action::Once { key, identity, .. } => self.once(id, (step, key.clone(), identity.clone())),
+            Action::Seal { .. } if gives_up(event, schedule) => Some(Outcome::Unavailable),
+            Action::Seal { state, key } => Some(self.seal((*state, key.clone()))),
+            Action::Fold { state, key } => Some(self.fold(event, (*state, key.clone()))),
+            Action::Call(_) => None,
+            _ => return self.advance_by_a_part(id, event, schedule),
+        };
+        outcome.map(|outcome| resume(event, outcome)).is_some()
+    }
+
+    /// Drops an event wherever it has got to, as a gateway does that crashes or runs out of time. A merge stays in the
+    /// keys that it has reached. Says `false`, and does nothing, if the event is past its `once` and so must finish.
+    pub fn cut_short(&mut self, id: u64) -> bool {
+        if self.running.contains_key(&id) {
+            return false;
+        }
+        self.waiting.remove(&id);
+        if let Some(mut step) = self.under_way.remove(&id) {
+            self.give_up(id, &mut step);
+        }
+        true
+    }
+
+    /// Every key that has facts.
+    pub fn all_facts(&self) -> impl Iterator<Item = (StateId, &Value, &Facts)> {
+        let all = self.cells.iter().map(|((state, key), cell)| (*state, key, &cell.facts));
+        all.filter(|(_, _, facts)| !facts.is_empty())
+    }
+
+    /// What a `read` of the key gives if nothing else is going on.
+    pub fn value(&self, state: StateId, key: &Value) -> Value {
+        let cell = self.cell(&(state, key.clone()));
+        match &self.context.program.states[state].kind {
+            StateKind::Lattice { lattice, .. } => cell.facts.value(lattice),
+            StateKind::Bounded => Value::Int(cell.free().try_into().unwrap_or(i64::MAX)),
+            StateKind::Ordered { initial, .. } => (cell.folded.clone())
+                .unwrap_or_else(|| Scope::new(self.context).eval(initial).expect("an initial value has no fault")),
+        }
+    }
+
+    fn advance_by_a_part(&mut self, id: u64, event: &mut Event<'p>, schedule: &mut dyn Schedule) -> bool {
+        let Next::Action { action, .. } = event.next() else { unreachable!("the event is at a step") };
+        if self.waiting.get(&id) == Some(&self.changes) {
+            return false;
+        }
+        self.waiting.remove(&id);
+        let mut step = self.under_way.remove(&id).unwrap_or_else(|| self.split(action));
+        let ready: Vec<_> = (0..step.parts.len()).filter(|&index| !self.must_wait(&step.parts[index])).collect();
+        if !step.parts.is_empty() && gives_up(event, schedule) {
+            self.give_up(id, &mut step);
+        } else if let Some(index) = schedule.index(ready.len()) {
+            let part = step.parts.remove(ready[index]);
+            self.do_part(id, &mut step, part, schedule);
+        }
+        if !step.parts.is_empty() {
+            self.under_way.insert(id, step);
+            return !ready.is_empty();
+        }
+        if resume(event, step.outcome) == Resumed::NotYet {
+            self.waiting.insert(id, step.since);
+        }
+        true
+    }
+
+    fn once(&mut self, id: u64, ticket: Ticket) -> Option<Outcome> {
+        if let Some(answer) = self.answers.get(&ticket) {
+            return answer.clone().map(Outcome::Repeat);
+        }
+        self.answers.insert(ticket.clone(), None);
+        self.running.insert(id, ticket);
+        Some(Outcome::Done)
+    }
+
+    fn seal(&mut self, address: Address) -> Outcome {
+        match self.cell(&address).phase {
+            Phase::Held => Outcome::Busy,
+            Phase::Sealed(_) => Outcome::Sealed,
+            Phase::Open => {
+                self.cell_mut(&address).phase = Phase::Held;
+                Outcome::Value(self.value(address.0, &address.1))
+            }
+        }
+    }
+
+    fn fold(&mut self, event: &Event, address: Address) -> Outcome {
+        let before = self.value(address.0, &address.1);
+        if let Ok(after) = event.folded(&before) {
+            self.cell_mut(&address).folded = Some(after);
+        }
+        Outcome::Value(before)
+    }
+
+    fn cell(&self, address: &Address) -> &Cell {
+        self.cells.get(address).unwrap_or(&UNTOUCHED)
+    }
+
+    fn cell_mut(&mut self, address: &Address) -> &mut Cell {
+        self.cells.entry(address.clone()).or_default()
+    }
+}
+
+fn gives_up(event: &Event, schedule: &mut dyn Schedule) -> bool {
+    // An event that has faulted is still at its step while it releases what it holds, and that it never gives up.
+    let is_releasing = matches!(event.next(), Next::Action { action: Action::Release(_), .. });
+    let has_arm = event.step().is_some_and(|step| step.arm(&ir::Outcome::Unavailable).is_some());
+    has_arm && !is_releasing && schedule.allows(Mishap::GiveUp)
+}
+
+fn resume(event: &mut Event, outcome: Outcome) -> Resumed {
+    let resumed = event.resume(outcome);
+    assert_ne!(resumed, Resumed::Impossible, "the world gave an outcome that the step cannot have");
+    resumed
+}
