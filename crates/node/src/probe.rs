@@ -42,6 +42,14 @@ bugs! {
     CatchUpFromOnePeer,
     ForwardingNotDurable,
     NoAntiEntropy,
+    MergeSkipsAKey,
+    MergeSplitsAKey,
+    FullBeatsSealed,
+    BusyBeatsShort,
+    ShortForgetsAShard,
+    ShortCountsHolds,
+    BusyWithoutAHold,
+    ReleaseSkipsAShard,
 }
 
 #[cfg(feature = "sim")]

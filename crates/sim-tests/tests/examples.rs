@@ -75,6 +75,26 @@ fn corners() {
 }
 
 #[test]
+fn several_keys() {
+    let paths = [
+        "across shards: merge done",
+        "across shards: merge full",
+        "across shards: merge sealed",
+        "across shards: delivery done",
+        "across shards: read done",
+        "across shards: leader read done",
+        "across shards: take done",
+        "across shards: take short",
+        "across shards: take busy",
+        "across shards: take unavailable",
+        "a read saw part of a merge",
+        "a merge that was cut short stayed in part",
+        "busy only because of a take that failed",
+    ];
+    check(programs::several_keys(), 3000, &paths);
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time() {
     let options = Options { trace: true, ..Options::default() };
     for subject in [programs::quillmart(), programs::reach(), programs::oddments()] {

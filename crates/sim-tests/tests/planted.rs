@@ -14,11 +14,20 @@ fn first_failure(subject: &Subject, options: &Options) -> Option<(u64, Violation
 #[test]
 fn every_bug_planted_in_the_runtime_is_caught() {
     let (quillmart, reach, ledger) = (programs::quillmart(), programs::reach(), programs::ledger());
+    let several_keys = programs::several_keys();
     for &bug in Bug::ALL {
         let subject = match bug {
             Bug::ForwardingNotDurable => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::PeekUnconfirmed => &ledger,
+            Bug::MergeSkipsAKey
+            | Bug::MergeSplitsAKey
+            | Bug::FullBeatsSealed
+            | Bug::BusyBeatsShort
+            | Bug::ShortForgetsAShard
+            | Bug::ShortCountsHolds
+            | Bug::BusyWithoutAHold
+            | Bug::ReleaseSkipsAShard => &several_keys,
             _ => &quillmart,
         };
         let failure = first_failure(subject, &Options { plant: Some(bug), ..Options::default() });

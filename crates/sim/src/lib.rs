@@ -66,7 +66,7 @@ pub fn run(subject: &Subject, seed: u64, options: &Options) -> Report {
         world.run(options.calm)?;
         let case = Case::open(subject, &scenario, &world.history, &mut world.counts)?;
         let last = world.inspect(&case.keys())?;
-        case.close(last)
+        case.close(last, &mut world.counts)
     });
     for (path, count) in probe::take_marks() {
         world.counts.add(format!("node: {path}"), count);

@@ -45,6 +45,7 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
                     (run, format!("line {}: -> {outcome:?}", subject.line_of(*step)))
                 }
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
+                Trace::Finished { run } => (run, "is over".to_owned()),
                 Trace::Logged { run, step: PARTING, .. } => (run, "has released its holds".to_owned()),
                 Trace::Logged { run, step, outcome } => {
                     (run, format!("line {}: logged {outcome:?}", subject.line_of(*step)))

@@ -8,6 +8,7 @@ use super::ask::Question;
 use super::peers::Need;
 use super::quorum::{Quorum, Stage};
 use crate::env::Env;
+use crate::probe::{Bug, planted};
 use crate::wire::{Admission, Ask, Phase, Ticket};
 use crate::{Bytes, Derived, Facts, MILLISECOND, Op, Outcome, Shard, StepId, TableId, TableKind, Time};
 
@@ -34,7 +35,8 @@ impl Work {
     /// For the operations that need no workflow.
     pub fn of(env: &Env, step: StepId, op: Op) -> Work {
         match op {
-            Op::Merge { table, writes } => {
+            Op::Merge { table, mut writes } => {
+                plant_in_merge(&mut writes);
                 Work::merge(env, writes.into_iter().map(|(key, facts)| Derived { table, key, facts }), false)
             }
             Op::Read { table, keys, .. } => {
@@ -85,7 +87,14 @@ impl Work {
     }
 
     pub fn ask(asks: impl IntoIterator<Item = (Shard, Ask)>) -> Work {
-        Work::new(asks.into_iter().map(|(shard, ask)| Part::Question(Question::new(shard, &ask))))
+        let is_skipped = |(shard, ask): &(Shard, Ask)| {
+            planted(Bug::ReleaseSkipsAShard) && shard.index > 0 && matches!(ask, Ask::Settle { commit: false, .. })
+        };
+        Work::new(
+            asks.into_iter()
+                .filter(|ask| !is_skipped(ask))
+                .map(|(shard, ask)| Part::Question(Question::new(shard, &ask))),
+        )
     }
 
     pub(super) fn new(parts: impl IntoIterator<Item = Part>) -> Work {
@@ -116,6 +125,18 @@ impl Part {
     }
 }
 
+fn plant_in_merge(writes: &mut Vec<(Bytes, Facts)>) {
+    if planted(Bug::MergeSkipsAKey) && writes.len() > 1 {
+        writes.pop();
+    }
+    if planted(Bug::MergeSplitsAKey) {
+        let singly = |(key, facts): &(Bytes, Facts)| -> Vec<_> {
+            facts.iter().map(|fact| (key.clone(), Facts::of([fact]))).collect()
+        };
+        *writes = writes.iter().flat_map(singly).collect();
+    }
+}
+
 /// Lists are joined. Otherwise the more lasting refusal wins.
 fn combine(first: Outcome, second: Outcome) -> Outcome {
     fn join<T>(mut first: Vec<T>, second: Vec<T>) -> Vec<T> {
@@ -123,6 +144,8 @@ fn combine(first: Outcome, second: Outcome) -> Outcome {
         first
     }
     let rank = |outcome: &Outcome| match outcome {
+        Outcome::Full if planted(Bug::FullBeatsSealed) => 3,
+        Outcome::Busy if planted(Bug::BusyBeatsShort) => 3,
         Outcome::Sealed | Outcome::Short(_) | Outcome::Final { .. } => 2,
         Outcome::Full | Outcome::Busy => 1,
         _ => 0,
@@ -131,7 +154,7 @@ fn combine(first: Outcome, second: Outcome) -> Outcome {
         (Outcome::Facts(a), Outcome::Facts(b)) => Outcome::Facts(join(a, b)),
         (Outcome::Units(a), Outcome::Units(b)) => Outcome::Units(join(a, b)),
         (Outcome::Values(a), Outcome::Values(b)) => Outcome::Values(join(a, b)),
-        (Outcome::Short(a), Outcome::Short(b)) => Outcome::Short(join(a, b)),
+        (Outcome::Short(a), Outcome::Short(b)) if !planted(Bug::ShortForgetsAShard) => Outcome::Short(join(a, b)),
         (a, b) => std::cmp::max_by_key(a, b, rank),
     }
 }

@@ -87,12 +87,15 @@ impl Decider {
         let counters: Vec<_> = amounts.iter().map(|(key, _)| counter(cx, table, key)).collect();
         let wanted =
             || counters.iter().zip(&amounts).map(|((_, counter), (key, amount))| (counter, key, u128::from(*amount)));
+        let untaken = |it: &Counter| if planted(Bug::ShortCountsHolds) { it.units - it.held } else { it.units };
         let short: Vec<_> =
-            wanted().filter(|(counter, _, amount)| counter.units < *amount).map(|it| it.1.clone()).collect();
+            wanted().filter(|(counter, _, amount)| untaken(counter) < *amount).map(|it| it.1.clone()).collect();
         if !short.is_empty() {
             return Some(Outcome::Short(short));
         }
-        if wanted().any(|(counter, _, amount)| counter.units < counter.held + amount) && !planted(Bug::HoldsNotCounted)
+        let spare = u128::from(planted(Bug::BusyWithoutAHold));
+        if wanted().any(|(counter, _, amount)| counter.units < counter.held + amount + spare)
+            && !planted(Bug::HoldsNotCounted)
         {
             return Some(Outcome::Busy);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use becalm_ir::StateKind;
 
-use super::ledger::{Cell, Fate, LatticeLog, Ledger, NEVER, Rebuff, Seal, Sealing, Span};
+use super::ledger::{Cell, Fate, LatticeLog, Ledger, NEVER, Rebuff, Seal, Sealing, Span, Write};
 use super::rules::Derivable;
 use super::wire::Slots;
 use super::{Judge, require};
@@ -12,24 +12,36 @@ use crate::Violation;
 use crate::history::Moment;
 
 pub fn check(judge: &Judge, ledger: &Ledger, derivable: &Derivable) -> Result<(), Violation> {
-    let key = |cell: &Cell| Key::new(judge, ledger, derivable, cell);
     for cell in ledger.lattices.keys() {
-        let key = key(cell);
+        let key = Key::new(judge, ledger, derivable, cell);
         key.reads().and_then(|()| key.seals()).map_err(|violation| violation.at(judge.name(cell)))?;
     }
+    Ok(())
+}
+
+/// A merge that is turned away does not say by which of its keys. This finds those that may have, and there must be
+/// one. Every other key has taken its facts, just as if the merge had been acknowledged.
+pub fn share_out_rebuffs(judge: &Judge, ledger: &mut Ledger, derivable: &Derivable) -> Result<(), Violation> {
+    let mut fates = Vec::new();
     for (span, rebuff, writes) in &ledger.rebuffs {
-        let justifies = |(cell, facts): &(_, Slots)| key(cell).may_rebuff(*rebuff, *span, facts);
-        require!(
-            writes.iter().any(justifies),
-            "a merge is turned away for a reason",
-            "{span:?} got {rebuff:?}: {writes:?}"
-        );
-        for (cell, facts) in writes {
-            let key = key(cell);
-            let must_merge = ![Rebuff::Sealed, Rebuff::Full].iter().any(|it| key.may_rebuff(*it, *span, facts));
-            let last = key.log.reads.last().is_none_or(|last| last.facts.covers(facts));
-            require!(!must_merge || last, "keys that can be merged are", "{span:?} left out {}", judge.name(cell));
+        let may = |rebuff, (cell, facts): &(Cell, Slots)| {
+            Key::new(judge, ledger, derivable, cell).may_rebuff(rebuff, *span, facts)
+        };
+        let suspects = writes.iter().filter(|write| may(*rebuff, write)).count();
+        require!(suspects > 0, "a merge is turned away for a reason", "{span:?} got {rebuff:?}: {writes:?}");
+        for write in writes {
+            // `sealed` wins, so it may hide a key that was full, and `full` hides nothing.
+            let fate = match (may(*rebuff, write), may(Rebuff::Full, write)) {
+                (false, false) => Fate::Acknowledged,
+                (true, _) if *rebuff == Rebuff::Full && suspects == 1 => Fate::Refused,
+                _ => continue,
+            };
+            fates.push((write.0.clone(), *span, fate));
         }
+    }
+    for (cell, span, fate) in fates {
+        let writes = &mut ledger.lattices.entry(cell).or_default().writes;
+        writes.iter_mut().filter(|write| write.span == span).for_each(|write| write.fate = fate);
     }
     Ok(())
 }
@@ -138,10 +150,13 @@ impl<'l> Key<'l> {
     fn was_sent(&self, by: Span, facts: &Slots) -> Result<(), Violation> {
         for (slot, value) in &facts.0 {
             let mut senders = self.log.writes.iter().filter(|write| write.facts.0.get(slot) == Some(value));
-            let sent = senders.clone().any(|write| write.span.began < by.ended && write.fate != Fate::Refused);
-            if sent || self.derivable.iter().any(|(from, facts)| *from < by.ended && facts.covers_fact(slot, value)) {
+            let mut in_time = senders.clone().filter(|write| write.was_sent_before(by.ended));
+            let whole = in_time.clone().any(|write| facts.covers(&write.facts));
+            if whole || self.derivable.iter().any(|(from, facts)| *from < by.ended && facts.covers_fact(slot, value)) {
                 continue;
             }
+            let split = in_time.next();
+            require!(split.is_none(), "the facts for one key arrive together", "{by:?} has {facts:?}, from {split:?}");
             let refused = senders.find(|write| write.fate == Fate::Refused);
             require!(refused.is_none(), "a refused attempt leaves nothing", "{by:?} has {facts:?}, from {refused:?}");
             let fact = format!("{}={}", slot.escape_ascii(), value.escape_ascii());
@@ -154,12 +169,17 @@ impl<'l> Key<'l> {
         if rebuff == Rebuff::Sealed {
             return self.committed.is_some_and(|(seal, cut)| seal.ending.span.began < span.ended && !cut.covers(facts));
         }
-        let sent = self.log.writes.iter().filter(|write| write.span.began < span.ended && write.fate != Fate::Refused);
+        let sent = self.log.writes.iter().filter(|write| write.span != span && write.was_sent_before(span.ended));
         let slots: BTreeSet<_> = sent.flat_map(|write| write.facts.0.keys()).collect();
-        let known = |(slot, value): (&Vec<u8>, &Vec<u8>)| {
-            self.known.iter().any(|(by, known)| by.ended < span.began && known.covers_fact(slot, value))
-        };
-        slots.len() >= self.limit && !facts.0.iter().all(known) && span.began < self.seen_sealed
+        // A better value for a slot that the key has needs no room.
+        let has = |slot| self.known.iter().any(|(by, known)| by.ended < span.began && known.0.contains_key(slot));
+        slots.len() >= self.limit && !facts.0.keys().all(has) && span.began < self.seen_sealed
+    }
+}
+
+impl Write {
+    fn was_sent_before(&self, moment: Moment) -> bool {
+        self.span.began < moment && self.fate != Fate::Refused
     }
 }
 

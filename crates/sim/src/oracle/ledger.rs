@@ -97,7 +97,7 @@ pub struct Ending {
     pub span: Span,
     /// The note, if it was committed.
     pub committed: Option<Bytes>,
-    /// The first moment after its workflow's answer at which the whole cluster was settled. Until then something may linger.
+    /// By now every counter has heard: the workflow is over, or the whole cluster has been settled.
     pub gone: Moment,
 }
 

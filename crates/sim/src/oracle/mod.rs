@@ -5,8 +5,10 @@
 //!
 //! **State.** Those outcomes, gathered by key in a [`ledger`], must be ones that the single program could have given,
 //! in an order that respects real time: see [`lattices`], [`rules`], [`counters`], [`folds`] and [`calls`].
+//! Each key is judged by itself, since in the language a step on several keys is one small step for each.
 
 mod calls;
+mod census;
 mod counters;
 mod folds;
 mod lattices;
@@ -18,9 +20,11 @@ mod tally;
 mod translate;
 mod wire;
 
+use std::sync::Arc;
+
 use becalm_interpret::{Context, Scope, Value};
 use becalm_ir::{StateId, StateKind};
-use becalm_node::{Bytes, Outcome, TableId};
+use becalm_node::{Bytes, Layout, Outcome, TableId};
 
 use crate::history::History;
 use crate::scenario::Scenario;
@@ -44,6 +48,7 @@ struct Judge<'s> {
     subject: &'s Subject,
     context: Context<'s>,
     wire: Wire<'s>,
+    layout: Arc<Layout>,
 }
 
 /// A history whose code has been found right, and whose last state is still to be read.
@@ -61,7 +66,7 @@ impl<'s> Case<'s> {
         counts: &mut Counts,
     ) -> Result<Case<'s>, Violation> {
         let context = subject.context(scenario.variant);
-        let judge = Judge { subject, context, wire: Wire(context.program) };
+        let judge = Judge { subject, context, wire: Wire(context.program), layout: scenario.layout.clone() };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history)?, counts)?;
         calls::check(&replayed.ledger, history)?;
         let derivable = rules::derivable(&judge, &replayed.ledger, |_, _, _| true)?;
@@ -79,10 +84,12 @@ impl<'s> Case<'s> {
     }
 
     /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over.
-    pub fn close(mut self, last: Vec<Outcome>) -> Result<(), Violation> {
+    pub fn close(mut self, last: Vec<Outcome>, counts: &mut Counts) -> Result<(), Violation> {
         let last = self.keys().into_iter().map(|(table, key)| (table.into(), key)).zip(last).collect();
         let Case { judge, replayed, derivable } = &mut self;
         replayed.finish(judge, last)?;
+        census::take(&replayed.ledger, counts);
+        lattices::share_out_rebuffs(judge, &mut replayed.ledger, derivable)?;
         lattices::check(judge, &replayed.ledger, derivable)?;
         rules::check(judge, &replayed.ledger)?;
         counters::check(judge, &replayed.ledger)?;

@@ -111,6 +111,9 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
             let _ = event.resume(reference::Outcome::Done);
         }
         let answer = if faulted { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
+        let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id as StepId);
+        let stray = workflow.strays.iter().find(|it| Some(it.step) != waits_at);
+        require!(stray.is_none(), "a workflow does only what its log accounts for", "some leader began {stray:?}");
         self.enter(run, &workflow.steps, false, if answer.is_some() { workflow.last_logged } else { NEVER });
         self.enter(run, &workflow.reads, false, NEVER);
         if answer.is_none() {
@@ -121,8 +124,8 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
     }
 
     fn enter(&mut self, run: Run, steps: &[Performed], refused: bool, answered: Moment) {
-        for &Performed { step, op, outcome, began, ended } in steps {
-            let (span, ending) = (Span { run: Some(run), began, ended }, self.ending(run, step, steps, answered));
+        for performed @ &Performed { op, outcome, began, ended, .. } in steps {
+            let (span, ending) = (Span { run: Some(run), began, ended }, self.ending(run, performed, steps, answered));
             self.replayed.ledger.enter(self.judge, Tally { span, op, outcome, refused, ending });
         }
     }
@@ -199,14 +202,17 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
         require!(calm, "a majority is enough", "{performed:?}");
         let label = if resumed == Resumed::NotYet { "not yet" } else { &label };
         self.counts.add(format!("step: line {:3} {label}", self.judge.subject.line_of(performed.step)), 1);
+        if let Some(kind) = self.judge.across_shards(performed.op) {
+            self.counts.add(format!("across shards: {kind} {label}"), 1);
+        }
         Ok(())
     }
 
     /// What became of the hold that this step took, if it took one.
-    fn ending(&self, run: Run, hold: StepId, steps: &[Performed], answered: Moment) -> Ending {
+    fn ending(&self, run: Run, hold: &Performed, steps: &[Performed], answered: Moment) -> Ending {
         let settles = |performed: &Performed| {
             let Op::Settle { holds } = performed.op else { return None };
-            let committed = match &holds.iter().find(|(step, _)| *step == hold)?.1 {
+            let committed = match &holds.iter().find(|(step, _)| *step == hold.step)?.1 {
                 Verdict::Commit { note } => Some(note.clone()),
                 Verdict::Release => None,
             };
@@ -216,7 +222,12 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
         let last = steps.last().filter(|_| answered != NEVER).map_or(NEVER, |last| last.began);
         let (began, ended, committed): (_, _, Option<Bytes>) =
             steps.iter().find_map(settles).unwrap_or((last, answered, None));
-        let gone = self.runs.settled.iter().copied().find(|&moment| moment > answered).unwrap_or(NEVER);
+        // A take that fails begins to give back at once, whatever its workflow goes on to.
+        let since = if hold.outcome == Some(&Outcome::Done) { ended } else { hold.ended };
+        let settled = self.runs.settled.iter().copied().find(|&moment| moment > since).unwrap_or(NEVER);
+        // Of a workflow that never answered, only a leader that had been deposed can have said that it was over.
+        let workflow = self.runs.workflows.get(&run).filter(|_| answered != NEVER);
+        let gone = settled.min(workflow.map_or(NEVER, |workflow| workflow.finished));
         Ending { span: Span { run: Some(run), began, ended }, committed, gone }
     }
 }

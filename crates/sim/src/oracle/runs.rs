@@ -36,6 +36,10 @@ pub struct Workflow<'h> {
     pub last_logged: Moment,
     /// Every read that any leader made for it, whether or not that reached the log.
     pub reads: Vec<Performed<'h>>,
+    /// Steps that are not in the log, though a leader came to them by way of outcomes that are.
+    pub strays: Vec<Performed<'h>>,
+    /// When a leader last said that it was over.
+    pub finished: Moment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,9 +107,7 @@ impl<'h> Runs<'h> {
                     (last.outcome, last.ended) = (Some(outcome), moment);
                 }
                 Entry::Traced(_, Trace::Admitted { run, step, key, identity, event }) => {
-                    let (admission, (steps, reads)) =
-                        (Admission { step: *step, key, identity, event }, Default::default());
-                    let workflow = Workflow { admission, admitted: moment, steps, last_logged: moment, reads };
+                    let workflow = Workflow::new(Admission { step: *step, key, identity, event }, moment);
                     require!(runs.workflows.insert(*run, workflow).is_none(), ONE_LOG, "@{moment}, of {}", name(*run));
                 }
                 Entry::Traced(_, Trace::Logged { run, step, outcome }) => {
@@ -113,25 +115,58 @@ impl<'h> Runs<'h> {
                     let logged = runs.workflows.get_mut(run).and_then(|it| it.log(moment, *step, outcome, tries));
                     require!(logged.is_some(), ONE_LOG, "@{moment}, of {}", name(*run));
                 }
+                Entry::Traced(_, Trace::Finished { run }) => {
+                    _ = runs.workflows.entry(*run).and_modify(|it| it.finished = moment)
+                }
                 Entry::Settled => runs.settled.push(moment),
                 Entry::Encore => runs.encore = moment,
                 Entry::Served { .. } | Entry::Remark(_) => {}
             }
         }
-        for (run, all) in performed {
-            let all = all.into_iter().map(|(_, it)| it).filter(|it| !matches!(it.op, Op::Again));
+        for (run, mut all) in performed {
+            all.retain(|(_, it)| !matches!(it.op, Op::Again));
             match run {
-                Run::Request(id) => _ = runs.attempts.entry(id).and_modify(|it| it.steps = all.collect()),
-                _ => _ = runs.workflows.entry(run).and_modify(|it| it.reads = all.filter(Performed::reads).collect()),
+                Run::Request(id) => {
+                    _ = runs.attempts.entry(id).and_modify(|it| it.steps = all.into_iter().map(|(_, it)| it).collect())
+                }
+                _ => _ = runs.workflows.entry(run).and_modify(|it| it.note_tries(&all)),
             }
         }
         Ok(runs)
     }
 }
 
+/// An operation may hold a function, so it has no equality of its own.
+fn is_same(one: &Op, other: &Op) -> bool {
+    postcard::to_stdvec(one) == postcard::to_stdvec(other)
+}
+
 const ONE_LOG: &str = "replicas apply one log, of steps that were taken";
 
 impl<'h> Workflow<'h> {
+    fn new(admission: Admission<'h>, admitted: Moment) -> Workflow<'h> {
+        let (steps, reads, strays) = Default::default();
+        Workflow { admission, admitted, steps, last_logged: admitted, reads, strays, finished: NEVER }
+    }
+
+    /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had
+    /// another is on a path that was lost with its term, and what it plans there is never begun.
+    fn note_tries(&mut self, tries: &[(Process, Performed<'h>)]) {
+        self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
+        let mut left_the_log_at = BTreeMap::new();
+        for &(process, tried) in tries {
+            if left_the_log_at.get(&process).is_some_and(|step| *step != tried.step) {
+                continue;
+            }
+            let logged = self.steps.iter().find(|it| it.step == tried.step && is_same(it.op, tried.op));
+            self.strays.extend(logged.is_none().then_some(tried));
+            match tried.outcome.is_some() && tried.outcome != logged.and_then(|it| it.outcome) {
+                true => left_the_log_at.insert(process, tried.step),
+                false => left_the_log_at.remove(&process),
+            };
+        }
+    }
+
     /// `None` if the step has another outcome already, or if no leader had this one.
     fn log(&mut self, moment: Moment, step: StepId, outcome: &Outcome, mut tries: Vec<Performed<'h>>) -> Option<()> {
         self.last_logged = moment;
@@ -143,5 +178,44 @@ impl<'h> Workflow<'h> {
         // An earlier try at a write may be the one that took effect.
         let first = tries.iter().find(|it| !last.reads() || it.outcome == Some(outcome))?;
         self.steps.iter().all(|it| it.step != step).then(|| self.steps.push(Performed { began: first.began, ..last }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_node::Shard;
+
+    use super::*;
+
+    const RUN: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 1 };
+
+    fn take(step: StepId, amount: u64) -> Trace {
+        Trace::Began { run: RUN, step, op: Op::Take { table: 0, amounts: vec![(Bytes::default(), amount)] } }
+    }
+
+    fn ended(step: StepId, outcome: Outcome) -> Trace {
+        Trace::Ended { run: RUN, step, outcome }
+    }
+
+    /// The steps that a first leader strayed to, if a second then takes 1 unit at step 1, and that is all of the log.
+    fn strays(first: Vec<Trace>) -> Vec<StepId> {
+        let (key, identity, event) = Default::default();
+        let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
+        let second = [take(1, 1), ended(1, Outcome::Done), Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done }];
+        let traces = [admitted].into_iter().chain(first).map(|it| (0, it)).chain(second.map(|it| (1, it)));
+        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
+        Runs::of(&history).unwrap().workflows[&RUN].strays.iter().map(|it| it.step).collect()
+    }
+
+    #[test]
+    fn a_step_that_the_log_does_not_account_for_is_a_stray() {
+        assert_eq!(strays(vec![take(2, 1)]), [2], "another branch");
+        assert_eq!(strays(vec![take(1, 5)]), [1], "another amount");
+        assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Done), take(2, 1)]), [2], "a step further");
+    }
+
+    #[test]
+    fn a_step_after_an_outcome_that_was_lost_is_not() {
+        assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1)]).len(), 0);
     }
 }

@@ -28,7 +28,7 @@ impl Flows {
         self.limits.follow(trace);
         match trace {
             Trace::Began { run, step, op } => self.began(*run, *step, op),
-            Trace::Ended { .. } => {}
+            Trace::Ended { .. } | Trace::Finished { .. } => {}
             Trace::Admitted { run, .. } if self.logged.contains_key(run) => return false,
             Trace::Admitted { run, .. } => {
                 self.logged.insert(*run, BTreeMap::new());

@@ -54,7 +54,7 @@ impl Limits {
             Trace::Admitted { run, step, key, identity, .. } => {
                 self.workflows.insert((*step, key.clone(), identity.clone()), *run);
             }
-            Trace::Logged { .. } => {}
+            Trace::Logged { .. } | Trace::Finished { .. } => {}
         }
     }
 

@@ -20,7 +20,7 @@ use crate::env::HashMap;
 use crate::group::{Change, Resident};
 use crate::probe::{Bug, mark, planted};
 use crate::wire::{Admission, Floor, Tag};
-use crate::{CallId, Coroutine, Cx, NodeId, Outcome, Program, Shard, Time, Version, WorkflowId};
+use crate::{CallId, Coroutine, Cx, NodeId, Outcome, Program, Run, Shard, Time, Trace, Version, WorkflowId};
 
 pub struct Workflows {
     program: &'static Program,
@@ -130,6 +130,7 @@ impl Workflows {
             self.by_name.remove(&workflow.name);
         }
         if workflow.has_ended() {
+            cx.env.trace(|| Trace::Finished { run: Run::Workflow { shard: self.shared.shard, number: id.0 } });
             cx.proposer.change(&Change::End(id));
             self.paging.leave(workflow.journal);
             self.running.remove(&id);

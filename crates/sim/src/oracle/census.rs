@@ -1,0 +1,61 @@
+//! Counts steps on several keys, and the signs that they were not atomic. All are allowed, and tests ask to see each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::Op;
+
+use super::Judge;
+use super::counters::may_be_busy;
+use super::ledger::{Cell, Ledger, Read, Taking, Write};
+use crate::Counts;
+
+pub fn take(ledger: &Ledger, counts: &mut Counts) {
+    let by_failures = ledger
+        .contended
+        .iter()
+        .filter(|(span, amounts)| !may_be_busy(ledger, *span, amounts, |rival| rival.outcome == Taking::Held));
+    counts.add("several keys: busy only because of a take that failed", by_failures.count() as u64);
+
+    // The reads of one step begin at one moment, and so do the last reads.
+    let mut steps = BTreeMap::<_, Vec<_>>::new();
+    for (cell, log) in &ledger.lattices {
+        log.reads.iter().for_each(|read| steps.entry((read.span.began, cell.0)).or_default().push((cell, read)));
+    }
+    for reads in steps.values() {
+        if reads.iter().any(|&one| reads.iter().any(|&other| is_torn(ledger, one, other))) {
+            let is_last = reads[0].1.span.run.is_none();
+            let what = if is_last { "a merge that was cut short stayed in part" } else { "a read saw part of a merge" };
+            counts.add(format!("several keys: {what}"), 1);
+        }
+    }
+}
+
+/// Whether one key shows a fact that the other lacks, though every merge that sent it to the one sent it to both.
+fn is_torn(ledger: &Ledger, (cell, read): (&Cell, &Read), (other_cell, other): (&Cell, &Read)) -> bool {
+    let (writes, other_writes) = (&ledger.lattices[cell].writes, &ledger.lattices[other_cell].writes);
+    let went_to_both = |write: &Write| other_writes.iter().any(|it| it.span == write.span && it.facts == write.facts);
+    // A merge with an outcome may rightly have left out a key that was sealed or full.
+    let was_unfinished = |write: &Write| write.span.ended > read.span.began;
+    read.facts.0.iter().filter(|(slot, value)| !other.facts.covers_fact(slot, value)).any(|(slot, value)| {
+        let sent_it = |write: &&Write| write.span.began < read.span.ended && write.facts.0.get(slot) == Some(value);
+        let mut senders = writes.iter().filter(sent_it).peekable();
+        senders.peek().is_some() && senders.all(|write| went_to_both(write) && was_unfinished(write))
+    })
+}
+
+impl Judge<'_> {
+    /// The kind of operation, if its keys are in more than one shard.
+    pub fn across_shards(&self, op: &Op) -> Option<&'static str> {
+        let (kind, table, keys): (_, _, Vec<_>) = match op {
+            Op::Merge { table, writes } => ("merge", table, writes.iter().map(|(key, _)| key).collect()),
+            Op::Deliver { table, deliveries } => ("delivery", table, deliveries.iter().map(|it| &it.key).collect()),
+            Op::Read { table, keys, .. } => ("read", table, keys.iter().collect()),
+            Op::Peek { table, keys, .. } => ("leader read", table, keys.iter().collect()),
+            Op::Take { table, amounts } => ("take", table, amounts.iter().map(|(key, _)| key).collect()),
+            _ => return None,
+        };
+        let role = self.context.program.states[usize::from(*table)].role as becalm_node::RoleId;
+        let shards: BTreeSet<_> = keys.into_iter().map(|key| self.layout.shard_of(role, key)).collect();
+        (shards.len() > 1).then_some(kind)
+    }
+}
