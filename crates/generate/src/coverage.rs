@@ -79,6 +79,9 @@ impl Uses {
     }
 
     fn step(&mut self, step: &Step) {
+        if step.op.has_several_keys() || matches!(&step.op, Op::Commit { holds } if holds.len() > 1) {
+            self.note("several keys", &step.op);
+        }
         match &step.op {
             Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => self.expr(value),
             Op::Merge(merge) => self.merge(merge),

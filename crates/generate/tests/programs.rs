@@ -24,6 +24,7 @@ fn programs_pass_the_checker_and_cover_the_language() {
         ("mechanisms", 11),
         ("operators", 16),
         ("replicas", 2),
+        ("several keys", 4),
         ("states", 9),
     ];
     let common = coverage.0.iter().map(|(kind, things)| (*kind, things.values().filter(|count| **count >= 25).count()));

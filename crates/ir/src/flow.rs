@@ -4,6 +4,9 @@
 //! into one of its `else` arms. So an event follows one path through a tree, and every path ends in an answer.
 //!
 //! A fault ends the event with the error 422 `out_of_range`, and releases whatever it holds.
+//!
+//! Nothing is atomic across keys. A step on several keys is one small step for each, in any order, and other events
+//! may run between them. Before its `once`, an event may also stop for good between any two.
 
 use crate::{Clause, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
 
@@ -79,11 +82,15 @@ pub enum Op {
     /// `if condition => flow`: events for which it is true leave the main line.
     If { condition: Expr },
     /// Goes on once the facts are durable. Arms: `sealed` if the state can be sealed (the key is, and lacks one of
-    /// the facts), `full` if it has a limit. With several keys, those that can be merged are, and `sealed` wins.
+    /// the facts), `full` if it has a limit.
+    ///
+    /// The facts for one key of a lattice arrive together, and each delivery to a `Bounded` by itself. With several
+    /// keys, those that can be merged are, and `sealed` wins over `full`.
     Merge(Merge),
     /// `read state[key] as name [until condition]`, or `read state[key] for … as name`, which gives a map by key.
     ///
     /// Unmarked, the value is still growing. Marked `ordered`, it is a snapshot. `until` waits for a threshold.
+    /// Each key is read at a time of its own. A lattice shows every merge from before, and any of those made meanwhile.
     /// Arms: `sealed(note)` if the state can be sealed, in which `name` is final (such a state is read one key at a
     /// time); and optionally, after `once`, `unavailable`, without which the step waits as long as it takes.
     Read { state: StateId, key: Key, clauses: Vec<Clause>, name: VarId, until: Option<Expr> },
@@ -108,7 +115,10 @@ pub enum Op {
     Seal { state: StateId, key: Key, name: VarId },
     /// `take amount from state[key] [for …] as name`: a hold on all of the units, or none. Amounts for one key add
     /// up, and a negative one is a fault. `name` is also the map of what is held.
-    /// Arms: `short(keys)`, a set of keys with too few even if every hold were released; `busy`; `unavailable`.
+    ///
+    /// It reserves key by key. If it does not get all, it gives back what it reserved, perhaps after it has gone on.
+    /// Arms: `short(keys)`, each key that had too few when it was asked, even if every hold were released; `busy`, if
+    /// none was short and one had too few because of what others had reserved; `unavailable`, if it gave up.
     Take { amount: Expr, state: StateId, key: Key, clauses: Vec<Clause>, name: VarId },
     /// `fold state[key] from before to after = update`. A fault in `update` leaves the state as it was. Later steps
     /// see both names.
@@ -118,8 +128,11 @@ pub enum Op {
     /// `call service(args) as name`. Arms: the service's other answers, each of which may bind its body.
     Call { service: ServiceId, args: Vec<Expr>, name: VarId },
     /// `commit a, b with note`: a seal needs its note, a take has none.
+    ///
+    /// It is decided as a whole, and reaches each key separately: that of a seal before the event goes on, and those
+    /// of a take perhaps after its answer.
     Commit { holds: Vec<(Hold, Option<Expr>)> },
-    /// `release a, b`.
+    /// `release a, b`. It reaches each key as a commit does.
     Release { holds: Vec<Hold> },
 }
 
@@ -159,6 +172,8 @@ pub enum PathPart {
 /// Whatever the rule derives from a key's value is merged, eventually and with no further request. Rules may feed
 /// each other in cycles. The steps before the merge are at the front of its clauses. A fault drops the one fact that
 /// was being derived. Neither state can be sealed, and the target is a lattice without a limit.
+///
+/// The derived facts arrive one by one, and on the way a rule may run on any part of what the key has.
 #[derive(Clone, Debug)]
 pub struct Rule {
     pub id: StepId,

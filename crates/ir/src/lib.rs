@@ -94,7 +94,9 @@ pub enum StateKind {
     Ordered { ty: Type, initial: Expr },
 }
 
-/// The number of facts under one key at which `merge` starts to say `full`. Racing writers can overshoot it.
+/// The number of facts under one key at which `merge` starts to say `full` to one that needs room.
+///
+/// It is never said below the limit, but a race, a replica that is behind or a change of leader can let a merge past.
 #[derive(Clone, Debug)]
 pub struct Limit {
     pub facts: usize,

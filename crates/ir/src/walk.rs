@@ -1,6 +1,6 @@
 //! The parts of expressions and flows, for the stages that treat most kinds of them alike.
 
-use crate::{Clause, Expr, ExprKind, Flow, Lattice, PathPart, Step, VarId};
+use crate::{Clause, Expr, ExprKind, Flow, Lattice, Merge, Op, PathPart, Step, VarId};
 
 impl Expr {
     pub fn children(&self) -> Vec<&Expr> {
@@ -45,6 +45,19 @@ impl Clause {
             Clause::EachEntry(key, value, _) => vec![key, value],
             Clause::If(_) => Vec::new(),
         }
+    }
+}
+
+impl Op {
+    /// Whether this is a merge, read or take whose key can differ from one round of its clauses to the next.
+    pub fn has_several_keys(&self) -> bool {
+        let (Op::Merge(Merge { key, clauses, .. }) | Op::Read { key, clauses, .. } | Op::Take { key, clauses, .. }) =
+            self
+        else {
+            return false;
+        };
+        let in_loops = clauses.iter().skip_while(|clause| matches!(clause, Clause::If(_) | Clause::Let(..)));
+        in_loops.flat_map(Clause::bound).any(|bound| key.value.variables().any(|used| used == bound))
     }
 }
 

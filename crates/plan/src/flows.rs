@@ -6,10 +6,11 @@ use becalm_check::{Bound, Checked, Determinism, Duplication, Location, Order, St
 use becalm_ir::{self as ir, Key, Op, Outcome, Program, RoleId, Segment, Span, StateId, StateKind, Step, VarId};
 
 use crate::source::Source;
-use crate::{Coordination, Edge, Flow, GATEWAY, LowerBound, Mechanism, Plan, Race, Stream};
+use crate::{Coordination, Edge, Flow, GATEWAY, KeyByKey, LowerBound, Mechanism, Plan, Race, Stream};
 
 pub fn plan(program: &Program, checked: &Checked, source: &Source) -> Plan {
-    let mut planner = Planner { program, checked, source, holds: BTreeMap::new(), plan: Plan::default() };
+    let mut planner =
+        Planner { program, checked, source, holds: BTreeMap::new(), spread_holds: Vec::new(), plan: Plan::default() };
     for state in &program.states {
         if let StateKind::Lattice { limit: Some(limit), .. } = &state.kind {
             let operator = format!("limit {} on {}", limit.facts, state.name);
@@ -27,6 +28,8 @@ struct Planner<'a> {
     source: &'a Source<'a>,
     /// The state that each hold is on.
     holds: BTreeMap<VarId, StateId>,
+    /// The holds that can be on several keys.
+    spread_holds: Vec<VarId>,
     plan: Plan,
 }
 
@@ -85,8 +88,15 @@ impl Planner<'_> {
     fn hop(&mut self, flow: &str, step: &Step, mechanism: Mechanism, from: &Location) {
         if let Op::Seal { state, name, .. } | Op::Take { state, name, .. } = step.op {
             self.holds.insert(name, state);
+            self.spread_holds.extend(step.op.has_several_keys().then_some(name));
         }
         let (line, operator) = (self.source.line(step.span), self.operator(step));
+        let consequence = self.consequence_of_several_keys(&step.op, from);
+        self.plan.key_by_key.extend(consequence.map(|it| KeyByKey {
+            line,
+            operator: operator.clone(),
+            consequence: it,
+        }));
         let edge = |to: &str, operator: String| Edge {
             flow: flow.to_owned(),
             lines: vec![line],
@@ -127,6 +137,21 @@ impl Planner<'_> {
             reason: step.ordered.as_ref().map_or(unmarked, |mark| &mark.reason).to_owned(),
             global: key.global.as_ref().map(|mark| mark.reason.clone()),
         });
+    }
+
+    fn consequence_of_several_keys(&self, op: &Op, from: &Location) -> Option<&'static str> {
+        let has_several = |hold: &VarId| self.spread_holds.contains(hold);
+        Some(match (op, &settled(op)[..]) {
+            (_, [only]) if !has_several(only) => return None,
+            (_, [_, ..]) => "reaches each key separately, and a counter perhaps after the reply",
+            _ if !op.has_several_keys() => return None,
+            (Op::Merge(_), _) if matches!(from, Location::Gateway) => {
+                "others can see it in only some keys; after a 504 that can last until it is sent again"
+            }
+            (Op::Merge(_), _) => "others can see it in only some keys, until it is done",
+            (Op::Take { .. }, _) => "gets all or none, but others can meet what it reserves even if it fails",
+            _ => "reads each key at a different time, so the values may never have held together",
+        })
     }
 
     fn edge(&mut self, edge: Edge) {

@@ -31,6 +31,7 @@ pub struct Plan {
     pub services: Vec<String>,
     pub flows: Vec<Flow>,
     pub edges: Vec<Edge>,
+    pub key_by_key: Vec<KeyByKey>,
     pub coordination: Vec<Coordination>,
     pub races: Vec<Race>,
     pub lower_bounds: Vec<LowerBound>,
@@ -92,6 +93,15 @@ pub struct Edge {
     pub operator: String,
     pub mechanism: Mechanism,
     pub coordinated: bool,
+}
+
+/// A step that can touch several keys, and so is not atomic.
+#[derive(Clone, Debug, Serialize)]
+pub struct KeyByKey {
+    pub line: usize,
+    pub operator: String,
+    /// What others can see of that.
+    pub consequence: &'static str,
 }
 
 /// A place where machines must agree before an event can go on.

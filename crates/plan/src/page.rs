@@ -17,6 +17,7 @@ pub fn page(plan: &Plan, title: &str, source: &str) -> String {
     let races = plan.races.iter().map(|race| [link(race.line), code(&race.operator), escape(&race.reason)]);
     let lower_bounds = plan.lower_bounds.iter().map(|reply| [link(reply.line), code(&reply.flow)]);
     let storage = plan.storage.iter().map(|it| [&it.role, &it.what, &it.lifetime.to_string()].map(|cell| escape(cell)));
+    let key_by_key = plan.key_by_key.iter().map(|it| [link(it.line), code(&it.operator), escape(it.consequence)]);
     let title = escape(title);
     [
         format!("<!doctype html>\n<html lang='en'>\n<meta charset='utf-8'>\n<title>{title}</title>"),
@@ -26,6 +27,7 @@ pub fn page(plan: &Plan, title: &str, source: &str) -> String {
         table("Marked as depending on order, but not coordinated", ["Line", "Step", "Why"], races),
         table("Replies that are only lower bounds", ["Line", "Request"], lower_bounds),
         table("Storage", ["Role", "What", "For how long"], storage),
+        table("Not atomic: one key at a time", ["Line", "Step", "So"], key_by_key),
         format!("<h2>Source</h2>\n<pre class='source'>{}</pre>\n</html>\n", listing(plan, source)),
     ]
     .join("\n")

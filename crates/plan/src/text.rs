@@ -18,6 +18,8 @@ impl Display for Plan {
         section(f, "Replies that are only lower bounds", lower_bounds)?;
         self.write_roles(f)?;
         self.write_network(f)?;
+        let steps = self.key_by_key.iter().map(|it| [line(it.line), it.operator.clone(), it.consequence.to_owned()]);
+        section(f, "Not atomic: one key at a time", steps)?;
         self.flows.iter().try_for_each(|flow| streams(f, flow))?;
         writeln!(f, "\nStorage")?;
         for storage in &self.storage {
