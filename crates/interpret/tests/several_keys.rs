@@ -136,7 +136,7 @@ fn what_a_rule_derives_arrives_fact_by_fact_and_may_come_from_part_of_a_key() {
         request fill(numbers: Set<Int>) = POST "/fill"
         request see(keys: Set<Int>) = POST "/see"
         fill |> merge n into seen[0] for n in numbers |> reply {}
-        see |> read sizes[k] for k in keys as by_key |> reply by_key
+        see |> read sizes[k] for k in keys as by_key ordered "each as it stands" |> reply by_key
         watch seen[k] as all |> each n in all |> merge count(all) into sizes[n]"#;
     let race = Race { program, in_turn: true, ..Race::of(&[r#"POST /fill {"numbers":[1,2]}"#, "POST /see [1,2]"]) };
     let all = ["[[1,2],[2,2]]", "[[1,2],[2,null]]", "[[1,null],[2,2]]", "[[1,null],[2,null]]"];

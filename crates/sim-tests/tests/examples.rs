@@ -17,6 +17,7 @@ fn quillmart() {
     let outcomes = ["full", "sealed", "busy", "short", "unavailable", "paid", "declined", "add 503", "add 504"];
     let paths = [
         "read wrote back",
+        "two reads each showed a fact that the other lacked",
         "stale fence",
         "thawed a replica that missed a release",
         "seal waited for a lock",

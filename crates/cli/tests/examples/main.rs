@@ -12,6 +12,7 @@ mod poll;
 mod reach;
 mod seats;
 mod service;
+mod several_keys;
 
 use std::net::TcpListener;
 use std::process::Command;
@@ -71,6 +72,11 @@ mod interpreted {
     #[test]
     fn reach() {
         play(reach::scenario, Service::run("reach", &[]));
+    }
+
+    #[test]
+    fn several_keys() {
+        play(several_keys::scenario, Service::run(several_keys::PROGRAM, &[]));
     }
 }
 

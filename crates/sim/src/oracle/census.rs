@@ -19,6 +19,7 @@ pub fn take(ledger: &Ledger, counts: &mut Counts) {
     // The reads of one step begin at one moment, and so do the last reads.
     let mut steps = BTreeMap::<_, Vec<_>>::new();
     for (cell, log) in &ledger.lattices {
+        counts.add("one key: two reads each showed a fact that the other lacked", reads_disagree(&log.reads).into());
         log.reads.iter().for_each(|read| steps.entry((read.span.began, cell.0)).or_default().push((cell, read)));
     }
     for reads in steps.values() {
@@ -28,6 +29,12 @@ pub fn take(ledger: &Ledger, counts: &mut Counts) {
             counts.add(format!("several keys: {what}"), 1);
         }
     }
+}
+
+fn reads_disagree(reads: &[Read]) -> bool {
+    // A wait reads one value thousands of times.
+    let distinct: BTreeMap<_, _> = reads.iter().map(|read| (&read.facts.0, &read.facts)).collect();
+    distinct.values().any(|one| distinct.values().any(|other| !one.covers(other) && !other.covers(one)))
 }
 
 /// Whether one key shows a fact that the other lacks, though every merge that sent it to the one sent it to both.
