@@ -2,6 +2,9 @@
 
 use becalm_interpret::{Answer, Context, Event, HttpRequest, Mishap, Next, Schedule, World};
 
+/// Sent with every request.
+pub const TOKEN: &str = "test-token";
+
 #[derive(Clone)]
 pub struct Machine {
     context: Context<'static>,
@@ -37,7 +40,9 @@ impl Machine {
     pub fn start(&mut self, request: &str) -> Result<usize, Answer> {
         let mut words = request.splitn(3, ' ');
         let mut word = || words.next().unwrap_or_default();
-        let http = HttpRequest { method: word(), target: word(), authorization: None, body: word().as_bytes() };
+        let bearer = format!("Bearer {TOKEN}");
+        let http =
+            HttpRequest { method: word(), target: word(), authorization: Some(&bearer), body: word().as_bytes() };
         self.events.push(Event::start(self.context, self.context.route(http)?));
         Ok(self.events.len() - 1)
     }
