@@ -32,7 +32,7 @@ value.
 | Question | Answer |
 | --- | --- |
 | A merge of facts that a held, sealed or full key already has | Succeeds, at once. A retry must not be told `sealed` about a fact that is in the seal. |
-| Raising a maximum on a full key | `full`: it is a fact that the key lacks. |
+| Raising a maximum on a full key | Succeeds, since it needs no room. We first said `full`, which [the cluster never did](several-keys.md). |
 | Two `once` steps with the same role, key and identity | Different events. `seats` books and cancels under one id. |
 | A rule on a key with no facts | Derives nothing, or one rule would write infinitely many keys. |
 | A fault in the note of `commit a, b` | Releases both: notes are evaluated before anything is committed. |
@@ -52,5 +52,5 @@ value.
 
 ## Limits
 `becalm run` keeps everything in memory, never says 503, does not serve `/openapi.json`, and wakes every waiting event
-on every change. An event whose threshold never comes waits for ever, and is never freed. It is a definition, not a
+on every change. A workflow whose threshold never comes waits for ever, and is never freed. It is a definition, not a
 server.

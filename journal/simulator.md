@@ -106,6 +106,5 @@ release, and a merge not awaited. The tests' build script makes them, so the com
 - Three real bugs each showed in one seed of 20,000 to 150,000. There may be rarer ones.
 - It runs `becalm-node` and the emitted code, not the server: real sockets, files and threads have their own tests.
 - It checks that things finish, not how soon.
-- Between two moments at which the whole cluster is settled, a count's lower bound allows for every take that might
-  linger, so it is loose there. It is exact at the end.
+- Until a workflow is over, a count may or may not allow for what it [has given back](several-keys.md).
 - The service never forgets a key, and a shard never has two bad disks at once, even with five replicas.
