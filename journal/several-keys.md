@@ -22,8 +22,8 @@ These came from reading the runtime beside it.
 
 | The reference | The cluster, and now the reference |
 | --- | --- |
-| A commit or a release was over when the event went on. | It waits for counters for a second at most, and for the undoing of a failed take not at all. |
-| A take that failed never held anything. | A refusal leaves no marker, so a late duplicate can reserve even a key that was named short, after the reply. |
+| A commit or a release was over when the event went on. | It waits for counters for a second at most, and for the undoing of a failed take not at all. Only its answer waits for what it gives back. |
+| A take that failed never held anything. | A refusal leaves no marker, so a late duplicate can reserve even a key that was named short, until the undoing arrives. |
 | Deliveries to one `Bounded` key arrived together. | Each is a message of its own. |
 | A read of one lattice key showed its value at some instant. | Two reads can show {x} and {y}. That happened in 15 of 3,000 seeds of Quillmart. |
 | A rule saw a whole key, and merged into all its targets at once. | It runs on each replica's copy, and each target hears separately. |
@@ -43,7 +43,7 @@ the design, since [a search for one order](simulator.md#judge-the-code-and-the-s
 is that both now follow one written meaning, and one program, `crates/sim-tests/several_keys.calm`, is put to both.
 
 The rules were also looser than that meaning. A failed take was thought to linger until the whole cluster was next settled,
-which is after the last fault. Now it lingers until its workflow is over. A count had only to lie between two
+which is after the last fault. Now it lingers until its workflow answers. A count had only to lie between two
 bounds for the whole of its step; now it must be a sum that can have been true at one instant. And the keys that took their
 facts, in a merge that another key turned away, were looked at only in the last read.
 
@@ -76,11 +76,11 @@ step is on one key.
 | Stock is taken for all lines or none; a rejected checkout took none; never oversold | Yes. Units are taken only by a commit, which follows a take that every key granted, and reaches every key. A key grants only free units. |
 | `out_of_stock`, for want of a price | Yes. A price never goes away, so all that were found without one had none when the read began. |
 | `out_of_stock`, for want of units | For each item, yes: `short` ignores reservations, and a commit follows the logged charge, so only confirmed orders count. But the contract has one moment for all of `skus`, and that **did not follow**: one item can be restocked before the other sells out. The program now names one item, which the contract allows. `crates/interpret/tests/quillmart.rs` has the schedule. |
-| `contended` | Yes. `busy` needs a reservation, and a checkout has only one take, so it is another's. That one may be failing, or answered already. It is in progress until it has given its units back, as the next clause shows. Two checkouts can both be `contended`, which the contract does not rule out. |
+| `contended` | Yes. `busy` needs a reservation, and a checkout has only one take, so it is another's. That one may be failing, but is not answered until it has given its units back. Or it is confirmed, and its commit is on its way. Two checkouts can both be `contended`, which the contract does not rule out. |
 | While nothing is failing, it holds no cart once answered | Yes. The end of a seal is waited for. |
-| While nothing is failing, it holds no units 5 s later | The meaning says only "in the end". The runtime sends the release as soon as it is logged, so the rest is a matter of speed, which the audit checks. |
+| While nothing is failing, it holds no units 5 s later | Yes. What it gives back is back before its answer. |
 | `available` is never negative | Yes. |
-| `available` is exact 5 s after the last answer | **Only while nothing is failing**, which this clause did not say. If the checkout's shard is cut off from the item's after a take, the checkout answers, its release waits for the network, and a gateway that reaches the item reads too few. No program can mend that at a fair price: it would have to count sales in a lattice, whose key grows with each sale. The contract now has the condition. This is reasoned, and no run has shown it. |
+| `available` is exact 5 s after the last answer | It **did not follow**. If the checkout's shard was cut off from the item's after a take, the checkout answered, its release waited for the network, and a gateway that reached the item read too few. We first meant to add "while nothing is failing" to the contract. Instead the answer now waits until every counter has heard what is given back. A commit need not wait, since held units and sold units are alike not available. The price is a 504 in place of `unavailable`, only for a checkout whose take was overtaken by the fault. |
 | A checkout sent after a price's 200 uses it, or one that beats it | Yes, item by item, which is all that is promised. An order can have a newer price for one item than for another. |
 | A checkout sent after a restock's 200 can take its units | Yes. A restock is one delivery. |
 | Reads never shrink; an order holds all that was shown | Yes. Both speak only of what was acknowledged or shown before, and two reads that disagree are concurrent. |

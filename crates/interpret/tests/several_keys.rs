@@ -99,10 +99,11 @@ fn short_can_name_keys_that_were_never_short_together() {
 }
 
 #[test]
-fn the_end_of_a_hold_reaches_each_counter_separately_and_perhaps_after_the_reply() {
-    let race = Race { in_turn: true, ..among_one_each(&["POST /browse/1 [0,1]", "POST /left [0,1]"]) };
+fn a_release_reaches_each_counter_separately_and_all_before_the_reply() {
+    let race = among_one_each(&["POST /browse/1 [0,1]", "POST /left [0,1]"]);
     let all = ["[[0,0],[1,0]]", "[[0,0],[1,1]]", "[[0,1],[1,0]]", BOTH_LEFT];
     assert_eq!(race.answers(), all.map(|it| format!(r#""there" {it} {BOTH_LEFT}"#)));
+    assert_eq!(Race { in_turn: true, ..race }.answers(), [format!(r#""there" {BOTH_LEFT} {BOTH_LEFT}"#)]);
 }
 
 #[test]
@@ -113,12 +114,12 @@ fn a_seal_is_settled_before_the_reply_though_the_units_committed_with_it_may_not
 }
 
 #[test]
-fn a_take_that_has_failed_can_still_reserve_for_a_while() {
-    let racing = &["POST /buy/1 [5]", r#"POST /supply/0 {"amounts":[1],"keys":[5]}"#, "POST /left [5]"];
-    let race = Race { in_turn: true, after: &["POST /left [5]"], ..Race::of(racing) };
-    let answer = |meanwhile| format!(r#"{{"short":[5]}} {{}} [[5,{meanwhile}]] [[5,1]]"#);
-    assert_eq!(race.answers(), [answer(1)]);
-    assert_eq!(Race { mishap: Some(Mishap::LateReservation), ..race }.answers(), [answer(0), answer(1)]);
+fn a_take_that_has_failed_can_still_reserve_until_its_reply() {
+    let racing = &["POST /buy/1 [5]", r#"POST /supply/0 {"amounts":[1],"keys":[5]}"#, "POST /browse/2 [5]"];
+    let race = Race { after: &["POST /left [5]"], ..Race::of(racing) };
+    let made_another_busy = |race: Race| race.answers().contains(&r#"{"short":[5]} {} "busy" [[5,1]]"#.to_owned());
+    let late = Race { mishap: Some(Mishap::LateReservation), ..race };
+    assert_eq!([race, late, Race { in_turn: true, ..late }].map(made_another_busy), [false, true, false]);
 }
 
 #[test]
@@ -182,7 +183,9 @@ impl Race {
     /// Tries every way in which the next turn can go. The turn after the last event's is the background's.
     fn explore(&self, mut machine: Machine, mishap: Option<Mishap>, found: &mut BTreeSet<String>) {
         let events = machine.events.len();
-        let is_answered = |event: usize| matches!(machine.events[event].next(), Next::Answer(_));
+        let is_answered = |event: usize| {
+            matches!(machine.events[event].next(), Next::Answer(_)) && !machine.world.is_giving_back(event as u64)
+        };
         let mut is_over = true;
         for turn in (0..=events).filter(|&turn| !self.in_turn || turn == events || (0..turn).all(is_answered)) {
             let mut choices = Some(Vec::new());

@@ -132,7 +132,7 @@ pub enum Op {
     /// It is decided as a whole, and reaches each key separately: that of a seal before the event goes on, and those
     /// of a take perhaps after its answer.
     Commit { holds: Vec<(Hold, Option<Expr>)> },
-    /// `release a, b`. It reaches each key as a commit does.
+    /// `release a, b`. It reaches each key separately too, but all of them before the answer.
     Release { holds: Vec<Hold> },
 }
 

@@ -12,6 +12,7 @@ use crate::{SECOND, Time};
 
 /// How often a clock is saved while workflows are under way, and so the most that it loses by a restart.
 const SAVE_EVERY: Time = SECOND;
+const LATELY: Time = SECOND;
 /// A clock is slow if it advances by less than the second of these while a peer's advances by the first.
 const PACE: (Time, Time) = (2 * SECOND, SECOND / 2);
 
@@ -82,6 +83,12 @@ impl Clocks {
             let passed = second_highest(others.map(|other| last.0[other].saturating_sub(self.heard[slot].0[other])));
             last.0[slot].saturating_add(passed)
         }))
+    }
+
+    /// The readings of the peers that seem to be in reach. Only a round can tell for sure.
+    pub fn lately_heard(&self, now: Time) -> Moment {
+        let is_recent = |heard: &Moment| self.own(now) < heard.0[self.slot] + LATELY;
+        Moment(std::array::from_fn(|slot| if is_recent(&self.heard[slot]) { self.heard[slot].0[slot] } else { 0 }))
     }
 
     /// By this node's clock alone.

@@ -36,6 +36,7 @@ bugs! {
     ReplayUnchecked,
     EffectBeforeCommit,
     AnswerForgotten,
+    AnswerBeforeRelease,
     TrustOldDisk,
     NoWaitForData,
     SnapshotMissesWrites,

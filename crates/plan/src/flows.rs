@@ -143,7 +143,7 @@ impl Planner<'_> {
         let has_several = |hold: &VarId| self.spread_holds.contains(hold);
         Some(match (op, &settled(op)[..]) {
             (_, [only]) if !has_several(only) => return None,
-            (_, [_, ..]) => "reaches each key separately, and a counter perhaps after the reply",
+            (_, [_, ..]) => "reaches each key separately; a counter may hear of a commit after the reply",
             _ if !op.has_several_keys() => return None,
             (Op::Merge(_), _) if matches!(from, Location::Gateway) => {
                 "others can see it in only some keys; after a 504 that can last until it is sent again"

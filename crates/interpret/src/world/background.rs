@@ -1,4 +1,4 @@
-//! What must happen in the end, though no event waits for it: rules derive, and counters hear that holds have ended.
+//! What must happen in the end, though no step waits for it: rules derive, and counters hear that holds have ended.
 
 use std::collections::BTreeMap;
 
@@ -22,13 +22,25 @@ pub enum Task {
 /// Some of one bounded counter.
 #[derive(Clone, Debug)]
 pub struct Units {
+    /// The event that asked for them.
+    pub event: u64,
     pub address: Address,
     pub amount: i128,
 }
 
+impl Task {
+    fn gives_back_for(&self, event: u64) -> bool {
+        matches!(self, Task::GiveBack(units) | Task::Withdraw(units) if units.event == event)
+    }
+}
+
 impl Units {
-    pub fn each(state: StateId, amounts: &BTreeMap<Value, i64>) -> impl Iterator<Item = Units> {
-        amounts.iter().map(move |(key, amount)| Units { address: (state, key.clone()), amount: i128::from(*amount) })
+    pub fn each(event: u64, state: StateId, amounts: &BTreeMap<Value, i64>) -> impl Iterator<Item = Units> {
+        amounts.iter().map(move |(key, amount)| Units {
+            event,
+            address: (state, key.clone()),
+            amount: i128::from(*amount),
+        })
     }
 }
 
@@ -36,7 +48,21 @@ impl World<'_> {
     /// Does one thing that no event waits for. Says `false` once there is none: the rules are then at their fixed
     /// point, and no units are held but by events that are still under way.
     pub fn work_in_background(&mut self, schedule: &mut dyn Schedule) -> bool {
-        let Some(index) = schedule.index(self.tasks.len()) else { return false };
+        schedule.index(self.tasks.len()).map(|index| self.do_task(index, schedule)).is_some()
+    }
+
+    /// Whether some counter has yet to hear that this event gives units back. Until all have, its answer is not given.
+    pub fn is_giving_back(&self, event: u64) -> bool {
+        self.tasks.iter().any(|task| task.gives_back_for(event))
+    }
+
+    /// Tells one of those counters, if there is one.
+    pub(super) fn give_back(&mut self, event: u64, schedule: &mut dyn Schedule) -> bool {
+        let task = self.tasks.iter().position(|task| task.gives_back_for(event));
+        task.map(|index| self.do_task(index, schedule)).is_some()
+    }
+
+    fn do_task(&mut self, index: usize, schedule: &mut dyn Schedule) {
         match self.tasks.swap_remove(index) {
             Task::Derive(address) => self.run_rules(address, schedule),
             Task::Merge(address, fact) => self.grow(address, &fact, schedule),
@@ -53,7 +79,6 @@ impl World<'_> {
                 }
             }
         }
-        true
     }
 
     pub(super) fn grow(&mut self, address: Address, facts: &Facts, schedule: &mut dyn Schedule) {

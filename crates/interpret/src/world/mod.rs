@@ -50,11 +50,12 @@ impl<'p> World<'p> {
 
     /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under way.
     ///
-    /// Says whether it could use the turn. It cannot if it has its answer, if it is at a call, which the caller must
+    /// Says whether it could use the turn. It cannot if its answer can be given, if it is at a call, which the caller must
     /// make, or if it must wait: for a threshold, a manifest, a held key, or the answer of the event that it repeats.
     pub fn advance(&mut self, id: u64, event: &mut Event<'p>, schedule: &mut dyn Schedule) -> bool {
         let (step, action) = match event.next() {
             Next::Action { step, action } => (*step, action),
+            Next::Answer(_) if self.give_back(id, schedule) => return true,
             Next::Answer(answer) => {
                 if let Some(ticket) = self.running.remove(&id) {
                     self.answers.insert(ticket, Some(answer.clone()));
@@ -109,7 +110,7 @@ impl<'p> World<'p> {
             return false;
         }
         self.waiting.remove(&id);
-        let mut step = self.under_way.remove(&id).unwrap_or_else(|| self.split(action));
+        let mut step = self.under_way.remove(&id).unwrap_or_else(|| self.split(id, action));
         let ready: Vec<_> = (0..step.parts.len()).filter(|&index| !self.must_wait(&step.parts[index])).collect();
         if !step.parts.is_empty() && gives_up(event, schedule) {
             self.give_up(id, &mut step);

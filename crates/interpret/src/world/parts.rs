@@ -38,7 +38,7 @@ pub enum Part {
 
 impl World<'_> {
     /// For a merge, a read, a take, a commit or a release.
-    pub(super) fn split(&mut self, action: &Action) -> UnderWay {
+    pub(super) fn split(&mut self, id: u64, action: &Action) -> UnderWay {
         let mut outcome = Outcome::Done;
         let parts = match action {
             Action::Merge { state, facts } => self.split_merge(*state, facts),
@@ -47,9 +47,9 @@ impl World<'_> {
                 let part = if self.is_lattice(*state) { Part::BeginRead } else { Part::Look };
                 keys.iter().map(|key| part((*state, key.clone()))).collect()
             }
-            Action::Take { state, amounts } => Units::each(*state, amounts).map(Part::Reserve).collect(),
-            Action::Commit(holds) => holds.iter().flat_map(|(hold, note)| self.settle(hold, true, note)).collect(),
-            Action::Release(holds) => holds.iter().flat_map(|hold| self.settle(hold, false, &None)).collect(),
+            Action::Take { state, amounts } => Units::each(id, *state, amounts).map(Part::Reserve).collect(),
+            Action::Commit(holds) => holds.iter().flat_map(|(hold, note)| self.settle(id, hold, true, note)).collect(),
+            Action::Release(holds) => holds.iter().flat_map(|hold| self.settle(id, hold, false, &None)).collect(),
             _ => unreachable!("{action:?} has no parts"),
         };
         UnderWay { parts, outcome, reserved: Vec::new(), since: self.changes }
@@ -66,11 +66,15 @@ impl World<'_> {
     }
 
     /// The step waits for the end of a seal's hold. It does not wait for counters to hear of theirs.
-    fn settle(&mut self, hold: &Held, commit: bool, note: &Option<Value>) -> Option<Part> {
+    fn settle(&mut self, id: u64, hold: &Held, commit: bool, note: &Option<Value>) -> Option<Part> {
         match hold {
             Held::Key { state, key, .. } => Some(Part::Unlock((*state, key.clone()), note.clone())),
             Held::Units { state, amounts, .. } => {
-                self.tasks.extend(Units::each(*state, amounts).map(if commit { Task::Commit } else { Task::GiveBack }));
+                self.tasks.extend(Units::each(id, *state, amounts).map(if commit {
+                    Task::Commit
+                } else {
+                    Task::GiveBack
+                }));
                 None
             }
         }

@@ -49,7 +49,8 @@ pub struct StuckCall {
     pub workflow: u64,
     pub idempotency_key: String,
     pub seconds: u64,
-    /// Retries have stopped, and only an operator can settle it.
+    /// Retries have stopped, and an operator must settle it. If that is because the only two clocks in reach disagree
+    /// about its age, they go on when a third replica is back.
     pub expired: bool,
 }
 

@@ -39,14 +39,23 @@ pub enum Owner {
     Request(RequestId),
     /// The step that this workflow is at.
     Step(WorkflowId),
-    /// Something that a workflow owes, whatever step it is at. An `urgent` one must be done before it goes on.
+    /// Something that a workflow owes, whatever step it is at.
     Debt {
         workflow: WorkflowId,
-        urgent: bool,
+        due: Due,
     },
     Forward(u64),
     /// Another node's part, which it asked this one to relay.
     Relay(NodeId, Tag),
+}
+
+/// How far a workflow may get before a debt is acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(clippy::enum_variant_names)]
+pub enum Due {
+    BeforeNextStep,
+    BeforeAnswer,
+    BeforeEnd,
 }
 
 struct Job {

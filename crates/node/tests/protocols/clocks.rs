@@ -95,6 +95,7 @@ fn two_clocks_that_disagree_hold_retries_back_only_until_the_third_returns() {
         let calls = cluster.calls.len();
         cluster.wait(10 * SECOND);
         assert_eq!(cluster.calls.len(), calls, "either clock could be the right one");
+        assert!(cluster.status(FLOWS[0]).stuck_calls[0].expired, "an operator is told that retries have stopped");
         cluster.start(FLOWS[2]);
     };
     check(&[], |_| {}, disagree);

@@ -123,6 +123,18 @@ fn a_seal_is_final_and_a_release_opens_the_key_again() {
 }
 
 #[test]
+fn a_workflow_does_not_answer_until_what_it_gives_back_is_back() {
+    let mut cluster = stocked(1);
+    cluster.cut_links.extend(UNITS.into_iter().flat_map(|from| FLOWS.map(|to| (from, to))));
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.cut_links.extend(FLOWS.into_iter().flat_map(|from| UNITS.map(|to| (from, to))));
+    assert_eq!(["buy k 1", "count u", "add k a"].map(|it| cluster.ask(it)), ["504", "Units([0])", "Done"]);
+    cluster.cut_links.clear();
+    assert_eq!([cluster.ask("buy k 1"), cluster.ask("count u")], ["Unavailable", "Units([1])"]);
+}
+
+#[test]
 fn a_new_leader_picks_up_a_call_under_the_same_key() {
     let mut cluster = stocked(1);
     cluster.stuck = Some("k");

@@ -31,11 +31,14 @@ struct Replay<'r, 's, 'h> {
     offered: BTreeMap<Admission<'h>, (Moment, Event<'s>)>,
     /// What attempts were told by the workflow of this step, key and identity.
     told: Vec<(Run, Admission<'h>, &'h Reply)>,
+    /// When each of those workflows' answers first reached a gateway.
+    told_at: BTreeMap<(StepId, &'h Bytes, &'h Bytes), Moment>,
 }
 
 pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result<Replayed<'s>, Violation> {
     let replayed = Replayed { ledger: Ledger::default(), waiting: Vec::new(), end: runs.end };
-    let mut replay = Replay { judge, runs, counts, replayed, offered: BTreeMap::new(), told: Vec::new() };
+    let (offered, told, told_at) = Default::default();
+    let mut replay = Replay { judge, runs, counts, replayed, offered, told, told_at };
     for (id, attempt) in &runs.attempts {
         replay.attempt(*id, attempt).map_err(|violation| violation.at(name(Run::Request(*id))))?;
     }
@@ -162,6 +165,8 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
                 }
                 if let Some(Outcome::Answer(reply)) = outcome {
                     self.told.push((run, admission, reply));
+                    let told_at = self.told_at.entry(admission.identity()).or_insert(NEVER);
+                    *told_at = performed.ended.min(*told_at);
                 }
             }
             match (op, outcome) {
@@ -228,6 +233,10 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
         // Of a workflow that never answered, only a leader that had been deposed can have said that it was over.
         let workflow = self.runs.workflows.get(&run).filter(|_| answered != NEVER);
         let gone = settled.min(workflow.map_or(NEVER, |workflow| workflow.finished));
+        // What is given back is back before the answer.
+        let told_at =
+            workflow.and_then(|it| self.told_at.get(&it.admission.identity())).filter(|_| committed.is_none());
+        let gone = told_at.map_or(gone, |&told_at| gone.min(told_at));
         Ending { span: Span { run: Some(run), began, ended }, committed, gone }
     }
 }

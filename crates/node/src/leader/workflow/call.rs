@@ -49,7 +49,7 @@ impl Workflow {
             && env.clocks.own_age(env.now, &calling.since) < calling.retry_for
         {
             calling.send(env, shared, self.id, step.id);
-        } else if calling.is_expired(env, env.now) {
+        } else if env.clocks.age_at_least(env.now, &calling.since) >= calling.retry_for {
             mark("call expired");
             self.back_off(env);
         } else {
@@ -105,12 +105,11 @@ impl Calling {
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
 
-    fn is_expired(&self, env: &Env, now: Time) -> bool {
-        env.clocks.age_at_least(now, &self.since) >= self.retry_for
-    }
-
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
-        let (age, expired) = (env.clocks.age_at_least(now, &self.since), self.is_expired(env, now));
+        let age = env.clocks.age_at_least(now, &self.since);
+        // These differ only if a replica is away, and the clocks of the other two disagree.
+        let at_most = env.clocks.age_at_most(now, env.clocks.lately_heard(now), &self.since);
+        let expired = age >= self.retry_for || (self.retry_for..Time::MAX).contains(&at_most);
         let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds: age / SECOND, expired };
         (age > STUCK_AFTER || expired).then(stuck)
     }

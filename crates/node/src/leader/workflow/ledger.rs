@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::client::Work;
+use crate::client::{Due, Work};
 use crate::env::{Env, HashMap};
 use crate::leader::journal::{Fence, Intent, Step};
 use crate::probe::mark;
@@ -123,7 +123,7 @@ impl Ledger {
             (Intent::Settle(_), _) => {
                 self.settling.drain(..).for_each(|place| _ = locks.remove(&place));
                 // A settlement ends only once these are acknowledged, so a replay need not send them again.
-                self.owed.retain(|debt| !debt.is_urgent());
+                self.owed.retain(|debt| debt.due() != Due::BeforeNextStep);
             }
             _ => {}
         }
@@ -147,8 +147,13 @@ impl Fence {
 }
 
 impl Debt {
-    pub fn is_urgent(&self) -> bool {
-        matches!(self, Debt::Announce { urgent: true, .. })
+    pub fn due(&self) -> Due {
+        match self {
+            Debt::Announce { urgent: true, .. } => Due::BeforeNextStep,
+            // Units that are held are not counted as free. That is right for a commit, and for a release it is not.
+            Debt::Settle { commit: false, .. } => Due::BeforeAnswer,
+            _ => Due::BeforeEnd,
+        }
     }
 
     pub fn into_work(self, env: &Env, sender: Shard) -> Work {

@@ -12,7 +12,7 @@ mod waiting;
 
 use call::Calling;
 pub use call::hex;
-use ledger::{Ledger, Locks};
+use ledger::{Debt, Ledger, Locks};
 pub use script::Script;
 use smallvec::SmallVec;
 use waiting::Wait;
@@ -21,10 +21,11 @@ use super::Context;
 use super::journal::{Note, Step};
 use super::proposer::{Answer, Then};
 use super::shelf::Shelf;
-use crate::client::{JobId, Owner, Work};
+use crate::client::{Due, JobId, Owner, Work};
 use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
 use crate::group::Change;
+use crate::probe::{Bug, planted};
 use crate::wire::Tag;
 use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, StepId, TableId, Time, Version, WorkflowId};
 
@@ -57,8 +58,8 @@ pub struct Workflow {
     pub wake_at: Time,
     pub wait: Wait,
     pub journal: Journal,
-    /// Debts that have been sent and not yet acknowledged; and how many of those are urgent.
-    unpaid: (usize, usize),
+    /// The debts that have been sent and not yet acknowledged.
+    unpaid: SmallVec<[Due; 2]>,
     callers: SmallVec<[(NodeId, Tag); 1]>,
 }
 
@@ -87,6 +88,8 @@ enum State {
     Settling(Step),
     /// The script is lost. It keeps its holds until a program that can go on with it leads, or it is cancelled.
     Parked,
+    /// Waiting for counters to hear what it has given back.
+    Answering(Reply),
     Answered,
 }
 
@@ -134,8 +137,19 @@ impl Recalled {
         }
         let (state, wait, callers) = (State::Parked, Wait::new(env.now, journal.shelved), SmallVec::new());
         let wake_at = Time::MAX;
-        let workflow =
-            Workflow { id, name, version, script, ledger, state, wake_at, wait, journal, unpaid: (0, 0), callers };
+        let workflow = Workflow {
+            id,
+            name,
+            version,
+            script,
+            ledger,
+            state,
+            wake_at,
+            wait,
+            journal,
+            unpaid: SmallVec::new(),
+            callers,
+        };
         Some(Recalled { workflow: Box::new(workflow), locks, next })
     }
 
@@ -177,32 +191,47 @@ impl Workflow {
     fn answer(&mut self, cx: &mut Context, shared: &mut Shared, reply: Reply) {
         assert!(self.ledger.holds().next().is_none(), "a workflow settles its holds before it answers");
         self.leave_shelf(cx, shared);
-        for (node, tag) in self.callers.drain(..) {
-            cx.proposer.then(Then::Tell(node, tag, Outcome::Answer(reply.clone())));
+        if self.is_giving_back() && !planted(Bug::AnswerBeforeRelease) {
+            self.state = State::Answering(reply);
+        } else {
+            self.tell(cx, reply);
         }
-        cx.proposer.put(self.name.clone(), &Answer::Given(reply));
-        self.state = State::Answered;
         if !self.ledger.owed.is_empty() {
             cx.proposer.then(Then::Committed(self.id));
         }
     }
 
+    fn tell(&mut self, cx: &mut Context, reply: Reply) {
+        for (node, tag) in self.callers.drain(..) {
+            cx.proposer.then(Then::Tell(node, tag, Outcome::Answer(reply.clone())));
+        }
+        cx.proposer.put(self.name.clone(), &Answer::Given(reply));
+        self.state = State::Answered;
+    }
+
     /// A debt is never given up: it is sent until it is acknowledged.
     fn send_debts(&mut self, cx: &mut Context, shared: &Shared) {
         for debt in self.ledger.owed.drain(..) {
-            let urgent = debt.is_urgent();
-            self.unpaid = (self.unpaid.0 + 1, self.unpaid.1 + usize::from(urgent));
-            cx.client.begin(cx.env, Owner::Debt { workflow: self.id, urgent }, debt.into_work(cx.env, shared.shard));
+            let due = debt.due();
+            self.unpaid.push(due);
+            cx.client.begin(cx.env, Owner::Debt { workflow: self.id, due }, debt.into_work(cx.env, shared.shard));
         }
     }
 
-    pub fn debt_paid(&mut self, cx: &mut Context, shared: &mut Shared, urgent: bool) {
-        self.unpaid = (self.unpaid.0 - 1, self.unpaid.1 - usize::from(urgent));
-        self.end_settlement(cx, shared);
+    pub fn debt_paid(&mut self, cx: &mut Context, shared: &mut Shared, due: Due) {
+        self.unpaid.remove(self.unpaid.iter().position(|&unpaid| unpaid == due).expect("it was sent"));
+        match &self.state {
+            State::Answering(reply) if !self.is_giving_back() => self.tell(cx, reply.clone()),
+            _ => self.end_settlement(cx, shared),
+        }
+    }
+
+    fn is_giving_back(&self) -> bool {
+        self.ledger.owed.iter().map(Debt::due).chain(self.unpaid.iter().copied()).any(|due| due == Due::BeforeAnswer)
     }
 
     fn owes_nothing(&self) -> bool {
-        self.ledger.owed.is_empty() && self.unpaid.0 == 0
+        self.ledger.owed.is_empty() && self.unpaid.is_empty()
     }
 
     pub fn tickets(&self) -> &[u64] {

@@ -4,7 +4,7 @@ use super::call::{Attempt, Calling, idempotency_key};
 use super::ledger::Lock;
 use super::{Plan, Shared, State, Workflow};
 use crate::bytes::encode;
-use crate::client::{Owner, Work};
+use crate::client::{Due, Owner, Work};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::journal::{Fence, Intent, Note, Step};
@@ -159,7 +159,7 @@ impl Workflow {
                 self.end_settlement(cx, shared);
             }
             State::Logging(Plan::Park) => mark("workflow parked"),
-            State::Answered => self.state = State::Answered,
+            over @ (State::Answering(_) | State::Answered) => self.state = over,
             _ => unreachable!("a workflow that waits for a commit does nothing else"),
         }
     }
@@ -182,7 +182,9 @@ impl Workflow {
                 self.stop_work(cx);
                 self.end_step(cx, shared, Outcome::Unavailable);
             }
-            State::Logging(_) | State::Parked | State::Answered => unreachable!("these have no timer"),
+            State::Logging(_) | State::Parked | State::Answering(_) | State::Answered => {
+                unreachable!("these have no timer")
+            }
         }
     }
 
@@ -194,8 +196,9 @@ impl Workflow {
     }
 
     pub(super) fn end_settlement(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let ((unpaid, urgent), grace_is_over) = (self.unpaid, self.wake_at == Time::MAX);
-        if matches!(self.state, State::Settling(_)) && urgent == 0 && (unpaid == 0 || grace_is_over) {
+        let may_go_on =
+            self.unpaid.is_empty() || self.wake_at == Time::MAX && !self.unpaid.contains(&Due::BeforeNextStep);
+        if matches!(self.state, State::Settling(_)) && may_go_on {
             self.end_step(cx, shared, Outcome::Done);
         }
     }

@@ -149,8 +149,8 @@ impl Workflows {
     pub fn job_done(&mut self, cx: &mut Context, owner: Owner, outcome: Outcome) {
         match owner {
             Owner::Step(id) => self.with(cx, id, |workflow, cx, shared| workflow.end_step(cx, shared, outcome)),
-            Owner::Debt { workflow, urgent } => {
-                self.with(cx, workflow, |workflow, cx, shared| workflow.debt_paid(cx, shared, urgent));
+            Owner::Debt { workflow, due } => {
+                self.with(cx, workflow, |workflow, cx, shared| workflow.debt_paid(cx, shared, due));
             }
             Owner::Request(_) | Owner::Forward(_) | Owner::Relay(..) => {}
         }
