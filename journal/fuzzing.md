@@ -87,7 +87,7 @@ follower logged what was inside a message unread. That is worse than a crash, si
 
 **Four excuses, since removed.** The target used to excuse four panics at a peer's lies: two checks of raft's own, and
 a journal or a value that a follower logged unread and found wrong only when it led. Now a follower decodes each note,
-marker and stored value before it logs them (`leader/vet.rs`), claims that no true member could make are dropped, and a
+marker and stored value before it logs them (`group/vet.rs`), claims that no true member could make are dropped, and a
 journal that makes no sense parks its one workflow. Without the excuses, the fuzzer found one more way to raft's "out of
 range" in 2 minutes: to raft, the term 0 matches an entry that it does not have. A plain loop of random damage
 (`crates/node/tests/protocols/damage.rs`) then found three that 62,048 fuzzed inputs had not, probably because it kills

@@ -21,7 +21,7 @@ reachable, and would send writes that they could have refused.
 | --- | --- |
 | A lease | No round at all, but a right answer would depend on clocks |
 | raft-rs's `ReadIndex` | It rides on heartbeats, and each answer to one also reopens the window to a slow follower, and resends to it. At a thousand a second that undoes flow control |
-| **A round of our own** (`leader/peeks.rs`) | "Is this still the latest term?", once for a batch. The answer needs no sync, since a vote is durable before it is cast |
+| **A round of our own** (`leader/rounds.rs`) | "Is this still the latest term?", once for a batch. The answer needs no sync, since a vote is durable before it is cast |
 | Both reads at once, at the gateway | Not built. The pair could then be one that no run of the single program gives |
 
 The read now sees the applied state, and not the leader's uncommitted changes.

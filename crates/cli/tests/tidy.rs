@@ -53,3 +53,17 @@ fn the_examples_are_formatted() {
     let problem = "not as `becalm fmt` would have it";
     assert_no_file(&["examples/*/*.calm"], problem, |_, text| becalm_syntax::format(text).as_deref() != Ok(text));
 }
+
+/// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
+const LAYERS: &str =
+    "bytes probe facts api witness wire clocks outbox env disk life client replica group leader gateway member node";
+
+#[test]
+fn imports_in_the_runtime_point_down() {
+    let height = |module: &str| LAYERS.split(' ').position(|layer| layer == module);
+    assert_no_file(&["crates/node/src/**/*.rs"], "imports a module above it, or is in no layer", |name, text| {
+        let module = name["crates/node/src/".len()..].split(['/', '.']).next().unwrap();
+        let imported = text.lines().filter_map(|line| height(line.strip_prefix("use crate::")?.split("::").next()?));
+        module != "lib" && height(module).is_none_or(|own| imported.max() > Some(own))
+    });
+}

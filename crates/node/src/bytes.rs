@@ -101,6 +101,16 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
     postcard::from_bytes(bytes).expect("stored data is well formed")
 }
 
+/// The values that this cluster itself stored one after another. To stop at one that is malformed would lose the rest.
+pub(crate) fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let (value, rest) =
+            (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?.expect("stored data is well formed");
+        bytes = rest;
+        Some(value)
+    })
+}
+
 /// The values encoded one after another in `bytes`, up to the first that is malformed.
 pub(crate) fn decode_each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {

@@ -7,10 +7,8 @@
 //! To end a life cannot be undone, and the data may only be on a volume that is not mounted. So a node whose data falls
 //! short of its anchor first waits, and writes nothing, until it knows that its shard can do without what it had.
 
-use serde::{Deserialize, Serialize};
-
-use crate::clocks::{Clocks, SavedClock};
-use crate::disk::{Disk, Record};
+use crate::clocks::Clocks;
+use crate::disk::{Disk, Identity, Record};
 use crate::env::Env;
 use crate::probe::{Bug, planted};
 use crate::wire::{Beat, Header, Lives, MAX_REPLICAS, Message, PeerMessage};
@@ -20,18 +18,6 @@ use crate::{Anchor, MILLISECOND, NodeId, Position, SECOND, Shard, Time};
 const BEAT_EVERY: Time = 250 * MILLISECOND;
 /// A node that has just started calls on absent peers this many times, this far apart, in case they remember more of it.
 const PROBATION: (u32, Time) = (5, 50 * MILLISECOND);
-
-/// The durable part.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Identity {
-    pub lives: Lives,
-    pub caught_up: bool,
-    /// Survives a new life, so that a group that once existed is never founded again.
-    pub had_group: bool,
-    /// Its anchor showed that it had data which is gone, and it has not caught up since.
-    pub lost_data: bool,
-    pub clock: SavedClock,
-}
 
 pub struct Life {
     pub shard: Shard,

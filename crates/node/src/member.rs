@@ -1,13 +1,13 @@
 //! A node with a disk: one replica of a shard's lattices and, if the role needs one, a member of its consensus group.
 
-use crate::bytes::decode_each;
+use crate::bytes::decode_all;
 use crate::client::{Client, Owner, Reply, Work};
 use crate::disk::key::Space;
-use crate::disk::{Disk, Meta, Record};
+use crate::disk::{Disk, GroupRecord, Identity, Meta, Record};
 use crate::env::Env;
-use crate::group::{Group, GroupRecord, Saved};
+use crate::group::{Group, Saved};
 use crate::leader::{Leader, Parts, keys_read_by};
-use crate::life::{Identity, Life};
+use crate::life::Life;
 use crate::probe::mark;
 use crate::replica::{CatchUp, Replica};
 use crate::wire::{Header, Message, PeerMessage};
@@ -35,10 +35,16 @@ impl Member {
         let mut replica = Replica::recover(env, &disk, rules);
         let mut saved = Saved::recover(&mut disk);
         for batch in found.batches {
-            for record in decode_each(&batch) {
+            for record in decode_all(&batch) {
                 match record {
                     Record::Nothing => {}
-                    Record::Identity(logged) => identity = logged,
+                    Record::Identity(logged) => {
+                        assert!(
+                            logged.lives.iter().zip(identity.lives).all(|(&now, before)| now >= before),
+                            "lives only rise"
+                        );
+                        identity = logged
+                    }
                     Record::Lattice { key, phase, facts, note } => replica.replay(&mut disk, key, phase, facts, note),
                     Record::Group(record) => saved.replay(&mut disk, record),
                 }

@@ -2,46 +2,27 @@
 
 mod cache;
 pub mod key;
+mod record;
 
 use std::collections::VecDeque;
 
 pub use cache::{Cache, Checkpoint};
 use key::{Keys, Space, hash_of};
+pub use record::{GroupRecord, Identity, Record};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode, encode, put};
 use crate::env::Env;
-use crate::group::GroupRecord;
-use crate::life::Identity;
 use crate::probe::mark;
-use crate::wire::{Entries, Phase};
-use crate::{Anchor, Bytes, Effect, FactsRef, Position, SECOND, Store, Time, Tuning};
+use crate::wire::Entries;
+use crate::{Anchor, Bytes, Effect, Position, SECOND, Store, Time, Tuning};
 
 /// With this much waiting to be synced, the node is overloaded.
 const MAX_UNSYNCED: usize = 16 << 20;
 
 /// Far more than the keys that are waiting for a sync.
 const RECENT_HASHES: usize = 8192;
-
-/// Each says what changed, not what was asked, so that replay needs no judgement.
-#[derive(Serialize, Deserialize)]
-pub enum Record<'a> {
-    /// Makes a batch, and so a new position.
-    Nothing,
-    Identity(Identity),
-    /// The key's phase is now this. If that is sealed its facts are these, and otherwise they include these.
-    Lattice {
-        #[serde(with = "serde_bytes")]
-        key: &'a [u8],
-        phase: Phase,
-        #[serde(borrow)]
-        facts: FactsRef<'a>,
-        #[serde(with = "serde_bytes")]
-        note: &'a [u8],
-    },
-    Group(#[serde(borrow)] GroupRecord<'a>),
-}
 
 /// What a checkpoint holds besides the cache's changes.
 #[derive(Clone, Copy)]
@@ -164,6 +145,7 @@ impl Disk {
     }
 
     pub fn on_synced(&mut self, env: &mut Env, position: Position) {
+        assert!(position <= self.position, "only what was appended can be synced");
         while self.synced < position
             && let Some((_, size)) = self.unsynced.pop_front()
         {
@@ -199,6 +181,7 @@ impl Disk {
     }
 
     pub fn on_checkpointed(&mut self) {
+        assert!(matches!(self.checkpoint, Checkpointing::Writing), "only a checkpoint that was handed over can end");
         self.checkpoint = Checkpointing::No;
     }
 

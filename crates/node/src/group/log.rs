@@ -4,29 +4,11 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use serde::{Deserialize, Serialize};
 
-use crate::Bytes;
+use crate::wire::{Base, Hard};
 
 /// What an entry costs besides its data.
 const ENTRY_OVERHEAD: usize = 160;
-
-/// The group's state at one index, but for its stored keys.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Base {
-    pub index: u64,
-    pub term: u64,
-    pub voters: Vec<u64>,
-    /// An encoded [`Resident`](super::Resident).
-    pub resident: Bytes,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Hard {
-    pub term: u64,
-    pub vote: u64,
-    pub commit: u64,
-}
 
 #[derive(Default)]
 pub struct Log {
@@ -42,9 +24,16 @@ pub struct Log {
 
 impl Log {
     pub fn rebase(&mut self, base: &Base) {
-        let hard = Hard { term: self.hard.term.max(base.term), commit: self.hard.commit.max(base.index), ..self.hard };
+        let (term, vote) = if base.term > self.hard.term { (base.term, 0) } else { (self.hard.term, self.hard.vote) };
+        let hard = Hard { term, vote, commit: self.hard.commit.max(base.index) };
         let (voters, before) = (base.voters.clone(), (base.index, base.term));
         *self = Log { hard, voters, applied: base.index, before, ..Log::default() };
+    }
+
+    pub fn set_hard(&mut self, hard: Hard) {
+        let Hard { term, vote, .. } = self.hard;
+        assert!(hard.term > term || hard.term == term && [0, hard.vote].contains(&vote), "a vote is never taken back");
+        self.hard = hard;
     }
 
     /// Replaces any entries from its index on.

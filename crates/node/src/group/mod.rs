@@ -1,33 +1,31 @@
 //! A shard's consensus group, on raft-rs: one log of [`Change`]s, and members that follow their replicas' lives.
 
+pub mod journal;
 mod log;
-mod message;
 mod recover;
 mod refound;
 mod state;
+mod stored;
 mod transfer;
 mod vet;
 
 use std::collections::VecDeque;
 
-use log::{Base, Hard, Log};
-use message::RaftEntry;
-pub use message::RaftMessage;
+use log::Log;
 use raft::eraftpb::{self, ConfChange, ConfChangeType, Entry, EntryType, MessageType};
 use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
-pub use recover::{GroupRecord, Saved};
+pub use recover::Saved;
 use serde::{Deserialize, Serialize};
 pub use state::{Change, Markers, Resident, ShelfSize};
-pub use transfer::{Copied, Piece};
+pub use stored::{Answer, Counter, Marker, Name};
 use transfer::{Pin, Transfer};
 
 use crate::bytes::{decode, encode};
-use crate::disk::{Disk, Record};
+use crate::disk::{Disk, GroupRecord, Record};
 use crate::env::Env;
-use crate::leader::trace_notes;
 use crate::life::{Life, slot_of};
 use crate::probe::mark;
-use crate::wire::{MAX_REPLICAS, Message, PeerMessage};
+use crate::wire::{Base, Hard, MAX_REPLICAS, Message, PeerMessage, RaftEntry, RaftMessage};
 use crate::{MILLISECOND, Position, Time};
 
 const TICK: Time = 100 * MILLISECOND;
@@ -188,7 +186,7 @@ impl Group {
                 self.raft.mut_store().append(entry);
             }
             if let Some(hard) = ready.hs() {
-                self.raft.mut_store().hard = Hard { term: hard.term, vote: hard.vote, commit: hard.commit };
+                self.raft.mut_store().set_hard(Hard { term: hard.term, vote: hard.vote, commit: hard.commit });
             }
             // A new commit index alone is not worth a sync: it can be learnt again.
             if ready.must_sync() {
@@ -214,6 +212,7 @@ impl Group {
     }
 
     fn apply(&mut self, env: &mut Env, disk: &mut Disk, entry: &Entry) {
+        assert_eq!(entry.index, self.applied() + 1, "entries are applied in order, and each once");
         env.counts.consensus_entries += 1;
         if entry.entry_type == EntryType::EntryConfChange {
             mark("members changed");
@@ -223,7 +222,7 @@ impl Group {
             self.raft.mut_store().voters = voters;
         } else {
             self.resident.apply(&mut disk.cache, &entry.data);
-            trace_notes(env, &entry.data);
+            journal::trace_notes(env, &entry.data);
         }
         self.raft.mut_store().applied = entry.index;
     }

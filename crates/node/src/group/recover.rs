@@ -1,25 +1,11 @@
 //! The group's records in the node's log, and its part of a checkpoint.
 
-use serde::{Deserialize, Serialize};
-
-use super::log::{Base, Hard, Log};
-use super::message::RaftEntry;
+use super::log::Log;
 use super::{Group, Resident};
 use crate::Bytes;
 use crate::bytes::{decode, encode};
-use crate::disk::{Disk, Meta};
-
-/// Applied entries are not logged again: after a restart, raft hands them over once more.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum GroupRecord<'a> {
-    /// A new life is a new member, which has promised nothing. Stored keys stay until a snapshot overwrites them.
-    Reset,
-    Hard(Hard),
-    Entry(#[serde(borrow)] RaftEntry<'a>),
-    Base(Base),
-    /// A stored key from a snapshot.
-    Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
-}
+use crate::disk::{Disk, GroupRecord, Meta};
+use crate::wire::{Base, RaftEntry};
 
 /// A member's state, before raft is started on it.
 #[derive(Default)]
@@ -40,7 +26,7 @@ impl Saved {
     pub fn replay(&mut self, disk: &mut Disk, record: GroupRecord) {
         match record {
             GroupRecord::Reset => *self = Saved::default(),
-            GroupRecord::Hard(hard) => self.log.hard = hard,
+            GroupRecord::Hard(hard) => self.log.set_hard(hard),
             GroupRecord::Entry(entry) => self.log.append(entry.to_raft()),
             GroupRecord::Base(base) => {
                 self.log.rebase(&base);

@@ -1,14 +1,13 @@
 //! The way out for a group that has lost most of its members for good. Only an operator may take it, since the last
 //! member can lack entries that the others had committed.
 
-use super::log::Hard;
-use super::message::RaftEntry;
-use super::{Group, GroupRecord, Membership, Saved};
+use super::{Group, Membership, Saved};
 use crate::Time;
 use crate::bytes::{decode, encode};
-use crate::disk::{Disk, Record};
+use crate::disk::{Disk, GroupRecord, Record};
 use crate::env::Env;
 use crate::life::{Life, slot_of};
+use crate::wire::{Hard, RaftEntry};
 
 /// The lost members may have had terms that this one never saw, and the numbers of workflows and fences follow from
 /// the term. Each of those took an election, so this is far more than can have passed.

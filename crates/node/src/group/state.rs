@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::decode_each;
+use crate::bytes::decode_all;
 use crate::disk::Cache;
 use crate::wire::{Floor, Ticket};
 use crate::{Bytes, Shard, WorkflowId};
@@ -57,7 +57,7 @@ struct Sender {
 
 impl Resident {
     pub fn apply(&mut self, cache: &mut Cache, entry: &[u8]) {
-        for change in decode_each(entry) {
+        for change in decode_all(entry) {
             match change {
                 Change::Put(key, value) => cache.put(key, value),
                 Change::Notes(workflow, notes) => self.journals.entry(workflow).or_default().extend_from_slice(notes),

@@ -11,17 +11,16 @@
 use std::collections::BTreeMap;
 
 use raft::eraftpb::{Message, MessageType};
-use serde::{Deserialize, Serialize};
 
-use super::{Base, Change, Group, GroupRecord};
+use super::vet::is_stored;
+use super::{Change, Group};
 use crate::bytes::decode_each;
 use crate::disk::key::Space;
-use crate::disk::{Disk, Record};
+use crate::disk::{Disk, GroupRecord, Record};
 use crate::env::Env;
-use crate::leader::vet::is_stored;
 use crate::life::{Life, slot_of};
 use crate::probe::{Bug, mark, planted};
-use crate::wire::{self, Entries, PeerMessage};
+use crate::wire::{self, Base, Copied, Entries, PeerMessage, Piece};
 use crate::{Bytes, MILLISECOND, NodeId, SECOND, Time};
 
 const RESEND: Time = 500 * MILLISECOND;
@@ -41,25 +40,6 @@ pub struct Transfer {
     /// An entry applied since could have set a fetched key back, so the transfer ends if this changes.
     applied: u64,
     pub send_at: Time,
-}
-
-/// The buckets below `end` are as the log had them at `index`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Copied {
-    end: u32,
-    index: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Piece {
-    term: u64,
-    /// The first bucket of `keys`. It is 0 if the copy has to begin again.
-    first: u32,
-    /// To keys below that bucket.
-    writes: Entries,
-    keys: Entries,
-    copied: Copied,
-    base: Option<Base>,
 }
 
 /// Keeps the log that a copy needs from being trimmed.

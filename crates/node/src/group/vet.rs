@@ -1,15 +1,18 @@
 //! Whether a peer's consensus message hangs together, judged before any of it is logged. A malformed entry that got
-//! into the log would stop the node at every start.
+//! into the log would stop the node at every start, or whenever it came to lead.
 //!
 //! Only the form is judged. A peer is trusted to tell the truth, and the program's own values are not looked into.
 
 use raft::eraftpb::{Message, MessageType};
+use serde::de::DeserializeOwned;
 
-use super::message::{RaftEntry, RaftMessage};
-use super::{Base, Change, Group, Membership, Resident};
+use super::journal::{Fence, Intent, Note};
+use super::{Answer, Change, Counter, Group, Marker, Membership, Name, Resident};
+use crate::disk::key::{Space, split};
 use crate::env::Env;
-use crate::leader::vet::{are_notes, is_marker, is_stored};
 use crate::life::slot_of;
+use crate::wire::{Base, RaftEntry, RaftMessage};
+use crate::{Bytes, TableId, TableKind};
 
 impl Group {
     /// Raft panics at claims that no true member could make.
@@ -81,4 +84,46 @@ impl Base {
 /// Whether a replica of this node's shard could have this id.
 fn is_life(env: &Env, id: u64) -> bool {
     id != 0 && env.place_of(env.config.node).is_some_and(|(shard, _)| slot_of(id) < env.replicas(shard).len())
+}
+
+fn are_notes(env: &Env, mut bytes: &[u8]) -> bool {
+    use Intent::*;
+    while let Ok((note, rest)) = postcard::take_from_bytes(bytes) {
+        if let Note::Began(_, Merge { table, .. } | Deliver { table, .. } | Take { table, .. } | Fold { table, .. })
+        | Note::Began(_, Seal(Fence { table, .. })) = note
+            && kind(env, table).is_none()
+        {
+            return false;
+        }
+        bytes = rest;
+    }
+    bytes.is_empty()
+}
+
+fn is_marker(env: &Env, bytes: &[u8]) -> bool {
+    match postcard::from_bytes(bytes) {
+        Ok(Marker::Held(table, _)) => kind(env, table) == Some(TableKind::Bounded),
+        other => other.is_ok(),
+    }
+}
+
+pub fn is_stored(env: &Env, key: &[u8], value: &[u8]) -> bool {
+    let Some((table, name)) = split(Space::Group, key) else { return false };
+    match (name.first(), kind(env, table)) {
+        _ if value.is_empty() => true,
+        (Some(&Name::VALUE), Some(TableKind::Bounded)) => postcard::from_bytes(value).is_ok_and(Counter::is_sound),
+        (Some(&Name::VALUE), _) => is::<Bytes>(value),
+        (Some(&Name::ANSWER), _) => is::<Answer>(value),
+        (Some(&Name::HOLD), _) => is_marker(env, value),
+        (Some(&Name::JOURNAL), _) => postcard::from_bytes(value).is_ok_and(|notes| are_notes(env, notes)),
+        _ => true,
+    }
+}
+
+fn is<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    postcard::from_bytes::<T>(bytes).is_ok()
+}
+
+fn kind(env: &Env, table: TableId) -> Option<TableKind> {
+    env.table(table).map(|table| table.kind)
 }

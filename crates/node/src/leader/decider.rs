@@ -2,15 +2,12 @@
 //!
 //! A take never waits: units that are held make it `busy`, so no set of workflows can deadlock.
 
-use serde::{Deserialize, Serialize};
-
 use super::Context;
-use super::proposer::Name;
 use crate::bytes::{decode, encode};
 use crate::disk::Disk;
 use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
-use crate::group::{Change, Markers};
+use crate::group::{Change, Counter, Marker, Markers, Name};
 use crate::probe::{Bug, mark, planted};
 use crate::wire::{Ask, Floor, Message, Ticket};
 use crate::{Bytes, Delivery, Outcome, Program, SECOND, Shard, StepId, TableId, TableKind, Time, Version};
@@ -29,33 +26,6 @@ pub struct Decider {
     pub hot_keys: Vec<((TableId, Bytes), u64)>,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Counter {
-    /// Delivered, and not taken for good.
-    units: u128,
-    /// Never more than `units`.
-    held: u128,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Marker {
-    Held(TableId, Vec<(Bytes, u64)>),
-    /// Also left by a release that overtook its take.
-    Settled,
-    Folded(Outcome),
-}
-
-impl Counter {
-    pub(super) fn is_sound(self) -> bool {
-        self.held <= self.units
-    }
-
-    fn put(self, cx: &mut Context, key: Key) {
-        assert!(self.is_sound(), "more units are held than there are");
-        cx.proposer.put(key, &self);
-    }
-}
-
 impl Decider {
     pub fn new(env: &Env, program: &'static Program, markers: Markers) -> Decider {
         Decider { program, markers, floors_at: env.now, sampled: env.new_map(), hot_keys: Vec::new() }
@@ -65,7 +35,7 @@ impl Decider {
         let receipt = Name::Delivery(delivery).key(cx.disk, table);
         if cx.proposer.get(cx.disk, &receipt).is_empty() || planted(Bug::DeliveryCountedTwice) {
             let (key, counter) = counter(cx, table, &delivery.key);
-            Counter { units: counter.units + u128::from(delivery.amount), ..counter }.put(cx, key);
+            put_counter(cx, key, Counter { units: counter.units + u128::from(delivery.amount), ..counter });
             cx.proposer.put(receipt, &true);
         }
         Outcome::Done
@@ -100,7 +70,7 @@ impl Decider {
             return Some(Outcome::Busy);
         }
         for ((key, counter), (_, amount)) in counters.into_iter().zip(&amounts) {
-            Counter { held: counter.held + u128::from(*amount), ..counter }.put(cx, key);
+            put_counter(cx, key, Counter { held: counter.held + u128::from(*amount), ..counter });
         }
         self.set_marker(cx, ticket, &Marker::Held(table, amounts));
         Some(Outcome::Done)
@@ -113,7 +83,7 @@ impl Decider {
                 for (key, amount) in amounts {
                     let ((key, Counter { units, held }), amount) = (counter(cx, table, &key), u128::from(amount));
                     let units = if commit { units.saturating_sub(amount) } else { units };
-                    Counter { units, held: held.saturating_sub(amount) }.put(cx, key);
+                    put_counter(cx, key, Counter { units, held: held.saturating_sub(amount) });
                 }
             }
             None if !is_spent => mark("release without a hold"),
@@ -234,6 +204,11 @@ pub fn peek(env: &Env, disk: &mut Disk, table: TableId, key: &Bytes) -> Outcome 
 fn counter(cx: &mut Context, table: TableId, key: &Bytes) -> (Key, Counter) {
     let (key, counter) = value(cx, table, key);
     (key, counter.unwrap_or_default())
+}
+
+fn put_counter(cx: &mut Context, key: Key, counter: Counter) {
+    assert!(counter.is_sound(), "more units are held than there are");
+    cx.proposer.put(key, &counter);
 }
 
 fn value<T: serde::de::DeserializeOwned>(cx: &mut Context, table: TableId, key: &Bytes) -> (Key, Option<T>) {

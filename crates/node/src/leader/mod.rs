@@ -3,17 +3,14 @@
 //! All of this is dropped when the term ends, and the next leader builds it again from the group's state.
 
 mod decider;
-mod journal;
 mod proposer;
 mod rounds;
 mod shelf;
-pub mod vet;
 mod workflow;
 mod workflows;
 
 use decider::Decider;
 pub use decider::keys_read_by;
-pub use journal::trace_notes;
 use proposer::{Proposer, Then};
 use rounds::{Peek, Rounds};
 use workflows::Workflows;

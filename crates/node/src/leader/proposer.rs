@@ -5,17 +5,17 @@
 
 use std::collections::VecDeque;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use crate::bytes::{decode, encode, put};
+use crate::bytes::{encode, put};
 use crate::disk::Disk;
-use crate::disk::key::{Key, Space, split};
+use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
 use crate::group::{Change, Group};
 use crate::probe::{Bug, mark, planted};
-use crate::wire::{Floor, Tag, Ticket};
-use crate::{Bytes, Delivery, NodeId, Outcome, Reply, StepId, TableId, WorkflowId};
+use crate::wire::{Floor, Tag};
+use crate::{Bytes, NodeId, Outcome, WorkflowId};
 
 /// More would only make entries smaller.
 const MAX_IN_FLIGHT: usize = 2;
@@ -45,51 +45,6 @@ pub enum Then {
     Tell(NodeId, Tag, Outcome),
     Floor(NodeId, Floor),
     Committed(WorkflowId),
-}
-
-/// The group's stored keys.
-#[derive(Serialize)]
-pub enum Name<'a> {
-    /// A bounded counter or an ordered value.
-    Value(&'a Bytes),
-    Delivery(&'a Delivery),
-    Answer {
-        step: StepId,
-        key: &'a Bytes,
-        identity: &'a Bytes,
-    },
-    /// The marker of a take whose workflow is on its shard's shelf.
-    Hold(Ticket),
-    /// The last three make up this shard's own shelf.
-    Journal(WorkflowId),
-    Slot(u64),
-    Lock(&'a Bytes),
-}
-
-/// What is stored under [`Name::Answer`].
-#[derive(Serialize, Deserialize)]
-pub enum Answer {
-    Given(Reply),
-    Shelved(WorkflowId),
-}
-
-impl Name<'_> {
-    /// The first bytes of those variants.
-    pub const VALUE: u8 = 0;
-    pub const ANSWER: u8 = 2;
-    pub const HOLD: u8 = 3;
-    pub const JOURNAL: u8 = 4;
-
-    pub fn key(&self, disk: &Disk, table: TableId) -> Key {
-        disk.keys.key(Space::Group, table, &encode(self))
-    }
-
-    /// The key and the identity in the stored key of an answer.
-    pub fn of_answer(stored: &Key) -> (&[u8], &[u8]) {
-        let (_, name) = split(Space::Group, stored).expect("it is one of the group's keys");
-        let (_, _, key, identity): (u8, StepId, _, _) = decode(name);
-        (key, identity)
-    }
 }
 
 impl Proposer {

@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 
 use super::Context;
-use super::journal::Fence;
-use super::proposer::{Answer, Name};
 use crate::disk::key::Key;
 use crate::env::Env;
-use crate::group::{Change, ShelfSize};
+use crate::group::journal::Fence;
+use crate::group::{Answer, Change, Name, ShelfSize};
 use crate::{Bytes, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// However little is due, the sweep comes round this often, which keeps `troubled` up to date.

@@ -57,6 +57,7 @@ impl Replica {
     }
 
     pub fn replay(&mut self, disk: &mut Disk, key: &[u8], phase: Phase, facts: FactsRef, note: &[u8]) {
+        assert!(Cell::stored(disk.cache.get(key)).phase <= phase, "a key's phase only rises");
         self.absorb(disk, key, Cell { phase, note, facts }, Source::Log);
     }
 

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::client::{Due, Work};
 use crate::env::{Env, HashMap};
-use crate::leader::journal::{Fence, Intent, Step};
+use crate::group::journal::{Fence, Intent, Step};
 use crate::probe::mark;
 use crate::wire::{Ask, Phase, Ticket};
 use crate::{Bytes, Facts, Outcome, Shard, StepId, TableId, Verdict};

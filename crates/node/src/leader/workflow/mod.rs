@@ -18,13 +18,13 @@ use smallvec::SmallVec;
 use waiting::Wait;
 
 use super::Context;
-use super::journal::{Note, Step};
-use super::proposer::{Answer, Then};
+use super::proposer::Then;
 use super::shelf::Shelf;
 use crate::client::{Due, JobId, Owner, Work};
 use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
-use crate::group::Change;
+use crate::group::journal::{Note, Step};
+use crate::group::{Answer, Change};
 use crate::probe::{Bug, planted};
 use crate::wire::Tag;
 use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, StepId, TableId, Time, Version, WorkflowId};
@@ -177,6 +177,7 @@ impl Workflow {
     /// Adds an encoded [`Note`] to the journal.
     pub fn log(&mut self, cx: &mut Context, shared: &mut Shared, note: &[u8]) {
         self.leave_shelf(cx, shared);
+        assert!(!self.is_answered(), "nothing follows an answer");
         self.journal.bytes += note.len();
         self.wait = Wait::new(cx.env.now, false);
         cx.proposer.change(&Change::Notes(self.id, note));

@@ -2,7 +2,7 @@
 
 use super::ledger::{Ledger, Locks};
 use crate::env::Env;
-use crate::leader::journal::{Note, Step};
+use crate::group::journal::{Note, Step};
 use crate::probe::{Bug, mark, planted};
 use crate::{Coroutine, Next, Op, Outcome, PARTING, Reply, Verdict};
 

@@ -4,9 +4,9 @@ use super::call::Attempt;
 use super::{Plan, Recalled, Script, Shared, State, Workflow, hex};
 use crate::bytes::encode;
 use crate::env::Env;
+use crate::group::Name;
+use crate::group::journal::Note;
 use crate::leader::Context;
-use crate::leader::journal::Note;
-use crate::leader::proposer::Name;
 use crate::probe::mark;
 use crate::{Next, Reply, Time, WaitsFor, WorkflowSummary};
 

@@ -9,15 +9,14 @@ use std::collections::BinaryHeap;
 use paging::Paging;
 
 use super::Context;
-use super::journal::Note;
-use super::proposer::{Answer, Name};
 use super::shelf::Shelf;
 use super::workflow::{Journal, Recalled, Script, Shared, Workflow};
 use crate::bytes::{decode, decode_each, encode};
 use crate::client::Owner;
 use crate::disk::key::Key;
 use crate::env::HashMap;
-use crate::group::{Change, Resident};
+use crate::group::journal::Note;
+use crate::group::{Answer, Change, Name, Resident};
 use crate::probe::{Bug, mark, planted};
 use crate::wire::{Admission, Floor, Tag};
 use crate::{CallId, Coroutine, Cx, NodeId, Outcome, Program, Run, Shard, Time, Trace, Version, WorkflowId};

@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Change;
 use crate::bytes::{decode_each, encode};
 use crate::clocks::Moment;
 use crate::env::Env;
-use crate::group::Change;
 use crate::wire::Admission;
 use crate::{Bytes, Delivery, Facts, Op, Outcome, Run, StepId, TableId, Trace, Verdict, Version, WorkflowId};
 

@@ -1,7 +1,10 @@
-//! Raft's messages and entries in this project's own encoding, so that protobuf never parses the wire.
+//! Raft's messages, entries and snapshots in this project's own encoding, so that protobuf never parses the wire.
 
-use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use ::raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
+
+use super::Entries;
+use crate::Bytes;
 
 /// The kinds that cross the network.
 const KINDS: [MessageType; 9] = [
@@ -23,22 +26,58 @@ pub struct RaftMessage<'a> {
     term: u64,
     /// For a snapshot, these two are the snapshot's.
     log_term: u64,
-    pub(super) index: u64,
+    pub index: u64,
     commit: u64,
     commit_term: u64,
     reject: Option<u64>,
     #[serde(borrow)]
-    pub(super) entries: Vec<RaftEntry<'a>>,
+    pub entries: Vec<RaftEntry<'a>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaftEntry<'a> {
-    pub(super) index: u64,
-    pub(super) term: u64,
-    /// Whether `data` is a [`Membership`](super::Membership).
-    pub(super) membership: bool,
+    pub index: u64,
+    pub term: u64,
+    /// Whether `data` is a change of members.
+    pub membership: bool,
     #[serde(with = "serde_bytes")]
-    pub(super) data: &'a [u8],
+    pub data: &'a [u8],
+}
+
+/// The group's state at one index, but for its stored keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Base {
+    pub index: u64,
+    pub term: u64,
+    pub voters: Vec<u64>,
+    /// An encoded `Resident`.
+    pub resident: Bytes,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Hard {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+/// The buckets below `end` are as the log had them at `index`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copied {
+    pub end: u32,
+    pub index: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub term: u64,
+    /// The first bucket of `keys`. It is 0 if the copy has to begin again.
+    pub first: u32,
+    /// To keys below that bucket.
+    pub writes: Entries,
+    pub keys: Entries,
+    pub copied: Copied,
+    pub base: Option<Base>,
 }
 
 impl<'a> RaftMessage<'a> {

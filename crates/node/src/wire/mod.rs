@@ -3,10 +3,12 @@
 //! A packet is any number of messages, then a [`Header`], then the header's length. The header comes last so that it
 //! can be added at the moment of sending, without a copy.
 
+mod raft;
+
+pub use raft::{Base, Copied, Hard, Piece, RaftEntry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
-use crate::group::{Copied, Piece, RaftMessage};
 use crate::witness::{Progress, Sighting};
 use crate::{Bytes, Delivery, FactsRef, Outcome, Shard, StepId, TableId, Time, Version};
 
