@@ -1,28 +1,55 @@
 # Timing a call when clocks are wrong
 
-**The problem.** A call must not be retried after its service has forgotten the key. Its start was logged as the leader's
-wall-clock time, and whoever led later subtracted that from its own. A reviewer saw that a clock five hours fast at the
-start gives five hours too many of retries, and so perhaps a second charge. Scripted with `retry for` 100 s, retries were
-still going on when the test ended, after 188 to 218 s. The same mistake the other way gave up a call after 39 s.
+**The problem.** A call must not be retried after its service has forgotten the key, or it may take effect twice. And it
+must not be given up early, or a payment is stranded until an operator settles it. Any one clock of a shard may be wrong in
+any way: set ahead or back, slow, or stopped while its machine is suspended.
 
-| Option (only the last was built) | Why not |
+## Two designs that failed
+**The leader's wall clock.** The start was logged as the leader's time, and whoever led later subtracted that from its own.
+A clock five hours fast at the start gave five hours too many of retries. Scripted with `retry for` 100 s, retries were
+still going on after 188 to 218 s. The same mistake the other way gave up a call after 39 s.
+
+**Every replica's clock, and the oldest age.** Each clock was compared with itself, so a steady error cancelled. A leader
+that had inherited a call took the oldest age, and the leader that began it trusted its own clock, which we thought of as
+monotonic and therefore right. Both halves were wrong:
+
+- A monotonic clock can be slow or stand still. A leader that was suspended for 300 s called again on waking, long after
+  its successor had charged.
+- "The oldest" lets one fast clock decide. On real machines, a leader's clock set 30 hours ahead left 17 checkouts unknown,
+  13 of them charged. Mending the clock did not help, since no clock is allowed to go back.
+
+## What is built
+Each clock still gives its own age for a call. Any two include a right one, so the true age is at most the second lowest and
+at least the second highest. A retry is sent only if the second lowest is below `retry for`.
+
+That holds only for readings that are fresh, and a leader cannot judge freshness by its own clock. So each retry waits for a
+*round*: the question that a leader already asks before it answers a read, whose answers now carry the time. A leader that
+has been deposed gets no answers, and so sends nothing. The very first attempt needs no round, because no other can have been
+made, and so an ordinary checkout pays nothing for this.
+
+| Option | Why not |
 | --- | --- |
-| A start in the future counts as expired | It sees the five hours only if the new leader comes within them. |
-| Log the earliest of the replicas' clocks, and check against the latest | One follower that is a day ahead would then expire every call at once. |
-| Log the age now and then | A stuck call's journal grows for a day, and an outage is still not counted. |
-| **Log every replica's clock, compare each with itself, and take the oldest age** | Chosen. |
+| Use the readings in the last heartbeats | A leader that wakes with a stopped clock takes its stale readings for new. |
+| Ignore steps of the wall clock, and use only the monotonic one | A virtual machine that is suspended then misses the time, and so does a whole shard on one host. |
+| Assume that right clocks agree, and take their median | The start is then hours off if it is noted while one replica is away and another clock is wrong. It also loses what we had: that all clocks may be steadily wrong, or all be set back at a restart. |
+| One logged clock for the shard, with an offset for each replica that is corrected whenever two outvote it | It heals itself, and may suit timers later. But a jump that comes *before* a call, while a replica is away, cannot be corrected and blocks that call. Comparing each clock with itself does not have that fault. |
 
-Replicas already beat four times a second, so the beats carry their clocks. A steady error cancels. A clock that was set
-back is outvoted, since a leader hears a majority. A replica that was away at the start is compared with the earliest of
-the readings. The leader that began a call uses its own clock alone, which is monotonic, so a follower's jump costs
-nothing until there is also a failover; and then it costs an operator's time, not money.
+Three details were each needed by a scripted case:
+
+- **A replica that is away at the start** is given its last reading plus the time that has surely passed, by the lesser of
+  the other two. Before, it was compared with the earliest of the others, which lets one clock that is behind spoil two ages.
+- **Giving up is not final.** It is only what the clocks say now, so a call goes on when a third replica comes back to outvote
+  a wrong one.
+- **A leader whose clock has all but stopped steps down,** when both peers' heartbeats show that. Its timers do not fire, so
+  it would never retry, and its own entries would keep the others from standing for election.
 
 On one machine all clocks are wrong together. So while workflows are under way a replica logs its clock once a second, and
 after a restart goes on from there if the host's is behind.
 
-**What it costs:** about 20 bytes in each call's journal, and a small record a second.
+## What cannot be done
+With one replica away and the other two in disagreement, nothing can tell "this clock jumped a day" from "we were both
+suspended for a day, and that clock stood still". Retries then wait for the third replica, and `status` says that they have
+stopped. At first it said nothing, and the simulator found calls that were neither retried nor reported in 4 of 4,000 seeds.
 
-**What is still assumed** is in [the guarantees](../docs/guarantees.md#assumptions). Time during which a node is down can
-only be told by a wall clock, so if all in reach were set back then, that time is missed. And a process that is paused
-between deciding to send and sending cannot take it back. The simulator's service never forgets a key, so these cases are
-held by `crates/node/tests/protocols/clocks.rs` alone.
+A process that is paused between deciding to send and sending cannot take it back. Time during which every node is down can
+only be told by a wall clock. Both are among [the assumptions](../docs/guarantees.md#assumptions).

@@ -22,10 +22,49 @@ different first configurations. If the state is lost on two of three, the group 
 
 **An old disk is not wiped.** Its facts are true, only incomplete, so catching up compares digests and pulls the rest.
 
-**Peers remember two starts.** To expose a rollback of data and anchor together, a peer echoes the furthest position that
-it saw. Remembering one is not enough, since the restarted node's first heartbeat would overwrite it. Comparing at the
-peer is wrong too: a delayed heartbeat from an earlier start would end a healthy life. So the peer echoes, and the node
-compares with where its own process began. It gives absent peers 200 ms to object.
+## A whole machine rolled back
+Its anchor agrees with its data, so only another node can know. At first peers echoed, in their heartbeats, the furthest
+position that they had seen, and a starting node gave them 200 ms to object. That failed twice over. The 200 ms were counted
+from before the log was replayed, so a long replay used them up: 546 of 6,336 reads lacked an acknowledged write. And a
+snapshot that includes memory never starts at all.
+
+A longer wait would have mended the first and not the second. Instead **every node is a witness** (`witness.rs`). Each
+packet's header says how far its sender's log has got, and how far it has seen the receiver's get. Whoever was acknowledged
+a write therefore exposes its loss with the very next packet, before that packet is handled. A witness also ignores a later
+process that began short of what it saw, so the evidence cannot be overwritten by writing past it. It never ends a life by
+itself, since the packet may only be a late one from an earlier process: it echoes, and the node compares. This costs about
+25 bytes a packet.
+
+Probation remains, for callers that are no witnesses. It counts five calls on the peers, and not time, and only once the
+node's own disk lets those calls out.
+
+What is left: a machine that resumes with its memory can answer a caller that is no witness until a witness's next packet,
+at most a heartbeat later, and it is missed altogether if it has by then written past all that any witness saw. To close that
+would take leases, and so right clocks.
+
+## A volume that is not mounted
+One start with three empty volumes used to wedge a shard for good. Each node took a new life at once and wrote it to its
+anchor, so that the real data, when it was mounted, counted as stale.
+
+Refusing to start on an empty folder was the first thought, but a lost disk looks the same and must heal by itself. Keeping the
+old anchor until the new life has caught up is not enough either, because peers have recorded by then that the old life is
+over. So **a node whose data falls short of its anchor writes nothing** until a majority of its shard has answered that it has
+its own data. One missing volume then heals as a lost disk does, and two or three wait to be mounted. It also mends a wrong
+answer that nobody had reported: with two volumes missing, lattices used to go on from the third, which may lack what the
+other two acknowledged. That now takes `becalm refound`, as a consensus group always did.
+
+The first version believed any recent packet from a peer, and a scripted test fooled it with packets that were still in
+flight from before the peer's own restart. Now the peer must echo the life that the waiting node would begin.
+
+## A snapshot that outlasts the log
+A follower took the leader's base, copied the keys, and then needed every entry since the base. If the copy took longer than
+the leader kept its log, it began again, for ever. Keeping eight times as much log during a copy only moved the limit.
+
+| Option | Why not |
+| --- | --- |
+| Keep the log until the copy ends | Memory grows with the store's size times the rate of writes. |
+| Join the group first, and copy the keys behind | A member that counts for commits but cannot lead can leave the group with no possible leader after one more fault. |
+| **Each piece brings the writes to the pieces before it** | Chosen. The leader keeps one round trip of log, and the base comes last. It also has one message fewer. |
 
 ## Repair
 Replicas keep a digest for each of 2^18 buckets, and for each peer a queue of the buckets changed since they last agreed.

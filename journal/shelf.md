@@ -1,0 +1,44 @@
+# Workflows that wait leave memory
+
+**The problem.** A shard had room for 60,000 workflows or 20 MiB of their journals, and refused new ones beyond that. So 300
+checkouts of full carts, each with a card that the provider never settled, stopped every checkout for good. And 340 requests
+waiting at a threshold kept out the one request that would have woken them.
+
+| Option | Why not |
+| --- | --- |
+| A share of the room for each `once` | The stuck checkouts and the honest ones come through the same `once`. |
+| Keep a short entry in memory for each waiting workflow, and its journal in the store | The entries are in every checkpoint and snapshot, so there must still be a limit, and an attacker can still reach it. |
+| **Keep nothing in memory for each** | Chosen. |
+
+## What a waiting workflow had in memory
+It was more than its journal, and each part needed a place.
+
+| | Now |
+| --- | --- |
+| Its journal, on three replicas | A stored key, written through the log like any other. |
+| Its name, for a client that asks again | The key of its answer says "on the shelf". |
+| The lock on a key that it has frozen | A stored key, looked at only while the shelf has something on it. |
+| Its timer | None. A sweep visits each in turn, by densely numbered slots. |
+| Its number in the list of live workflows, sent to every counter each second | Watermarks now count *tickets*, one for each take or fold, and list only those of workflows in memory. |
+| Its markers at each counter | A hold that falls behind the watermark moves to the counter's store. |
+
+Numbering tickets, and not workflows, is what lets a workflow come back: its next take gets a new number, which no watermark
+has passed.
+
+## Policy
+A workflow goes to the shelf after 30 s without progress, or as soon as it waits if memory is three quarters full. A call
+that is in flight does not keep it in memory: the response finds it on the shelf. A visit that comes to nothing writes
+nothing, so a shard with stuck calls and no traffic logs only its clock.
+
+The sweep takes at most 1,600 workflows or 13 MB a second, with at most 1,024 back in memory at once. So a provider that is
+down is not flooded, and 100,000 calls take about a minute to drain when it is back. A client that asks again does not wait
+for the sweep.
+
+A shard can still be full: of workflows that are writing to a shard that is down. They are bounded as before, and `status`
+says so.
+
+## Wrong guesses
+- That a workflow could be put back whenever it was waiting. A read, or a round of the clocks, starts again at each visit,
+  so with a round trip longer than a visit it never ended. The simulator found that within 50 seeds.
+
+Thresholds are still polled, and not woken by the merge that reaches them.
