@@ -11,18 +11,26 @@ pub struct Args {
     /// Where everything is put [default: .becalm, beside the program]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// An earlier version whose workflows may still be under way. The last three built in DIR are kept anyway
+    #[arg(long, value_name = "PATH")]
+    keep: Vec<PathBuf>,
 }
 
 impl Args {
     pub fn dir(&self, loaded: &Loaded) -> PathBuf {
         self.dir.clone().unwrap_or_else(|| loaded.source.path.with_file_name(".becalm"))
     }
+
+    pub fn earlier(&self, loaded: &Loaded) -> anyhow::Result<Vec<Loaded>> {
+        crate::versions::earlier(loaded, &self.keep, &self.dir(loaded))
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let dir = args.dir(&loaded);
-    let binaries = becalm_launch::build(loaded.to_emit(), &dir)?;
+    let earlier = args.earlier(&loaded)?;
+    let binaries = becalm_launch::build(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
     binaries.iter().for_each(|binary| println!("{}", binary.display()));
     Ok(())

@@ -57,6 +57,13 @@ impl Source {
         Ok(Source { path, text })
     }
 
+    /// `None` if this compiler no longer accepts it.
+    pub fn load_quietly(self) -> Option<Loaded> {
+        let program = becalm_resolve::resolve(&self.text).ok()?;
+        let checked = becalm_check::check(&program).ok()?;
+        Some(Loaded { source: self, program, checked })
+    }
+
     pub fn reject(&self, errors: &[Diagnostic]) -> anyhow::Error {
         let coloured = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
         let path = self.path.display().to_string();

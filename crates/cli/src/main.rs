@@ -18,6 +18,7 @@ mod start;
 mod status;
 mod stop;
 mod up;
+mod versions;
 
 use clap::Parser;
 use std::process::ExitCode;

@@ -1,7 +1,7 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
 use crate::build;
-use crate::load::load;
+use crate::load::{Loaded, load};
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -30,7 +30,8 @@ pub fn run(Args { build, listen, settings, nodes, memory }: Args) -> Result<()> 
     let loaded = load(&build.path)?;
     let folder = loaded.source.path.with_file_name(".");
     let options = becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, memory };
-    becalm_launch::up(loaded.to_emit(), &options)
+    let earlier = build.earlier(&loaded)?;
+    becalm_launch::up(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &options)
 }
 
 /// Not left to clap, which would quote a malformed secret.

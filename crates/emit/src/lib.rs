@@ -21,7 +21,7 @@ mod walk;
 
 use becalm_ir::{Program, RoleId, StepId};
 use becalm_plan::Placement;
-use proc_macro2::TokenStream;
+use proc_macro2::{Ident, TokenStream};
 use quote::{format_ident, quote};
 
 pub use openapi::openapi;
@@ -50,11 +50,16 @@ pub struct Package {
     pub binaries: Vec<String>,
 }
 
-/// One binary for each role and one for the gateway.
-pub fn package(source: Source) -> Package {
-    let mut emitter = Emitter::new(source, fingerprint::lasting_numbers(source.program));
-    let (parts, shared) = emitter.modules();
-    let mut files = vec![("src/lib.rs".to_owned(), emitter.printer.file(shared))];
+/// One binary for each role and one for the gateway. The roles of the `earlier` versions, which must have the same
+/// fingerprint, go along to finish the workflows that they admitted.
+pub fn package(source: Source, earlier: &[Source]) -> Package {
+    let mut emitter = Emitter::for_cluster(source);
+    emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
+    let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
+    let mut files = vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared #(pub mod #names;)*)))];
+    for (name, &source) in names.iter().zip(earlier) {
+        files.push((format!("src/{name}.rs"), Emitter::for_cluster(source).library()));
+    }
     for Module { name, role, items } in &parts {
         let openapi = if role.is_none() { quote!(Some(include_str!("../openapi.json"))) } else { quote!(None) };
         let (header, gap) = (emitter.header(*role), emitter.printer.gap());
@@ -74,19 +79,14 @@ pub fn package(source: Source) -> Package {
 /// The module has `GATEWAY: &Program`, and `ROLES: &[&Program]` in the program's order. It needs `becalm-data` and
 /// `becalm-node`. Its steps have the numbers that the program gave them, so that traces can be compared.
 pub fn library(source: Source) -> String {
-    let mut emitter = Emitter::new(source, walk::all_steps(source.program).map(|step| (step.id, step.id)).collect());
-    let (parts, shared) = emitter.modules();
-    let names: Vec<_> = parts.iter().map(|part| format_ident!("{}", part.name)).collect();
-    let (gateway, roles) = names.split_last().expect("there is always a gateway");
-    let headers: Vec<_> = parts.iter().map(|part| emitter.header(part.role)).collect();
-    let (items, gap) = (parts.iter().map(|part| &part.items), emitter.printer.gap());
-    emitter.printer.file(quote! {
-        pub static GATEWAY: &becalm_node::Program = &#gateway::PROGRAM;
-        pub static ROLES: &[&becalm_node::Program] = &[#(&#roles::PROGRAM),*];
-        #gap
-        pub mod shared { #shared }
-        #(#gap pub mod #names { #headers use super::shared::*; #items })*
-    })
+    Emitter::new(source, walk::all_steps(source.program).map(|step| (step.id, step.id)).collect()).library()
+}
+
+/// Versions of a program that agree in this can run on each other's data.
+pub fn fingerprint(source: Source) -> u64 {
+    let mut emitter = Emitter::for_cluster(source);
+    emitter.modules();
+    fingerprint::of(source.program, &emitter.events)
 }
 
 /// The code of a role, or of the gateway.
@@ -115,6 +115,8 @@ struct Emitter<'a> {
     placement: Vec<Placement>,
     /// The code written so far for each role.
     parts: Vec<Part>,
+    /// The modules that hold earlier versions.
+    earlier: Vec<Ident>,
 }
 
 impl<'a> Emitter<'a> {
@@ -137,7 +139,27 @@ impl<'a> Emitter<'a> {
             scope,
             placement: becalm_plan::placement(program),
             parts,
+            earlier: Vec::new(),
         }
+    }
+
+    fn for_cluster(source: Source<'a>) -> Emitter<'a> {
+        Emitter::new(source, fingerprint::lasting_numbers(source.program))
+    }
+
+    fn library(mut self) -> String {
+        let (parts, shared) = self.modules();
+        let names: Vec<_> = parts.iter().map(|part| format_ident!("{}", part.name)).collect();
+        let (gateway, roles) = names.split_last().expect("there is always a gateway");
+        let headers: Vec<_> = parts.iter().map(|part| self.header(part.role)).collect();
+        let (items, gap) = (parts.iter().map(|part| &part.items), self.printer.gap());
+        self.printer.file(quote! {
+            pub static GATEWAY: &becalm_node::Program = &#gateway::PROGRAM;
+            pub static ROLES: &[&becalm_node::Program] = &[#(&#roles::PROGRAM),*];
+            #gap
+            pub mod shared { #shared }
+            #(#gap pub mod #names { #headers use super::shared::*; #items })*
+        })
     }
 
     /// The role that the plan gives a workflow, a fold or a rule to.

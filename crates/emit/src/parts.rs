@@ -64,13 +64,14 @@ impl Emitter<'_> {
     }
 
     pub fn role(&mut self, role: RoleId) -> TokenStream {
+        let (versions, module) = (&self.earlier, &self.globals.roles[role]);
         let (Part { items, workflows, folds, rules }, role, gap) =
             (&self.parts[role], number(role), self.printer.gap());
         quote! {
             #gap
             pub static PROGRAM: Program = Program {
                 schema: &SCHEMA,
-                earlier: &[],
+                earlier: &[#(&#versions::#module::PROGRAM),*],
                 part: Part::Role {
                     role: #role,
                     workflows: &[#(#workflows),*],

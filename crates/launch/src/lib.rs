@@ -25,8 +25,8 @@ pub use settings::new_cluster_name;
 pub use up::{Options, up};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role and then the gateway's.
-pub fn build(source: Source, dir: &Path) -> Result<Vec<PathBuf>> {
-    let becalm_emit::Package { files, binaries } = becalm_emit::package(source);
+pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {
+    let becalm_emit::Package { files, binaries } = becalm_emit::package(source, earlier);
     let binaries = binaries.iter().map(|name| (name.clone(), format!("src/bin/{name}.rs"))).collect();
     let package = Package { name: source.name, uses: &["data", "node", "server"], files, binaries, optimised: true };
     let cache = Cache::open()?;

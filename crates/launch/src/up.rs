@@ -35,7 +35,7 @@ pub struct Options {
     pub memory: Option<Size>,
 }
 
-pub fn up(source: Source, options: &Options) -> Result<()> {
+pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let (program, dir) = (source.program, &std::path::absolute(&options.dir)?);
     let _lock = claim(dir)?;
     let before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
@@ -51,7 +51,7 @@ pub fn up(source: Source, options: &Options) -> Result<()> {
     settings.complete(program, &demo, dir)?;
 
     eprintln!("Building {}", source.name);
-    let binaries = crate::build(source, dir)?;
+    let binaries = crate::build(source, earlier, dir)?;
     addresses.release();
     let group = Group::new()?;
     let companions = companions.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;

@@ -4,6 +4,7 @@ mod chat;
 mod client;
 mod cluster;
 #[cfg(target_os = "linux")]
+mod edits;
 mod fleet;
 mod launcher;
 #[cfg(target_os = "linux")]
