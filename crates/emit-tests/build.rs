@@ -5,7 +5,12 @@ use std::{env, fs};
 
 use becalm_emit::Source;
 
-const PROGRAMS: [(&str, &str); 1] = [("settings", "programs/settings.calm")];
+const PROGRAMS: [(&str, &str); 4] = [
+    ("settings", "programs/settings.calm"),
+    ("costs", "programs/costs.calm"),
+    ("echo", "programs/echo.calm"),
+    ("quillmart", "../../examples/quillmart/quillmart.calm"),
+];
 
 fn main() {
     let mut code = String::new();

@@ -32,13 +32,15 @@ pub fn load(path: &Path) -> Result<Loaded> {
 
 /// Only running them can tell, so the checker does not. They use no variable and no setting.
 fn faulty_initial_values(program: &Program) -> Vec<Diagnostic> {
-    let mut scope = Scope::new(becalm_interpret::Context { program, settings: &[] });
+    let context = becalm_interpret::Context { program, settings: &[] };
     let faulty = program.states.iter().filter_map(|state| match &state.kind {
-        StateKind::Ordered { initial, .. } => scope.eval(initial).is_err().then_some(initial.span),
+        StateKind::Ordered { initial, .. } => Scope::new(context).eval(initial).is_err().then_some(initial.span),
         _ => None,
     });
     faulty
-        .map(|span| Diagnostic::new("this initial value is a fault", span, "it overflows, or divides by zero"))
+        .map(|span| {
+            Diagnostic::new("this initial value is a fault", span, "it overflows, divides by zero or is over budget")
+        })
         .collect()
 }
 

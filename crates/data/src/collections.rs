@@ -1,16 +1,29 @@
 //! Lists, sets and maps, with the language's builtins as their methods.
 //!
 //! None changes once it is made, so each is a shared vector: a set's is sorted, and a map's is sorted by key.
+//! The builtins pay for their work out of the [budget](crate::budget).
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
+use crate::budget::{UNIT, spend};
 use crate::json::close;
 use crate::{Decoder, Fault, Value, int};
 
+/// No room is reserved for more items than this, since the budget may not allow them.
+const MOST_RESERVED: usize = 1024;
+
 /// An empty list, the commonest kind, allocates nothing.
 #[derive(Clone, Debug)]
-pub struct List<T>(Option<Rc<Vec<T>>>);
+pub struct List<T>(Option<Rc<Items<T>>>);
+
+#[derive(Debug)]
+struct Items<T> {
+    items: Vec<T>,
+    /// The sum of their sizes. Items can share one collection many times over, so it must not be measured each time.
+    size: OnceCell<usize>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Set<T>(List<T>);
@@ -18,13 +31,27 @@ pub struct Set<T>(List<T>);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Map<K, V>(List<(K, V)>);
 
+/// What can come after `in`.
+pub trait Collection<T> {
+    /// The cost of [`contains`](Collection::contains).
+    fn search_cost(&self, item: &T) -> usize;
+
+    fn contains(&self, item: &T) -> bool;
+}
+
+/// `item in collection`.
+#[inline]
+pub fn is_in<T>(item: &T, collection: &impl Collection<T>) -> Result<bool, Fault> {
+    spend(collection.search_cost(item)).map(|()| collection.contains(item))
+}
+
 impl<T> List<T> {
     pub fn empty() -> List<T> {
         List(None)
     }
 
     fn items(&self) -> &[T] {
-        self.0.as_ref().map_or(&[], |items| items)
+        self.0.as_ref().map_or(&[], |it| &it.items)
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, T> {
@@ -37,50 +64,83 @@ impl<T> List<T> {
 }
 
 impl<T: Value> List<T> {
-    pub fn contains(&self, item: &T) -> bool {
-        self.items().contains(item)
+    /// `[item for x in source]`, which needs only one allocation.
+    #[inline]
+    pub fn of_each<S>(
+        source: impl ExactSizeIterator<Item = S>,
+        mut item: impl FnMut(S) -> Result<T, Fault>,
+    ) -> Result<List<T>, Fault> {
+        if source.len() == 0 {
+            return Ok(List::empty());
+        }
+        let (mut items, mut size) = (Vec::with_capacity(source.len().min(MOST_RESERVED)), 0);
+        for each in source {
+            spend(UNIT)?;
+            let item = item(each)?;
+            spend(item.size())?;
+            size += item.size();
+            items.push(item);
+        }
+        Ok(List(Some(Rc::new(Items { items, size: size.into() }))))
     }
 
-    pub fn greatest(&self) -> Option<T> {
-        self.iter().max().cloned()
+    /// The items, for a builtin that goes through them.
+    fn paid_items(&self) -> Result<&[T], Fault> {
+        spend(self.size()).map(|()| self.items())
     }
 
-    pub fn least(&self) -> Option<T> {
-        self.iter().min().cloned()
+    pub fn greatest(&self) -> Result<Option<T>, Fault> {
+        Ok(self.paid_items()?.iter().max().cloned())
     }
 
-    pub fn set(&self) -> Set<T> {
-        Set::from(self.items().to_vec())
+    pub fn least(&self) -> Result<Option<T>, Fault> {
+        Ok(self.paid_items()?.iter().min().cloned())
     }
 
-    pub fn sorted(&self) -> List<T> {
-        let mut items = self.items().to_vec();
+    pub fn set(&self) -> Result<Set<T>, Fault> {
+        Ok(self.paid_items()?.to_vec().into())
+    }
+
+    pub fn sorted(&self) -> Result<List<T>, Fault> {
+        let mut items = self.paid_items()?.to_vec();
         items.sort_unstable();
-        items.into()
+        Ok(items.into())
     }
 
-    pub fn get(&self, index: i64) -> Option<T> {
-        self.items().get(usize::try_from(index).ok()?).cloned()
+    pub fn get(&self, index: i64) -> Result<Option<T>, Fault> {
+        spend(index.size())?;
+        Ok(usize::try_from(index).ok().and_then(|index| self.items().get(index)).cloned())
     }
 
-    pub fn concat(&self, other: &List<T>) -> List<T> {
-        [self.items(), other.items()].concat().into()
+    pub fn concat(&self, other: &List<T>) -> Result<List<T>, Fault> {
+        Ok([self.paid_items()?, other.paid_items()?].concat().into())
     }
 
-    pub fn tail(&self, count: i64) -> List<T> {
-        self.items()[(self.count() - count.clamp(0, self.count())) as usize..].to_vec().into()
+    pub fn tail(&self, count: i64) -> Result<List<T>, Fault> {
+        spend(count.size())?;
+        Ok(self.paid_items()?[(self.count() - count.clamp(0, self.count())) as usize..].to_vec().into())
     }
 }
 
 impl List<i64> {
     pub fn sum(&self) -> Result<i64, Fault> {
-        self.iter().try_fold(0, |sum, &n| int::add(sum, n))
+        self.paid_items()?.iter().try_fold(0, |sum, &n| int::add(sum, n))
+    }
+}
+
+impl<T: Value> Collection<T> for List<T> {
+    fn search_cost(&self, _: &T) -> usize {
+        self.size()
+    }
+
+    fn contains(&self, item: &T) -> bool {
+        self.items().contains(item)
     }
 }
 
 impl<T> From<Vec<T>> for List<T> {
     fn from(items: Vec<T>) -> List<T> {
-        List((!items.is_empty()).then(|| Rc::new(items)))
+        List((!items.is_empty()).then(|| Rc::new(Items { items, size: OnceCell::new() })))
     }
 }
 
@@ -117,6 +177,10 @@ impl<T: Ord> Ord for List<T> {
 }
 
 impl<T: Value> Value for List<T> {
+    fn size(&self) -> usize {
+        UNIT + self.0.as_ref().map_or(0, |it| *it.size.get_or_init(|| it.items.iter().map(T::size).sum()))
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         for item in self.iter() {
             true.encode(out);
@@ -156,28 +220,34 @@ impl<T: Value> Set<T> {
         self.0.count()
     }
 
-    pub fn contains(&self, item: &T) -> bool {
+    pub fn greatest(&self) -> Result<Option<T>, Fault> {
+        Ok(self.0.paid_items()?.last().cloned())
+    }
+
+    pub fn least(&self) -> Result<Option<T>, Fault> {
+        Ok(self.0.paid_items()?.first().cloned())
+    }
+
+    pub fn set(&self) -> Result<Set<T>, Fault> {
+        self.sorted().map(Set)
+    }
+
+    pub fn sorted(&self) -> Result<List<T>, Fault> {
+        spend(self.size()).map(|()| self.0.clone())
+    }
+
+    pub fn concat(&self, other: &Set<T>) -> Result<Set<T>, Fault> {
+        Ok([self.0.paid_items()?, other.0.paid_items()?].concat().into())
+    }
+}
+
+impl<T: Value> Collection<T> for Set<T> {
+    fn search_cost(&self, item: &T) -> usize {
+        item.size()
+    }
+
+    fn contains(&self, item: &T) -> bool {
         self.0.items().binary_search(item).is_ok()
-    }
-
-    pub fn greatest(&self) -> Option<T> {
-        self.0.items().last().cloned()
-    }
-
-    pub fn least(&self) -> Option<T> {
-        self.0.items().first().cloned()
-    }
-
-    pub fn set(&self) -> Set<T> {
-        self.clone()
-    }
-
-    pub fn sorted(&self) -> List<T> {
-        self.0.clone()
-    }
-
-    pub fn concat(&self, other: &Set<T>) -> Set<T> {
-        [self.0.items(), other.0.items()].concat().into()
     }
 }
 
@@ -202,6 +272,10 @@ impl<T: Value> FromIterator<T> for Set<T> {
 }
 
 impl<T: Value> Value for Set<T> {
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         self.0.encode(out);
     }
@@ -236,29 +310,41 @@ impl<K: Value, V: Value> Map<K, V> {
         self.0.items().binary_search_by(|entry| entry.0.cmp(key))
     }
 
-    pub fn contains(&self, key: &K) -> bool {
-        self.find(key).is_ok()
+    /// The value at this key, at no cost.
+    pub fn entry(&self, key: &K) -> Option<&V> {
+        Some(&self.0.items()[self.find(key).ok()?].1)
     }
 
-    pub fn get(&self, key: &K) -> Option<V> {
-        Some(self.0.items()[self.find(key).ok()?].1.clone())
+    pub fn get(&self, key: &K) -> Result<Option<V>, Fault> {
+        spend(key.size()).map(|()| self.entry(key).cloned())
     }
 
-    pub fn put(&self, key: K, value: V) -> Map<K, V> {
-        let mut entries = self.0.items().to_vec();
+    pub fn put(&self, key: K, value: V) -> Result<Map<K, V>, Fault> {
+        spend(key.size() + value.size())?;
+        let mut entries = self.0.paid_items()?.to_vec();
         match self.find(&key) {
             Ok(index) => entries[index].1 = value,
             Err(index) => entries.insert(index, (key, value)),
         }
-        Map::of_sorted(entries)
+        Ok(Map::of_sorted(entries))
     }
 
-    pub fn keys(&self) -> Set<K> {
-        Set::of_sorted(self.iter().map(|entry| entry.0.clone()).collect())
+    pub fn keys(&self) -> Result<Set<K>, Fault> {
+        Ok(Set::of_sorted(self.0.paid_items()?.iter().map(|entry| entry.0.clone()).collect()))
     }
 
-    pub fn values(&self) -> List<V> {
-        self.iter().map(|entry| entry.1.clone()).collect()
+    pub fn values(&self) -> Result<List<V>, Fault> {
+        Ok(self.0.paid_items()?.iter().map(|entry| entry.1.clone()).collect())
+    }
+}
+
+impl<K: Value, V: Value> Collection<K> for Map<K, V> {
+    fn search_cost(&self, key: &K) -> usize {
+        key.size()
+    }
+
+    fn contains(&self, key: &K) -> bool {
+        self.find(key).is_ok()
     }
 }
 
@@ -287,6 +373,10 @@ impl<K: Value, V: Value> From<Vec<(K, V)>> for Map<K, V> {
 }
 
 impl<K: Value, V: Value> Value for Map<K, V> {
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         self.0.encode(out);
     }

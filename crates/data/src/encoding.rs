@@ -28,6 +28,8 @@
 
 use becalm_node::Bytes;
 
+use crate::budget::UNIT;
+
 /// A value of a Becalm program. Cloning one never copies a collection.
 pub trait Value: Clone + Ord {
     /// Whether a map with such keys is a JSON object.
@@ -38,6 +40,9 @@ pub trait Value: Clone + Ord {
     fn decode(input: &mut Decoder) -> Self;
 
     fn write_json(&self, out: &mut Vec<u8>);
+
+    /// What it counts for in the [budget](crate::budget). A collection remembers its size, so this is quick.
+    fn size(&self) -> usize;
 
     /// Whether a record leaves this out of its JSON.
     fn is_absent(&self) -> bool {
@@ -97,6 +102,11 @@ impl<'a> Decoder<'a> {
 
 impl Value for bool {
     #[inline]
+    fn size(&self) -> usize {
+        UNIT
+    }
+
+    #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(u8::from(*self));
     }
@@ -117,6 +127,11 @@ const ZERO: u8 = 0x08;
 const LAST_SMALL: u8 = 0xF7;
 
 impl Value for i64 {
+    #[inline]
+    fn size(&self) -> usize {
+        UNIT
+    }
+
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
         let n = *self;
@@ -149,6 +164,10 @@ impl Value for i64 {
 }
 
 impl<T: Value> Value for Option<T> {
+    fn size(&self) -> usize {
+        UNIT + self.as_ref().map_or(0, T::size)
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         self.is_some().encode(out);
         if let Some(value) = self {
@@ -174,6 +193,10 @@ impl<T: Value> Value for Option<T> {
 
 /// An entry of a map.
 impl<K: Value, V: Value> Value for (K, V) {
+    fn size(&self) -> usize {
+        self.0.size() + self.1.size()
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         self.0.encode(out);
         self.1.encode(out);

@@ -8,11 +8,28 @@ use pin_project_lite::pin_project;
 
 use crate::json::write_string;
 use crate::state::unexpected;
-use crate::{Encoder, Map, Set, Text, Value};
+use crate::{Collection, Encoder, Map, Set, Text, Value, budget};
 
-/// An overflow, a division by zero or a negative amount.
+/// Why an expression or a step gives no value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fault;
+pub enum Fault {
+    /// An overflow, a division by zero or a negative amount.
+    OutOfRange,
+    OverBudget,
+    /// The role that ran a fold's update does not say which of the others it met.
+    InUpdate,
+}
+
+impl Fault {
+    fn reply(self) -> Reply {
+        let detail = match self {
+            Fault::OutOfRange => "A number in this request, or one computed from it, is out of range.",
+            Fault::OverBudget => "This request needs more work or memory than one request may use.",
+            Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
+        };
+        problem(422, "out_of_range", detail.as_bytes())
+    }
+}
 
 /// Hands a flow to the runtime.
 pub fn start(flow: impl Future<Output = Result<Reply, Fault>> + 'static) -> Flow {
@@ -20,7 +37,8 @@ pub fn start(flow: impl Future<Output = Result<Reply, Fault>> + 'static) -> Flow
 }
 
 pin_project! {
-    /// Answers a fault. An `async` block would do, but would hold the flow twice over and copy it once more.
+    /// Renews the budget at each outcome, and answers a fault. An `async` block would do, but would hold the flow twice
+    /// over and copy it once more.
     struct Answering<F> {
         #[pin]
         flow: F,
@@ -31,8 +49,8 @@ impl<F: Future<Output = Result<Reply, Fault>>> Future for Answering<F> {
     type Output = Reply;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
-        let detail = b"A number in this request, or one computed from it, is out of range.";
-        self.project().flow.poll(context).map(|end| end.unwrap_or_else(|Fault| problem(422, "out_of_range", detail)))
+        budget::renew(budget::EVENT);
+        self.project().flow.poll(context).map(|end| end.unwrap_or_else(Fault::reply))
     }
 }
 
@@ -98,18 +116,25 @@ pub fn close<I: Value, T: Value>(mut identified: Vec<(I, T)>, manifest: &Set<I>)
     } else if elements > manifest.count() {
         Closing::Conflict
     } else {
-        Closing::Closed(by_identity.values().set())
+        Closing::Closed(by_identity.iter().map(|(_, element)| element.clone()).collect())
     }
 }
 
-/// Runs part of a rule, in which a fault drops only what was being derived.
-pub fn derive(part: impl FnOnce() -> Result<(), Fault>) {
-    let (Ok(()) | Err(Fault)) = part();
+/// Runs a rule on one key. It gives `None` if it goes over its budget.
+pub fn rule(body: impl FnOnce() -> Result<(), Fault>) -> Option<()> {
+    budget::renew(budget::RULE);
+    derive(body).ok()
+}
+
+/// Runs part of a rule, in which a number that is out of range drops only what was being derived.
+#[inline]
+pub fn derive(part: impl FnOnce() -> Result<(), Fault>) -> Result<(), Fault> {
+    part().or_else(|fault| if fault == Fault::OverBudget { Err(fault) } else { Ok(()) })
 }
 
 /// Whether the condition on a service's answer is true, and not a fault.
 pub fn holds(condition: impl FnOnce() -> Result<bool, Fault>) -> bool {
-    condition() == Ok(true)
+    budget::apart(condition) == Ok(true)
 }
 
 /// The value of an `Int` or `Bool` setting.

@@ -23,7 +23,9 @@ fn write_escaped(utf8: &[u8], out: &mut Vec<u8>) {
         match byte {
             b'"' | b'\\' => out.extend([b'\\', byte]),
             b'\n' => out.extend_from_slice(b"\\n"),
-            ..b' ' => out.extend_from_slice(format!("\\u{byte:04x}").as_bytes()),
+            ..b' ' => {
+                out.extend([b'\\', b'u', b'0', b'0', b'0' + byte / 16, b"0123456789abcdef"[usize::from(byte % 16)]])
+            }
             _ => out.push(byte),
         }
     }

@@ -4,6 +4,7 @@
 //! [`encoding`], whose bytewise order is their own, and every lattice is spelled as [`lattice`] slots of that encoding.
 //! Whatever is not generic is here and not in emitted code, so that it is compiled once and not after every edit.
 
+pub mod budget;
 mod collections;
 pub mod encoding;
 pub mod flow;
@@ -19,7 +20,7 @@ mod shape;
 mod state;
 mod text;
 
-pub use collections::{List, Map, Set};
+pub use collections::{Collection, List, Map, Set, is_in};
 pub use encoding::{Decoder, Encoder, Value};
 pub use flow::{Closing, Fault};
 #[doc(hidden)]

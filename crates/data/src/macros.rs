@@ -7,6 +7,12 @@ macro_rules! record {
         #[allow(unused_variables, reason = "a record may have no fields")]
         impl $crate::Value for $record {
             #[inline]
+            fn size(&self) -> usize {
+                let fields: [usize; _] = [$($crate::Value::size(&self.$field)),*];
+                $crate::budget::UNIT + fields.iter().sum::<usize>()
+            }
+
+            #[inline]
             fn encode(&self, out: &mut Vec<u8>) {
                 $($crate::Value::encode(&self.$field, out);)*
             }
@@ -34,6 +40,12 @@ macro_rules! record {
 macro_rules! variants {
     ($enum:ident { $($index:literal $variant:ident $(($payload:ident))?: $name:literal),* }) => {
         impl $crate::Value for $enum {
+            fn size(&self) -> usize {
+                match *self {
+                    $(Self::$variant $((ref $payload))? => $crate::budget::UNIT $(+ $crate::Value::size($payload))?,)*
+                }
+            }
+
             fn encode(&self, out: &mut Vec<u8>) {
                 match *self {
                     $(Self::$variant $((ref $payload))? => {

@@ -4,7 +4,7 @@ use becalm_node::{Bytes, Call, Cx, Op, Outcome, StepId};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 
 use crate::state::unexpected;
-use crate::{Shape, Show, Text, Value, parse_json};
+use crate::{Fault, Shape, Show, Text, Value, budget, parse_json};
 
 /// The responses of one service that settle a call.
 pub trait Answer: Sized {
@@ -55,9 +55,10 @@ const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b
 
 impl Text {
     /// As one segment of a path, or one value of a query, whatever is in it.
-    pub fn escaped(&self) -> Text {
+    pub fn escaped(&self) -> Result<Text, Fault> {
+        budget::spend(self.size())?;
         let reserved = if self.as_bytes().iter().all(|&byte| byte == b'.') { NON_ALPHANUMERIC } else { RESERVED };
-        Text::from(percent_encode(self.as_bytes(), reserved).to_string().as_str())
+        Ok(Text::from(percent_encode(self.as_bytes(), reserved).to_string().as_str()))
     }
 }
 

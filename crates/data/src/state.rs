@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use becalm_node::{Bytes, Cx, Delivery, Derived, Facts, Op, Outcome, StepId, TableId};
 
 use crate::lattice::by_key;
-use crate::{Encoder, Fault, Map, Set, Slots, Value, Write, int};
+use crate::{Encoder, Fault, Map, Set, Slots, Value, Write, budget, int};
 
 pub enum Merged {
     Done,
@@ -155,7 +155,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
     }
 
     fn value(&self, stored: Option<&[u8]>) -> Result<V, Fault> {
-        stored.map_or_else(self.initial, |bytes| Ok(V::from_bytes(bytes)))
+        stored.map_or_else(|| budget::apart(self.initial), |bytes| Ok(V::from_bytes(bytes)))
     }
 
     fn outcome(&self, stored: &Option<Bytes>) -> Result<V, Fault> {
@@ -178,7 +178,10 @@ impl<K: Value, V: Value> Ordered<K, V> {
     ) -> Result<Read<Map<K, V>>, Fault> {
         Ok(match cx.perform(step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Values(values) => {
-                Read::Value(zip(keys, values.iter().map(|value| self.outcome(value)).collect::<Result<Vec<V>, _>>()?))
+                // The keys that were never folded share one initial value, since making it is not paid for.
+                let initial = self.value(None)?;
+                let value = |stored: Option<Bytes>| stored.map_or_else(|| initial.clone(), |it| V::from_bytes(&it));
+                Read::Value(zip(keys, values.into_iter().map(value)))
             }
             other => unavailable(other),
         })
@@ -188,14 +191,16 @@ impl<K: Value, V: Value> Ordered<K, V> {
     pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
         match cx.perform(step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
             Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),
-            Outcome::Fault => Err(Fault),
+            Outcome::Fault => Err(Fault::InUpdate),
             other => unexpected(other),
         }
     }
 
     /// The other end of [`fold`](Ordered::fold), at the role that keeps the state.
     pub fn apply(&self, stored: Option<&[u8]>, update: impl FnOnce(V) -> Result<V, Fault>) -> Option<Bytes> {
-        Some(self.value(stored).and_then(update).ok()?.to_bytes())
+        budget::renew(budget::EVENT);
+        let after = self.value(stored).and_then(update).ok()?;
+        Some(budget::sent(&after).ok()?.to_bytes())
     }
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use crate::json::{is_plain, write_string};
 use crate::scan::{below, find};
-use crate::{Decoder, Value};
+use crate::{Decoder, Fault, Value, budget};
 
 /// Room for a UUID with a prefix, in 48 bytes all told.
 const INLINE: usize = 46;
@@ -37,10 +37,11 @@ impl Text {
     }
 
     /// `"{a}/{b}"`.
-    pub fn join(parts: &[&dyn Show]) -> Text {
+    pub fn join(parts: &[&dyn Show]) -> Result<Text, Fault> {
+        budget::spend(parts.iter().map(|part| budget::UNIT + part.text_length()).sum())?;
         let mut out = Vec::with_capacity(128);
         parts.iter().for_each(|part| part.show(&mut out));
-        Text::of(&out)
+        Ok(Text::of(&out))
     }
 
     #[inline]
@@ -100,6 +101,11 @@ pub(crate) fn encode_text(utf8: &[u8], out: &mut Vec<u8>) {
 
 impl Value for Text {
     const IS_TEXT: bool = true;
+
+    #[inline]
+    fn size(&self) -> usize {
+        budget::UNIT + self.as_bytes().len()
+    }
 
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
@@ -176,15 +182,28 @@ impl fmt::Debug for Text {
 pub trait Show {
     /// Appends UTF-8.
     fn show(&self, out: &mut Vec<u8>);
+
+    /// Its bytes, if it is a text.
+    fn text_length(&self) -> usize {
+        0
+    }
 }
 
 impl Show for Text {
+    fn text_length(&self) -> usize {
+        self.as_bytes().len()
+    }
+
     fn show(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(self.as_bytes());
     }
 }
 
 impl Show for &str {
+    fn text_length(&self) -> usize {
+        self.len()
+    }
+
     fn show(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(self.as_bytes());
     }

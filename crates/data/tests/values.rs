@@ -136,7 +136,7 @@ proptest! {
 #[test]
 fn a_text_in_an_address_is_one_segment() {
     for (text, escaped) in [("a.b-c", "a.b-c"), ("../x y&é", "..%2Fx%20y%26%C3%A9"), ("..", "%2E%2E")] {
-        assert_eq!(Text::from(text).escaped().to_string(), escaped);
+        assert_eq!(Text::from(text).escaped().unwrap().to_string(), escaped);
     }
 }
 

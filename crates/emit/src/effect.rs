@@ -37,10 +37,10 @@ impl Emitter<'_> {
     /// An expression that gives a `Read`.
     fn fetch(&mut self, step: &Step, state: StateId, key: &Key, clauses: &[Clause]) -> TokenStream {
         let (method, keys) = if clauses.is_empty() {
-            (quote!(read), self.borrowed(&key.value))
+            (quote!(read), self.sent(&key.value))
         } else {
-            let keys = self.comprehension(quote!(Set), &key.value, clauses);
-            (quote!(read_each), quote!(&(#keys)))
+            let keys = self.gather("keys", clauses, &mut |this| this.sent_owned(&key.value));
+            (quote!(read_each), quote!(&Set::from(#keys)))
         };
         let fault = matches!(self.program.states[state].kind, StateKind::Ordered { .. }).then(|| quote!(?));
         let (state, number) = (&self.globals.states[state], self.number(step));
@@ -78,9 +78,10 @@ impl Emitter<'_> {
         let body = self.block_scope(|this| {
             let (outcome, unavailable) = (this.fetch(step, *state, key, &[]), this.unavailable(step));
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
-            let loops = this.identify(quote!(#so_far), lattice, path, &mut |this| {
+            let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
+            let each = this.block_scope(|this| {
                 let (item, identity) = (this.bind(*item, Kind::Reference), this.owned(identity));
-                (quote!(#item), quote!(#identified.push((#identity, #item.clone()));))
+                quote!(for #item in #set { turn()?; #identified.push((kept(#identity)?, #item.clone())); })
             });
             let (manifest, number) = (this.borrowed(manifest), this.number(step));
             let conflict = this.case(step, Outcome::Conflict, quote!(Closing::Conflict), false);
@@ -88,7 +89,8 @@ impl Emitter<'_> {
             quote! {
                 let #so_far = match #outcome { Read::Value(it) => it, #unavailable _ => unreachable!() };
                 let mut #identified = Vec::new();
-                #loops
+                #keys
+                #each
                 match flow::close(#identified, #manifest) {
                     Closing::Closed(it) => break it,
                     Closing::Incomplete => flow::again(&cx, #number).await,
@@ -100,33 +102,29 @@ impl Emitter<'_> {
         quote!(let #name = loop { #body };)
     }
 
-    /// A loop over the set at the end of the path, if there is one. `each` gives the loop's variable and its body.
-    fn identify(
-        &mut self,
-        place: TokenStream,
-        lattice: &Lattice,
-        path: &[PathPart],
-        each: &mut dyn FnMut(&mut Self) -> (TokenStream, TokenStream),
-    ) -> TokenStream {
-        let Some((part, rest)) = path.split_first() else {
-            let (item, body) = self.block_scope(each);
-            return quote!(for #item in #place.iter() { #body });
-        };
-        match part {
-            PathPart::Field(index) => {
-                let field = &self.types.named(&lattice.value_type()).members[*index];
-                self.identify(quote!(#place.#field), lattice.descend(part), rest, each)
-            }
-            PathPart::Entry(key) => {
-                let (key, entry) = (self.borrowed(key), self.temporary("entry"));
-                let inner = self.identify(quote!(#entry), lattice.descend(part), rest, each);
-                quote!(if let Some(#entry) = #place.get(#key) { #inner })
-            }
+    /// An iterator over the set at the end of the path, if there is one, and the statements that must come before it.
+    /// They evaluate every key of the path, whether or not the maps have it.
+    fn set_at(&mut self, value: TokenStream, mut lattice: &Lattice, path: &[PathPart]) -> (TokenStream, TokenStream) {
+        let (mut found, mut keys) = (quote!(Some(&#value)), TokenStream::new());
+        for part in path {
+            found.extend(match part {
+                PathPart::Field(index) => {
+                    let field = &self.types.named(&lattice.value_type()).members[*index];
+                    quote!(.map(|it| &it.#field))
+                }
+                PathPart::Entry(key) => {
+                    let (key, name) = (self.owned(key), self.temporary("key"));
+                    keys.extend(quote!(let #name = #key;));
+                    quote!(.and_then(|it| it.entry(&#name)))
+                }
+            });
+            lattice = lattice.descend(part);
         }
+        (quote!(#found.into_iter().flat_map(Set::iter)), keys)
     }
 
     pub fn seal(&mut self, step: &Step, state: StateId, key: &Key, name: VarId) -> TokenStream {
-        let (key, number, state) = (self.borrowed(&key.value), self.number(step), &self.globals.states[state]);
+        let (key, number, state) = (self.sent(&key.value), self.number(step), &self.globals.states[state]);
         let outcome = quote!(#state.seal(&cx, #number, #key).await);
         let cases = vec![
             self.case(step, Outcome::Sealed, quote!(Sealing::Sealed), false),
@@ -146,7 +144,8 @@ impl Emitter<'_> {
         clauses: &[Clause],
         name: VarId,
     ) -> TokenStream {
-        let (pairs, amounts) = (self.pairs("amounts", &key.value, amount, clauses), self.temporary("amounts"));
+        let (pairs, amounts) =
+            (self.pairs("amounts", &key.value, amount, clauses, Self::sent_owned), self.temporary("amounts"));
         let (number, state) = (self.number(step), &self.globals.states[state]);
         let outcome = quote!(#state.take(&cx, #number, #amounts).await?);
         let cases = vec![

@@ -1,13 +1,13 @@
-//! Expressions. A fault leaves by `?`.
+//! Expressions. A fault leaves by `?`. Whatever costs something is paid for out of `becalm_data::budget`.
 
 use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, FunctionId, Pattern, Type};
 use proc_macro2::TokenStream;
 use quote::quote;
 
+use crate::Emitter;
 use crate::print::int;
 use crate::scope::{Code, Input, Kind};
-use crate::types::Named;
-use crate::{Emitter, walk};
+use crate::types::{Named, is_copy};
 
 /// Writes what is done for each combination of values that some clauses bind.
 pub type Body<'b, 'a> = &'b mut dyn FnMut(&mut Emitter<'a>) -> TokenStream;
@@ -19,6 +19,22 @@ impl<'a> Emitter<'a> {
 
     pub fn borrowed(&mut self, expr: &Expr) -> TokenStream {
         self.expr(expr).borrowed()
+    }
+
+    /// A reference to a value that is about to leave the event.
+    pub fn sent(&mut self, expr: &Expr) -> TokenStream {
+        self.expr(expr).sent().borrowed()
+    }
+
+    /// The same, owned.
+    pub fn sent_owned(&mut self, expr: &Expr) -> TokenStream {
+        self.expr(expr).sent().owned(&expr.ty)
+    }
+
+    /// A value that is about to be put into a collection.
+    fn kept(&mut self, expr: &Expr) -> TokenStream {
+        let value = self.owned(expr);
+        quote!(kept(#value)?)
     }
 
     /// For a method call or a field, which take a value and a reference alike.
@@ -44,7 +60,7 @@ impl<'a> Emitter<'a> {
             ExprKind::Record(values) => self.record(&expr.ty, values),
             ExprKind::List(items) if items.is_empty() => self.empty(&expr.ty),
             ExprKind::List(items) => {
-                let items = items.iter().map(|item| self.owned(item));
+                let items = items.iter().map(|item| self.kept(item));
                 quote!(List::from([#(#items),*]))
             }
             ExprKind::Variant(index, payload) => self.variant(&expr.ty, *index, payload.as_deref()),
@@ -68,13 +84,13 @@ impl<'a> Emitter<'a> {
             }
             ExprKind::Call(function, args) => self.call(*function, args),
             ExprKind::Builtin(builtin, args) => self.builtin(*builtin, args, &expr.ty),
-            ExprKind::ListOf(item, clauses) => self.comprehension(quote!(List), item, clauses),
+            ExprKind::ListOf(item, clauses) => self.comprehension(item, clauses),
             ExprKind::MapOf(key, value, clauses) => {
-                let entries = self.pairs("entries", key, value, clauses);
+                let entries = self.pairs("entries", key, value, clauses, Self::kept);
                 quote!(Map::from(#entries))
             }
             ExprKind::TallyOf(key, amount, clauses) => {
-                let amounts = self.pairs("amounts", key, amount, clauses);
+                let amounts = self.pairs("amounts", key, amount, clauses, Self::kept);
                 quote!(Map::tally(#amounts)?)
             }
         };
@@ -105,7 +121,7 @@ impl<'a> Emitter<'a> {
             ExprKind::Text(text) => quote!(&#text),
             _ => self.borrowed(part),
         });
-        quote!(Text::join(&[#(#parts),*]))
+        quote!(Text::join(&[#(#parts),*])?)
     }
 
     fn record(&mut self, ty: &Type, values: &[Expr]) -> TokenStream {
@@ -141,6 +157,14 @@ impl<'a> Emitter<'a> {
             let (a, b) = (a.operand(), b.operand());
             quote!(#a #op #b)
         };
+        // Numbers and truth values are compared at no cost.
+        let compared = |op: TokenStream, test: TokenStream, a: Code, b: Code| {
+            if is_copy(&left.ty) {
+                return infix(op, a, b);
+            }
+            let (a, b) = (a.borrowed(), b.borrowed());
+            quote!(compare(#a, #b)?.#test())
+        };
         let checked = |name: TokenStream, a: Code, b: Code| {
             let (a, b) = (a.operand(), b.operand());
             quote!(int::#name(#a, #b)?)
@@ -151,25 +175,21 @@ impl<'a> Emitter<'a> {
             BinaryOp::Multiply => checked(quote!(multiply), a, b),
             BinaryOp::Divide => checked(quote!(divide), a, b),
             BinaryOp::Remainder => checked(quote!(remainder), a, b),
-            BinaryOp::Equal => infix(quote!(==), a, b),
-            BinaryOp::NotEqual => infix(quote!(!=), a, b),
-            BinaryOp::Less => infix(quote!(<), a, b),
-            BinaryOp::LessOrEqual => infix(quote!(<=), a, b),
-            BinaryOp::Greater => infix(quote!(>), a, b),
-            BinaryOp::GreaterOrEqual => infix(quote!(>=), a, b),
+            BinaryOp::Equal => compared(quote!(==), quote!(is_eq), a, b),
+            BinaryOp::NotEqual => compared(quote!(!=), quote!(is_ne), a, b),
+            BinaryOp::Less => compared(quote!(<), quote!(is_lt), a, b),
+            BinaryOp::LessOrEqual => compared(quote!(<=), quote!(is_le), a, b),
+            BinaryOp::Greater => compared(quote!(>), quote!(is_gt), a, b),
+            BinaryOp::GreaterOrEqual => compared(quote!(>=), quote!(is_ge), a, b),
             BinaryOp::And => infix(quote!(&&), a, b),
             BinaryOp::Or => infix(quote!(||), a, b),
             BinaryOp::In => {
-                let (item, collection) = (a.borrowed(), b.tokens);
-                quote!(#collection.contains(#item))
+                let (item, collection) = (a.borrowed(), b.borrowed());
+                quote!(is_in(#item, #collection)?)
             }
             BinaryOp::OrElse => {
                 let (option, default) = (a.owned(&left.ty), b.owned(&right.ty));
-                // A fault is the only thing by which it can be told whether the default was evaluated.
-                match walk::needs(right, &self.needs).result {
-                    true => quote!(match #option { Some(it) => it, None => #default }),
-                    false => quote!(#option.unwrap_or_else(|| #default)),
-                }
+                quote!(match #option { Some(it) => it, None => #default })
             }
         }
     }
@@ -201,64 +221,69 @@ impl<'a> Emitter<'a> {
     }
 
     fn call(&mut self, function: FunctionId, args: &[Expr]) -> TokenStream {
-        let (name, fault) = (self.globals.functions[function].clone(), self.needs[function].result.then(|| quote!(?)));
+        let name = self.globals.functions[function].clone();
         let settings = self.settings_of(&[&self.program.functions[function].body]);
         let settings: Vec<_> = settings.into_iter().map(|setting| self.lend(setting)).collect();
         let args = settings.into_iter().chain(args.iter().map(|arg| self.expr(arg).lent(&arg.ty)));
-        quote!(#name(#(#args),*) #fault)
+        quote!(#name(#(#args),*)?)
     }
 
     fn builtin(&mut self, builtin: Builtin, args: &[Expr], ty: &Type) -> TokenStream {
-        let call = match (builtin, args) {
-            (Builtin::Empty, _) => return self.empty(ty),
-            (Builtin::Set, [Expr { kind: ExprKind::ListOf(item, clauses), .. }]) => {
-                return self.comprehension(quote!(Set), item, clauses);
-            }
-            (Builtin::Count, _) => quote!(count()),
-            (Builtin::Sum, _) => quote!(sum()?),
-            (Builtin::Max, _) => quote!(greatest()),
-            (Builtin::Min, _) => quote!(least()),
-            (Builtin::Set, _) => quote!(set()),
-            (Builtin::Sorted, _) => quote!(sorted()),
-            (Builtin::Escaped, _) => quote!(escaped()),
-            (Builtin::Keys, _) => quote!(keys()),
-            (Builtin::Values, _) => quote!(values()),
-            (Builtin::Get, _) => {
+        let call = match builtin {
+            Builtin::Empty => return self.empty(ty),
+            Builtin::Count => quote!(count()),
+            Builtin::Sum => quote!(sum()),
+            Builtin::Max => quote!(greatest()),
+            Builtin::Min => quote!(least()),
+            Builtin::Set => quote!(set()),
+            Builtin::Sorted => quote!(sorted()),
+            Builtin::Escaped => quote!(escaped()),
+            Builtin::Keys => quote!(keys()),
+            Builtin::Values => quote!(values()),
+            Builtin::Get => {
                 let at =
                     if matches!(args[0].ty, Type::Map(..)) { self.borrowed(&args[1]) } else { self.owned(&args[1]) };
                 quote!(get(#at))
             }
-            (Builtin::Put, _) => {
+            Builtin::Put => {
                 let (key, value) = (self.owned(&args[1]), self.owned(&args[2]));
                 quote!(put(#key, #value))
             }
-            (Builtin::Concat, _) => {
+            Builtin::Concat => {
                 let other = self.borrowed(&args[1]);
                 quote!(concat(#other))
             }
-            (Builtin::Tail, _) => {
+            Builtin::Tail => {
                 let count = self.owned(&args[1]);
                 quote!(tail(#count))
             }
         };
         let receiver = self.receiver(&args[0]);
-        quote!(#receiver.#call)
+        let fault = (builtin != Builtin::Count).then(|| quote!(?));
+        quote!(#receiver.#call #fault)
     }
 
-    /// A `List` or a `Set` of the items.
-    pub fn comprehension(&mut self, collection: TokenStream, item: &Expr, clauses: &[Clause]) -> TokenStream {
-        if let ([Clause::Each(variable, source)], false) = (clauses, walk::needs(item, &self.needs).result) {
+    fn comprehension(&mut self, item: &Expr, clauses: &[Clause]) -> TokenStream {
+        if let [Clause::Each(variable, source)] = clauses {
             let source = self.receiver(source);
             let (name, item) = self.block_scope(|this| (this.bind(*variable, Kind::Reference), this.owned(item)));
-            return quote!(#source.iter().map(|#name| #item).collect::<#collection<_>>());
+            return quote!(List::of_each(#source.iter(), |#name| Ok(#item))?);
         }
-        let items = self.gather("found", clauses, &mut |this| this.owned(item));
-        quote!(#collection::from(#items))
+        let items = self.gather("found", clauses, &mut |this| this.kept(item));
+        quote!(List::from(#items))
     }
 
-    pub fn pairs(&mut self, name: &str, first: &Expr, second: &Expr, clauses: &[Clause]) -> TokenStream {
+    /// A `Vec` of pairs, each half of which is `paid` for.
+    pub fn pairs(
+        &mut self,
+        name: &str,
+        first: &Expr,
+        second: &Expr,
+        clauses: &[Clause],
+        paid: fn(&mut Self, &Expr) -> TokenStream,
+    ) -> TokenStream {
         self.gather(name, clauses, &mut |this| {
-            let (first, second) = (this.owned(first), this.owned(second));
+            let (first, second) = (paid(this, first), paid(this, second));
             quote!((#first, #second))
         })
     }
@@ -279,7 +304,7 @@ impl<'a> Emitter<'a> {
         })
     }
 
-    /// Nested loops around `body`. If they are `forgiving`, a fault ends only the turn of the innermost.
+    /// Nested loops around `body`. If they are `forgiving`, a number out of range ends only the turn of the innermost.
     pub fn clauses(&mut self, clauses: &[Clause], forgiving: bool, body: Body<'_, 'a>) -> TokenStream {
         let Some((clause, rest)) = clauses.split_first() else { return body(self) };
         self.block_scope(|this| {
@@ -299,8 +324,8 @@ impl<'a> Emitter<'a> {
             let names: Vec<_> = names.into_iter().map(|name| this.bind(name, Kind::Reference)).collect();
             let pattern = if let [name] = names.as_slice() { quote!(#name) } else { quote!((#(#names),*)) };
             let rest = this.clauses(rest, forgiving, body);
-            let rest = if forgiving { quote!(flow::derive(|| { #rest Ok(()) });) } else { rest };
-            quote!(for #pattern in #source.iter() { #rest })
+            let rest = if forgiving { quote!(flow::derive(|| { #rest Ok(()) })?;) } else { rest };
+            quote!(for #pattern in #source.iter() { turn()?; #rest })
         })
     }
 }

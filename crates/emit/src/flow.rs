@@ -31,11 +31,11 @@ impl Emitter<'_> {
         let status = Literal::u16_unsuffixed(*status);
         let answer = match rest.end {
             End::Reply { body, .. } => {
-                let body = self.borrowed(body);
+                let body = self.sent(body);
                 quote!(flow::reply(#status, #body))
             }
             End::Error { code, detail, .. } => {
-                let detail = self.borrowed(detail);
+                let detail = self.sent(detail);
                 quote!(flow::error(#status, #code, #detail))
             }
         };
@@ -68,7 +68,7 @@ impl Emitter<'_> {
             Op::Call { service, args, name } => self.call_service(step, *service, args, *name),
             Op::Commit { holds } => {
                 let commit = |(hold, note): &(_, Option<_>)| {
-                    let note = note.as_ref().map(|note| self.borrowed(note));
+                    let note = note.as_ref().map(|note| self.sent(note));
                     let note = note.map_or(quote!(Bytes::default()), |note| quote!(Value::to_bytes(#note)));
                     (*hold, quote!(Verdict::Commit { note: #note }))
                 };

@@ -102,8 +102,8 @@ struct Emitter<'a> {
     globals: Globals,
     types: Types<'a>,
     printer: Printer,
-    /// What each function of the program needs of its caller.
-    needs: Vec<walk::Needs>,
+    /// The settings that each function of the program uses.
+    function_settings: Vec<walk::Settings>,
     /// The number by which the runtime knows each step.
     numbers: fingerprint::Numbers,
     events: fingerprint::Events,
@@ -125,14 +125,14 @@ impl<'a> Emitter<'a> {
         let mut types = Types::new(program);
         let globals = Globals::new(program, &mut types.names);
         let parts = program.roles.iter().map(|_| Part::default()).collect();
-        let (printer, scope, needs) = (Printer::default(), Scope::default(), walk::needs_of_functions(program));
+        let (printer, scope) = (Printer::default(), Scope::default());
         Emitter {
             source,
             program,
             globals,
             types,
             printer,
-            needs,
+            function_settings: walk::settings_of_functions(program),
             numbers,
             events: Default::default(),
             request: String::new(),

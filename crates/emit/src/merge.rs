@@ -32,10 +32,10 @@ impl Emitter<'_> {
 
     /// One fact for a lattice, or one delivery to a bounded counter.
     fn write(&mut self, merge: &Merge) -> TokenStream {
-        let key = self.borrowed(&merge.key.value);
-        let identity = merge.identity.as_ref().map(|identity| self.borrowed(identity));
+        let key = self.sent(&merge.key.value);
+        let identity = merge.identity.as_ref().map(|identity| self.sent(identity));
         let StateKind::Lattice { lattice, .. } = &self.program.states[merge.state].kind else {
-            let (amount, state) = (self.owned(&merge.value), &self.globals.states[merge.state]);
+            let (amount, state) = (self.sent_owned(&merge.value), &self.globals.states[merge.state]);
             return quote!(#state.delivery(#key, #amount, #identity)?);
         };
         let (mut slot, mut lattice) = (quote!(Slot::at(#key)), lattice);
@@ -46,15 +46,15 @@ impl Emitter<'_> {
                     quote!(.field(#index))
                 }
                 PathPart::Entry(key) => {
-                    let key = self.borrowed(key);
+                    let key = self.sent(key);
                     quote!(.entry(#key))
                 }
             });
             lattice = lattice.descend(part);
         }
         let value = match lattice {
-            Lattice::Flag | Lattice::Counter => self.owned(&merge.value),
-            _ => self.borrowed(&merge.value),
+            Lattice::Flag | Lattice::Counter => self.sent_owned(&merge.value),
+            _ => self.sent(&merge.value),
         };
         match lattice {
             Lattice::Set(_) => quote!(#slot.element(#value)),
@@ -79,14 +79,14 @@ impl Emitter<'_> {
                 quote!(#writes.push(#write);)
             });
             quote! {
-                fn #function(settings: &Settings, #bytes: &[u8], #facts: &Facts) -> Vec<Derived> {
+                fn #function(settings: &Settings, #bytes: &[u8], #facts: &Facts) -> Option<Vec<Derived>> {
                     let mut #writes = Vec::new();
                     if !#facts.is_empty() {
                         let #key = Value::from_bytes(#bytes);
                         let #value = #watched.value(#facts);
-                        flow::derive(|| { #loops Ok(()) });
+                        flow::rule(|| { #loops Ok(()) })?;
                     }
-                    #target.derive(#writes)
+                    Some(#target.derive(#writes))
                 }
             }
         });

@@ -135,8 +135,8 @@ impl Emitter<'_> {
             let mut event = Decoder::new(event);
             flow::start(#function(cx, #(#args),*))
         })));
-        let identity: Vec<_> = identity.iter().map(|part| self.borrowed(part)).collect();
-        let (key, event, role) = (self.borrowed(&key.value), self.event(step, live), number(role));
+        let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
+        let (key, event, role) = (self.sent(&key.value), self.event(step, live), number(role));
         quote!(flow::once(&cx, #step_number, #role, #key, Encoder::default()#(.put(#identity))*, #event).await)
     }
 
@@ -172,13 +172,19 @@ impl Emitter<'_> {
         let part = &mut self.parts[host];
         part.items.extend(item);
         part.folds.push(quote!((#number, #function)));
-        let (key, event) = (self.borrowed(&key.value), self.event(step, free));
+        let (key, event) = (self.sent(&key.value), self.event(step, free));
         let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
         quote!(let (#before, #after) = #name.fold(&cx, #number, #key, #event).await?;)
     }
 
     fn event(&mut self, step: &Step, inputs: Vec<Input>) -> TokenStream {
-        let values: Vec<_> = inputs.iter().map(|input| self.input(*input).borrowed()).collect();
+        let values: Vec<_> = inputs
+            .iter()
+            .map(|&input| match input {
+                Input::Variable(variable) => self.variable(variable).sent().borrowed(),
+                Input::Setting(_) => self.input(input).borrowed(),
+            })
+            .collect();
         self.events.insert(step.id, inputs);
         quote!(Encoder::default()#(.put(#values))*)
     }

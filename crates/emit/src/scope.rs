@@ -78,6 +78,12 @@ impl Code {
         if self.kind == Kind::Reference { tokens } else { quote!((&#tokens)) }
     }
 
+    /// The same value, once the budget has paid for its leaving the event.
+    pub fn sent(self) -> Code {
+        let value = self.borrowed();
+        Code { tokens: quote!((sent(#value)?)), kind: Kind::Reference }
+    }
+
     /// As the argument of a function, which borrows what is not as cheap to copy.
     pub fn lent(self, ty: &Type) -> TokenStream {
         if is_copy(ty) { self.owned(ty) } else { self.borrowed() }
@@ -174,7 +180,8 @@ impl Emitter<'_> {
     /// the order of its names, so that moving a `let` or a `setting` does not change an event.
     pub fn inputs(&self, expressions: &[&Expr]) -> Vec<Input> {
         let variables: BTreeSet<_> = expressions.iter().flat_map(|it| it.variables()).collect();
-        let settings: BTreeSet<_> = expressions.iter().flat_map(|it| walk::needs(it, &self.needs).settings).collect();
+        let settings: BTreeSet<_> =
+            expressions.iter().flat_map(|it| walk::settings(it, &self.function_settings)).collect();
         let variables = variables.into_iter().map(Input::Variable).filter(|&it| self.binding(it).is_some());
         let mut inputs: Vec<_> = variables.chain(settings.into_iter().map(Input::Setting)).collect();
         inputs.sort_by_key(|it| (matches!(it, Input::Setting(_)), it.name_and_type(self.program).0));

@@ -99,17 +99,14 @@ impl<'a> Emitter<'a> {
     }
 
     fn function(&mut self, id: FunctionId) -> TokenStream {
-        let (function, name, faults) =
-            (&self.program.functions[id], self.globals.functions[id].clone(), self.needs[id].result);
+        let (function, name) = (&self.program.functions[id], self.globals.functions[id].clone());
         let (heading, result) = (self.heading(function.span), self.types.rust(&function.body.ty));
         self.function_scope(None, |this| {
             let settings = this.settings_of(&[&function.body]);
             let params = settings.into_iter().chain(function.params.iter().copied().map(Input::Variable));
             let params: Vec<_> = params.map(|it| this.lent_parameter(it)).collect();
             let (statements, value) = this.statements(&function.body);
-            let (result, value) =
-                if faults { (quote!(Result<#result, Fault>), quote!(Ok(#value))) } else { (result, value) };
-            quote!(#heading pub fn #name(#(#params),*) -> #result { #statements #value })
+            quote!(#heading pub fn #name(#(#params),*) -> Result<#result, Fault> { turn()?; #statements Ok(#value) })
         })
     }
 
@@ -120,7 +117,7 @@ impl<'a> Emitter<'a> {
             let settings = this.settings_of(&[&service.url, &service.body]);
             let mut params: Vec<_> = settings.into_iter().map(|it| this.lent_parameter(it)).collect();
             params.extend(service.params.iter().map(|it| this.parameter(Input::Variable(*it))));
-            let (url, fields) = (this.owned(&service.url), this.owned(&service.body));
+            let (url, fields) = (this.sent_owned(&service.url), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
             let bearer = option(service.bearer.map(number).map(|index| quote!(&cx.settings()[#index])));
@@ -136,6 +133,7 @@ impl<'a> Emitter<'a> {
                 pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
                     let #target = Service { method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
+                    sent(&#body)?;
                     Ok(#target.#send.await)
                 }
             }

@@ -2,36 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{BinaryOp, Builtin, Clause, End, Expr, ExprKind, Flow, Op, Program, SettingId, Step, entry_keys};
-
-fn of_op(op: &Op) -> Vec<&Expr> {
-    match op {
-        Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => vec![value],
-        Op::Merge(it) => it
-            .clauses
-            .iter()
-            .map(Clause::input)
-            .chain(entry_keys(&it.path))
-            .chain(&it.identity)
-            .chain([&it.value, &it.key.value])
-            .collect(),
-        Op::Read { key, clauses, until, .. } => {
-            clauses.iter().map(Clause::input).chain(until).chain([&key.value]).collect()
-        }
-        Op::Close { key, path, identity, manifest, .. } => {
-            entry_keys(path).chain(manifest).chain([identity, &key.value]).collect()
-        }
-        Op::Once { identity, key, .. } => identity.iter().chain([&key.value]).collect(),
-        Op::Seal { key, .. } => vec![&key.value],
-        Op::Take { amount, key, clauses, .. } => {
-            clauses.iter().map(Clause::input).chain([amount, &key.value]).collect()
-        }
-        Op::Fold { key, update, .. } => vec![&key.value, update],
-        Op::Call { args, .. } => args.iter().collect(),
-        Op::Commit { holds } => holds.iter().filter_map(|(_, note)| note.as_ref()).collect(),
-        Op::Release { .. } => vec![],
-    }
-}
+use becalm_ir::{End, Expr, ExprKind, Flow, Op, Program, SettingId, Step};
 
 /// What is left of a flow at some step.
 #[derive(Clone, Copy)]
@@ -61,16 +32,12 @@ impl<'a> Rest<'a> {
 
     /// Everything that it evaluates, with the addresses and bodies of the services that it calls.
     pub fn expressions(self, program: &'a Program) -> Vec<&'a Expr> {
-        let end = |line: Rest<'a>| match line.end {
-            End::Reply { body: it, .. } | End::Error { detail: it, .. } => it,
-        };
         let called = self.all_steps().filter_map(|step| match step.op {
             Op::Call { service, .. } => Some(&program.services[service]),
             _ => None,
         });
-        self.all_steps()
-            .flat_map(|step| of_op(&step.op))
-            .chain(self.lines().into_iter().map(end))
+        becalm_ir::expressions(self.steps, self.end)
+            .into_iter()
             .chain(called.flat_map(|service| [&service.url, &service.body]))
             .collect()
     }
@@ -87,37 +54,23 @@ pub fn all_steps(program: &Program) -> impl Iterator<Item = &Step> {
     program.requests.iter().flat_map(|request| Rest::of(&request.flow).all_steps())
 }
 
-/// What an expression needs of the function that it is in.
-#[derive(Clone, Default)]
-pub struct Needs {
-    /// Those that it uses, itself or through a function.
-    pub settings: BTreeSet<SettingId>,
-    /// A way to return a fault.
-    pub result: bool,
-}
+pub type Settings = BTreeSet<SettingId>;
 
-pub fn needs(expr: &Expr, functions: &[Needs]) -> Needs {
-    use BinaryOp::{Add, Divide, Multiply, Remainder, Subtract};
-    let mut needs = Needs::default();
+/// The settings that an expression uses, itself or through functions.
+pub fn settings(expr: &Expr, of_functions: &[Settings]) -> Settings {
+    let mut settings = Settings::new();
     for expr in expr.subexpressions() {
         match expr.kind {
-            ExprKind::Setting(setting) => needs.settings.extend([setting]),
-            ExprKind::Call(function, _) => {
-                needs.settings.extend(&functions[function].settings);
-                needs.result |= functions[function].result;
-            }
-            ExprKind::Binary(Add | Subtract | Multiply | Divide | Remainder, ..)
-            | ExprKind::Negate(_)
-            | ExprKind::Builtin(Builtin::Sum, _)
-            | ExprKind::TallyOf(..) => needs.result = true,
+            ExprKind::Setting(setting) => settings.extend([setting]),
+            ExprKind::Call(function, _) => settings.extend(&of_functions[function]),
             _ => {}
         }
     }
-    needs
+    settings
 }
 
-pub fn needs_of_functions(program: &Program) -> Vec<Needs> {
+pub fn settings_of_functions(program: &Program) -> Vec<Settings> {
     let mut all = Vec::new();
-    program.functions.iter().for_each(|function| all.push(needs(&function.body, &all)));
+    program.functions.iter().for_each(|function| all.push(settings(&function.body, &all)));
     all
 }

@@ -22,8 +22,8 @@ impl OutsideCall {
         let service = &context.program.services[id];
         scope.pass(&service.params, args)?;
         let args = service.params.iter().filter_map(|&param| scope.get(param)).cloned().collect();
-        let url = scope.eval(&service.url)?.text().to_owned();
-        let fields = scope.eval(&service.body)?;
+        let url = scope.send(&service.url)?.text().to_owned();
+        let fields = scope.send(&service.body)?;
         let (content_type, body) = match service.encoding {
             Encoding::Json => ("application/json", fields.to_json(&service.body.ty, context.program).to_string()),
             Encoding::Form => ("application/x-www-form-urlencoded", form(&fields, &service.body.ty)),
@@ -37,7 +37,7 @@ impl OutsideCall {
         let json = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).ok()?;
         let answers = &context.program.services[self.service].answers;
         answers.iter().filter(|answer| answer.status == status).find_map(|answer| {
-            let body = Value::from_json(&json, &context.program.variables[answer.body].ty, context.program).ok()?;
+            let body = Value::from_json(json, &context.program.variables[answer.body].ty, context.program).ok()?;
             let mut scope = Scope::new(context);
             scope.bind(answer.body, body.clone());
             let fits = answer.condition.as_ref().is_none_or(|it| scope.eval(it) == Ok(Value::Bool(true)));

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Pattern, Type, VarId};
 
-use crate::{Context, Value};
+use crate::budget::{TURN, builtin_cost, comparison_cost, total_size};
+use crate::{Context, EVENT_BUDGET, Value};
 
 /// The only ways in which an expression or a step gives no value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +13,7 @@ pub enum Fault {
     Overflow,
     DivisionByZero,
     NegativeAmount,
+    OverBudget,
 }
 
 /// The values of variables. Every binding in a program has a name of its own and no function is recursive, so one
@@ -19,6 +21,8 @@ pub enum Fault {
 #[derive(Clone, Debug)]
 pub struct Scope<'p> {
     pub context: Context<'p>,
+    /// What is left of it.
+    pub budget: usize,
     variables: BTreeMap<VarId, Value>,
 }
 
@@ -27,7 +31,7 @@ pub(crate) type Visitor<'v, 'p> = dyn FnMut(Result<&mut Scope<'p>, Fault>) -> Re
 
 impl<'p> Scope<'p> {
     pub fn new(context: Context<'p>) -> Scope<'p> {
-        Scope { context, variables: BTreeMap::new() }
+        Scope { context, budget: EVENT_BUDGET, variables: BTreeMap::new() }
     }
 
     pub fn bind(&mut self, name: VarId, value: Value) {
@@ -43,12 +47,16 @@ impl<'p> Scope<'p> {
             ExprKind::Bool(bool) => Value::Bool(*bool),
             ExprKind::Int(int) => Value::Int(*int),
             ExprKind::Text(text) => Value::Text(text.clone()),
-            ExprKind::Format(parts) => Value::Text(self.eval_all(parts)?.iter().map(Value::spelled).collect()),
+            ExprKind::Format(parts) => {
+                let parts = self.eval_all(parts)?;
+                self.spend(total_size(&parts))?;
+                Value::Text(parts.iter().map(Value::spelled).collect())
+            }
             ExprKind::Var(name) => self.variables[name].clone(),
             ExprKind::Setting(id) => self.context.settings[*id].clone(),
             ExprKind::Field(record, index) => self.eval(record)?.fields()[*index].clone(),
             ExprKind::Record(fields) => Value::Record(self.eval_all(fields)?),
-            ExprKind::List(items) => Value::List(self.eval_all(items)?),
+            ExprKind::List(items) => Value::List(items.iter().map(|item| self.keep(item)).collect::<Result<_, _>>()?),
             ExprKind::Variant(index, None) => Value::Variant(*index, None),
             ExprKind::Variant(index, Some(payload)) => Value::Variant(*index, Some(Box::new(self.eval(payload)?))),
             ExprKind::Not(operand) => Value::Bool(!self.eval(operand)?.bool()),
@@ -71,10 +79,15 @@ impl<'p> Scope<'p> {
             ExprKind::Call(id, args) => {
                 let function = &self.context.program.functions[*id];
                 self.pass(&function.params, args)?;
+                self.spend(TURN)?;
                 self.eval(&function.body)?
             }
-            ExprKind::Builtin(which, args) => builtin(*which, &self.eval_all(args)?, &expr.ty)?,
-            ExprKind::ListOf(item, clauses) => Value::List(self.collect(clauses, |scope| scope.eval(item))?),
+            ExprKind::Builtin(which, args) => {
+                let args = self.eval_all(args)?;
+                self.spend(builtin_cost(*which, &args))?;
+                builtin(*which, &args, &expr.ty)?
+            }
+            ExprKind::ListOf(item, clauses) => Value::List(self.collect(clauses, |scope| scope.keep(item))?),
             ExprKind::MapOf(key, value, clauses) => {
                 let mut entries = self.entries(key, value, clauses)?;
                 // Of two entries with one key a map keeps the later, which is now the greater.
@@ -85,7 +98,7 @@ impl<'p> Scope<'p> {
         })
     }
 
-    pub(crate) fn eval_all(&mut self, exprs: &[Expr]) -> Result<Vec<Value>, Fault> {
+    fn eval_all(&mut self, exprs: &[Expr]) -> Result<Vec<Value>, Fault> {
         exprs.iter().map(|expr| self.eval(expr)).collect()
     }
 
@@ -122,8 +135,8 @@ impl<'p> Scope<'p> {
         Ok(items)
     }
 
-    pub(crate) fn entries(&mut self, key: &Expr, value: &Expr, of: &[Clause]) -> Result<Vec<(Value, Value)>, Fault> {
-        self.collect(of, |scope| Ok((scope.eval(key)?, scope.eval(value)?)))
+    fn entries(&mut self, key: &Expr, value: &Expr, of: &[Clause]) -> Result<Vec<(Value, Value)>, Fault> {
+        self.collect(of, |scope| Ok((scope.keep(key)?, scope.keep(value)?)))
     }
 
     /// Goes on for as long as the visitor succeeds.
@@ -135,10 +148,12 @@ impl<'p> Scope<'p> {
         };
         match clause {
             Clause::Each(name, _) => value.elements().into_iter().try_for_each(|element| {
+                self.spend(TURN)?;
                 self.bind(*name, element.clone());
                 self.visit(rest, visitor)
             }),
             Clause::EachEntry(key_name, value_name, _) => value.map().iter().try_for_each(|(key, value)| {
+                self.spend(TURN)?;
                 self.bind(*key_name, key.clone());
                 self.bind(*value_name, value.clone());
                 self.visit(rest, visitor)
@@ -160,6 +175,12 @@ impl<'p> Scope<'p> {
             _ => {}
         }
         let right = self.eval(right)?;
+        self.spend(match op {
+            BinaryOp::And | BinaryOp::Or | BinaryOp::OrElse => 0,
+            BinaryOp::In if matches!(right, Value::List(_)) => right.size(),
+            BinaryOp::In => left.size(),
+            _ => comparison_cost(&left, &right),
+        })?;
         Ok(match op {
             BinaryOp::Divide | BinaryOp::Remainder if right.int() == 0 => return Err(Fault::DivisionByZero),
             BinaryOp::Add => fits(left.int().checked_add(right.int()))?,

@@ -13,9 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{self as ir, End, Flow, Op, Step, StepId, VarId};
 
+use crate::budget::TURN;
 use crate::eval::tally;
 use crate::facts::by_key;
-use crate::{Action, Answer, Context, Fault, Held, Outcome, OutsideCall, Place, Routed, Scope, Value};
+use crate::{Action, Answer, Context, EVENT_BUDGET, Fault, Held, Outcome, OutsideCall, Place, Routed, Scope, Value};
 
 #[derive(Clone, Debug)]
 pub struct Event<'p> {
@@ -91,13 +92,15 @@ impl<'p> Event<'p> {
             panic!("the event is not at a fold")
         };
         let mut scope = self.scope.clone();
+        scope.budget = EVENT_BUDGET;
         scope.bind(*before, value.clone());
-        scope.eval(update)
+        scope.send(update)
     }
 
     /// Takes the outcome of the action that was asked for, and goes on to the next action or the answer.
     pub fn resume(&mut self, outcome: Outcome) -> Resumed {
         let Next::Action { action, .. } = self.next.clone() else { return Resumed::Impossible };
+        self.scope.budget = EVENT_BUDGET;
         let turn = match (self.fault, outcome) {
             (None, outcome) => self.finish_step(action, outcome),
             (Some(fault), Outcome::Done) => Ok(Turn::Answer(fault.into())),
@@ -158,27 +161,32 @@ impl<'p> Event<'p> {
                 Action::Merge { state: merge.state, facts: by_key(facts.into_iter().flatten()) }
             }
             Op::Read { state, key, clauses, .. } => {
-                let keys = scope.collect(clauses, |scope| scope.eval(&key.value))?;
+                let keys = scope.collect(clauses, |scope| scope.send(&key.value))?;
                 Action::Read { state: *state, keys: keys.into_iter().collect() }
             }
-            Op::Close { state, key, .. } => Action::Read { state: *state, keys: [scope.eval(&key.value)?].into() },
+            Op::Close { state, key, .. } => Action::Read { state: *state, keys: [scope.send(&key.value)?].into() },
             Op::Once { identity, role, key } => {
-                Action::Once { identity: scope.eval_all(identity)?, role: *role, key: scope.eval(&key.value)? }
+                scope.send_values_for(&ir::expressions(&self.steps[1..], self.end))?;
+                let identity = identity.iter().map(|part| scope.send(part)).collect::<Result<_, _>>()?;
+                Action::Once { identity, role: *role, key: scope.send(&key.value)? }
             }
-            Op::Seal { state, key, .. } => Action::Seal { state: *state, key: scope.eval(&key.value)? },
+            Op::Seal { state, key, .. } => Action::Seal { state: *state, key: scope.send(&key.value)? },
             Op::Take { amount, state, key, clauses, .. } => {
-                let amounts = scope.entries(&key.value, amount, clauses)?;
+                let amounts = scope.collect(clauses, |scope| Ok((scope.send(&key.value)?, scope.send(amount)?)))?;
                 if amounts.iter().any(|(_, amount)| amount.int() < 0) {
                     return Err(Fault::NegativeAmount);
                 }
                 let amounts = tally(amounts)?.into_iter().map(|(key, amount)| (key, amount.int())).collect();
                 Action::Take { state: *state, amounts }
             }
-            Op::Fold { state, key, .. } => Action::Fold { state: *state, key: scope.eval(&key.value)? },
+            Op::Fold { state, key, update, .. } => {
+                scope.send_values_for(&[update])?;
+                Action::Fold { state: *state, key: scope.send(&key.value)? }
+            }
             Op::Call { service, args, .. } => Action::Call(OutsideCall::new(scope, *service, args)?),
             Op::Commit { holds } => {
                 // Every note comes first, so that a fault in one finds all of the holds still to be released.
-                let notes = holds.iter().map(|(_, note)| note.as_ref().map(|note| scope.eval(note)).transpose());
+                let notes = holds.iter().map(|(_, note)| note.as_ref().map(|note| scope.send(note)).transpose());
                 let notes = notes.collect::<Result<Vec<_>, _>>()?;
                 Action::Commit(holds.iter().map(|(hold, _)| self.give_up(hold)).zip(notes).collect())
             }
@@ -209,9 +217,10 @@ impl<'p> Event<'p> {
                 self.holds.insert(*name, Held::Units { step: step.id, state, amounts });
                 (name, Value::Map(held))
             }
-            (Op::Fold { before, after, update, .. }, _, Outcome::Value(value)) => {
+            (Op::Fold { before, after, .. }, _, Outcome::Value(value)) => {
+                let folded = self.folded(&value)?;
                 self.scope.bind(*before, value);
-                (after, self.scope.eval(update)?)
+                (after, folded)
             }
             (Op::Call { service, name, .. }, _, Outcome::Answered { name: given, body }) => {
                 if given != self.scope.context.program.services[*service].answers[0].name {
@@ -242,13 +251,14 @@ impl<'p> Event<'p> {
                 }
             }
             Op::Close { path, item, identity, manifest, name, .. } => {
-                let path = scope.path(path)?;
+                let path = scope.path(path, Scope::eval)?;
                 let manifest = scope.eval(manifest.as_ref().expect("`check` asks for a manifest"))?;
                 let manifest = manifest.elements();
                 let (mut found, mut named) = (BTreeSet::new(), BTreeSet::new());
                 for element in elements_at(&only(values), &path) {
+                    scope.spend(TURN)?;
                     scope.bind(*item, element.clone());
-                    let identity = scope.eval(identity)?;
+                    let identity = scope.keep(identity)?;
                     if manifest.contains(&&identity) {
                         found.insert(identity);
                         named.insert(element.clone());
@@ -274,9 +284,9 @@ impl<'p> Event<'p> {
     fn answer(&mut self) -> Result<Answer, Fault> {
         Ok(match self.end {
             End::Reply { status, body, .. } => {
-                Answer { status: *status, body: self.scope.eval(body)?.to_json(&body.ty, self.scope.context.program) }
+                Answer { status: *status, body: self.scope.send(body)?.to_json(&body.ty, self.scope.context.program) }
             }
-            End::Error { status, code, detail, .. } => Answer::problem(*status, code, self.scope.eval(detail)?.text()),
+            End::Error { status, code, detail, .. } => Answer::problem(*status, code, self.scope.send(detail)?.text()),
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Lattice, Merge, PathPart, StateKind};
+use becalm_ir::{Expr, Lattice, Merge, PathPart, StateKind};
 
 use crate::{Fault, Scope, Value};
 
@@ -157,9 +157,10 @@ pub(crate) fn by_key(facts: impl IntoIterator<Item = (Value, Fact)>) -> BTreeMap
 impl Scope<'_> {
     /// The key and the fact that a merge states, once its clauses are bound. A flag that is not raised states none.
     pub(crate) fn fact(&mut self, merge: &Merge) -> Result<Option<(Value, Fact)>, Fault> {
-        let value = self.eval(&merge.value)?;
-        let key = self.eval(&merge.key.value)?;
-        let path = self.path(&merge.path)?;
+        let key = self.send(&merge.key.value)?;
+        let path = self.path(&merge.path, Self::send)?;
+        let value = self.send(&merge.value)?;
+        let identity = merge.identity.as_ref().map(|identity| self.send(identity)).transpose()?;
         let mut lattice = match &self.context.program.states[merge.state].kind {
             StateKind::Lattice { lattice, .. } => lattice,
             _ => &Lattice::Counter,
@@ -179,18 +180,21 @@ impl Scope<'_> {
             Lattice::Flag => return Ok(None),
             Lattice::Counter if value.int() < 0 => return Err(Fault::NegativeAmount),
             Lattice::Counter => {
-                let identity = self.eval(merge.identity.as_ref().expect("`check` asks for an identity"))?;
-                Leaf::Delivery { identity, amount: value.int() }
+                Leaf::Delivery { identity: identity.expect("`check` asks for an identity"), amount: value.int() }
             }
             Lattice::Map(..) | Lattice::Record(_) => panic!("a merge's path ends at a leaf"),
         };
         Ok(Some((key, Fact { path, leaf })))
     }
 
-    pub(crate) fn path(&mut self, parts: &[PathPart]) -> Result<Vec<Place>, Fault> {
+    pub(crate) fn path(
+        &mut self,
+        parts: &[PathPart],
+        evaluate: fn(&mut Self, &Expr) -> Result<Value, Fault>,
+    ) -> Result<Vec<Place>, Fault> {
         let place = |part: &PathPart| match part {
             PathPart::Field(index) => Ok(Place::Field(*index)),
-            PathPart::Entry(key) => Ok(Place::Entry(self.eval(key)?)),
+            PathPart::Entry(key) => Ok(Place::Entry(evaluate(self, key)?)),
         };
         parts.iter().map(place).collect()
     }

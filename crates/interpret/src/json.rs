@@ -1,9 +1,14 @@
 //! Values as JSON. Ranges and text rules are checked here, on the way in, and nowhere else.
+//!
+//! What comes in is taken apart only as far as its type asks. So the rest need only follow JSON's grammar: it may be of
+//! any depth, and may hold numbers and escapes that stand for no value.
 
 use std::fmt;
 
 use becalm_ir::{Enum, Program, TextRule, Type};
-use serde_json::{Value as Json, json};
+use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+use serde_json::{Number, Value as Json, json};
 
 use crate::Value;
 
@@ -29,36 +34,73 @@ impl fmt::Display for Invalid {
 
 impl std::error::Error for Invalid {}
 
+/// The members of an object, in their order and with any repeats.
+pub(crate) struct Object<'j>(Vec<(String, &'j RawValue)>);
+
+impl<'j> Deserialize<'j> for Object<'j> {
+    fn deserialize<D: Deserializer<'j>>(parser: D) -> Result<Object<'j>, D::Error> {
+        parser.deserialize_map(Object(Vec::new()))
+    }
+}
+
+impl<'j> Visitor<'j> for Object<'j> {
+    type Value = Object<'j>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'j>>(mut self, mut members: A) -> Result<Object<'j>, A::Error> {
+        while let Some(member) = members.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}
+
+impl Object<'_> {
+    /// A field that is missing counts as `null`.
+    pub(crate) fn field(&self, name: &str, ty: &Type, program: &Program) -> Result<Value, Invalid> {
+        let mut given = self.0.iter().filter(|(key, _)| key == name).map(|(_, json)| *json);
+        match (given.next(), given.next()) {
+            (json, None) => Value::from_json(json.unwrap_or(RawValue::NULL), ty, program),
+            _ => Err(Invalid::expected("only one value")),
+        }
+    }
+}
+
+fn read<'j, T: Deserialize<'j>>(json: &'j RawValue) -> Option<T> {
+    serde_json::from_str(json.get()).ok()
+}
+
 impl Value {
-    pub fn from_json(json: &Json, ty: &Type, program: &Program) -> Result<Value, Invalid> {
-        let array = || json.as_array().ok_or_else(|| Invalid::expected("an array"));
-        let object = || json.as_object().ok_or_else(|| Invalid::expected("an object"));
-        let parse = |json: &Json, ty: &Type| Value::from_json(json, ty, program);
+    pub fn from_json(json: &RawValue, ty: &Type, program: &Program) -> Result<Value, Invalid> {
+        let array = || read::<Vec<&RawValue>>(json).ok_or_else(|| Invalid::expected("an array"));
+        let object = || read::<Object>(json).ok_or_else(|| Invalid::expected("an object"));
+        let parse = |json: &RawValue, ty: &Type| Value::from_json(json, ty, program);
         Ok(match ty {
-            Type::Bool => Value::Bool(json.as_bool().ok_or_else(|| Invalid::expected("true or false"))?),
-            Type::Int(range) => int(whole(json), *range)?,
-            Type::Text(rule) => text(json.as_str(), rule.as_ref())?,
-            Type::Secret => text(json.as_str(), None)?,
-            Type::Option(_) if json.is_null() => Value::NONE,
+            Type::Bool => Value::Bool(read(json).ok_or_else(|| Invalid::expected("true or false"))?),
+            Type::Int(range) => int(read(json).and_then(whole), *range)?,
+            Type::Text(rule) => text(read::<String>(json).as_deref(), rule.as_ref())?,
+            Type::Secret => text(read::<String>(json).as_deref(), None)?,
+            Type::Option(_) if json.get() == "null" => Value::NONE,
             Type::Option(item) => Value::option(Some(parse(json, item)?)),
             Type::List(item) => Value::List(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),
             Type::Set(item) => Value::Set(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),
             Type::Map(key, value) if matches!(**key, Type::Text(_)) => {
-                let entry = |(k, v): (&String, &Json)| Ok((parse(&json!(k), key)?, parse(v, value)?));
-                Value::Map(object()?.iter().map(entry).collect::<Result<_, _>>()?)
+                let entry = |(k, v): &(String, &RawValue)| Ok((Value::from_text(k, key, program)?, parse(v, value)?));
+                Value::Map(object()?.0.iter().map(entry).collect::<Result<_, _>>()?)
             }
             Type::Map(key, value) => {
-                let entry = |pair: &Json| match pair.as_array().map(Vec::as_slice) {
+                let entry = |pair| match read::<[&RawValue; 2]>(pair) {
                     Some([k, v]) => Ok((parse(k, key)?, parse(v, value)?)),
-                    _ => Err(Invalid::expected("[key, value]")),
+                    None => Err(Invalid::expected("[key, value]")),
                 };
-                Value::Map(array()?.iter().map(entry).collect::<Result<_, _>>()?)
+                Value::Map(array()?.into_iter().map(entry).collect::<Result<_, _>>()?)
             }
             Type::Record(fields) => {
                 let object = object()?;
-                let field = |(name, ty): &(String, Type)| {
-                    parse(object.get(name).unwrap_or(&Json::Null), ty).map_err(|invalid| invalid.within(name))
-                };
+                let field = |(name, ty): &(String, Type)| object.field(name, ty, program).map_err(|it| it.within(name));
                 Value::Record(fields.iter().map(field).collect::<Result<_, _>>()?)
             }
             Type::Enum(id) => variant(json, &program.enums[*id], program)?,
@@ -73,7 +115,7 @@ impl Value {
             Type::Bool => json!(text.parse::<bool>().ok()),
             _ => json!(text),
         };
-        Value::from_json(&json, ty, program)
+        Value::from_json(&serde_json::value::to_raw_value(&json).expect("it is JSON"), ty, program)
     }
 
     pub fn to_json(&self, ty: &Type, program: &Program) -> Json {
@@ -107,8 +149,8 @@ impl Value {
 }
 
 /// `2.0` counts, up to the fifteen digits that a float is sure to keep.
-fn whole(json: &Json) -> Option<i64> {
-    json.as_i64().or(json.as_f64().filter(|n| n.fract() == 0.0 && n.abs() < 1e15).map(|n| n as i64))
+fn whole(number: Number) -> Option<i64> {
+    number.as_i64().or(number.as_f64().filter(|n| n.fract() == 0.0 && n.abs() < 1e15).map(|n| n as i64))
 }
 
 fn int(given: Option<i64>, range: Option<(i64, i64)>) -> Result<Value, Invalid> {
@@ -130,12 +172,13 @@ fn text(given: Option<&str>, rule: Option<&TextRule>) -> Result<Value, Invalid> 
     }
 }
 
-fn variant(json: &Json, definition: &Enum, program: &Program) -> Result<Value, Invalid> {
+fn variant(json: &RawValue, definition: &Enum, program: &Program) -> Result<Value, Invalid> {
+    let (word, members) = (read::<String>(json), read::<Object>(json).map(|object| object.0).unwrap_or_default());
     for (index, (name, payload)) in definition.variants.iter().enumerate() {
-        match (json, payload) {
-            (Json::String(given), None) if given == name => return Ok(Value::Variant(index, None)),
-            (Json::Object(given), Some(ty)) if given.len() == 1 && given.contains_key(name) => {
-                let payload = Value::from_json(&given[name], ty, program).map_err(|invalid| invalid.within(name))?;
+        match (payload, members.as_slice()) {
+            (None, _) if word.as_ref() == Some(name) => return Ok(Value::Variant(index, None)),
+            (Some(ty), [(given, json)]) if given == name => {
+                let payload = Value::from_json(json, ty, program).map_err(|invalid| invalid.within(name))?;
                 return Ok(Value::Variant(index, Some(Box::new(payload))));
             }
             _ => {}

@@ -11,6 +11,7 @@
 
 mod action;
 mod answer;
+mod budget;
 mod call;
 mod eval;
 mod event;
@@ -24,6 +25,7 @@ mod world;
 
 pub use action::{Action, Held, Outcome};
 pub use answer::Answer;
+pub use budget::{EVENT_BUDGET, RULE_BUDGET};
 pub use call::OutsideCall;
 pub use eval::{Fault, Scope};
 pub use event::{Event, Next, Resumed};

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use becalm_ir::{Request, Segment, VarId};
 use percent_encoding::percent_decode_str;
-use serde_json::{Value as Json, json};
+use serde_json::json;
+use serde_json::value::RawValue;
 
+use crate::json::Object;
 use crate::{Answer, Context, Invalid, Value};
 
 pub const MAX_BODY_BYTES: usize = 64 * 1024;
@@ -62,7 +64,7 @@ impl Context<'_> {
         body: &[u8],
     ) -> Result<Vec<Value>, Invalid> {
         let query: Vec<_> = query.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, ""))).collect();
-        let body = serde_json::from_slice::<serde_json::Map<String, Json>>(body);
+        let body = serde_json::from_slice::<Object>(body);
         let argument = |param: &VarId| {
             let becalm_ir::Variable { name, ty, .. } = &self.program.variables[*param];
             let from_url = |encoded: &str| match percent_decode_str(encoded).decode_utf8() {
@@ -74,14 +76,14 @@ impl Context<'_> {
             } else if !request.method.has_body() {
                 let mut given = query.iter().filter(|(key, _)| percent_decode_str(key).eq(name.bytes()));
                 match (given.next(), given.next()) {
-                    (None, _) => Value::from_json(&Json::Null, ty, self.program),
+                    (None, _) => Value::from_json(RawValue::NULL, ty, self.program),
                     (Some((_, encoded)), None) => from_url(&encoded.replace('+', " ")),
                     (Some(_), Some(_)) => Err(Invalid("expected only one value".into())),
                 }
             } else {
                 // Only here does the body matter: a request that takes nothing from it may go without.
                 let fields = body.as_ref().map_err(|error| Invalid(format!("the body must be a JSON object: {error}")));
-                Value::from_json(fields?.get(name).unwrap_or(&Json::Null), ty, self.program)
+                fields?.field(name, ty, self.program)
             };
             value.map_err(|invalid| invalid.within(name))
         };

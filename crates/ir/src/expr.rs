@@ -1,6 +1,7 @@
 //! Pure expressions, evaluated left to right.
 //!
-//! Every expression ends. The only way not to give a value is a *fault*: overflow or division by zero.
+//! Every expression ends. The only way not to give a value is a *fault*: overflow, division by zero, or going over
+//! the budget that `docs/language.md` defines.
 
 use crate::{FunctionId, SettingId, Span, Type, VarId};
 

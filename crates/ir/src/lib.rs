@@ -11,7 +11,7 @@ mod walk;
 pub use expr::*;
 pub use flow::*;
 pub use types::*;
-pub use walk::entry_keys;
+pub use walk::{entry_keys, expressions};
 
 pub type SettingId = usize;
 pub type EnumId = usize;

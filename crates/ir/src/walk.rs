@@ -1,6 +1,6 @@
 //! The parts of expressions and flows, for the stages that treat most kinds of them alike.
 
-use crate::{Clause, Expr, ExprKind, Flow, Lattice, Merge, Op, PathPart, Step, VarId};
+use crate::{Clause, End, Expr, ExprKind, Flow, Lattice, Merge, Op, PathPart, Step, VarId};
 
 impl Expr {
     pub fn children(&self) -> Vec<&Expr> {
@@ -59,6 +59,32 @@ impl Op {
         let in_loops = clauses.iter().skip_while(|clause| matches!(clause, Clause::If(_) | Clause::Let(..)));
         in_loops.flat_map(Clause::bound).any(|bound| key.value.variables().any(|used| used == bound))
     }
+
+    fn expressions(&self) -> Vec<&Expr> {
+        match self {
+            Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => vec![value],
+            Op::Merge(it) => (it.clauses.iter().map(Clause::input))
+                .chain(entry_keys(&it.path))
+                .chain(&it.identity)
+                .chain([&it.value, &it.key.value])
+                .collect(),
+            Op::Read { key, clauses, until, .. } => {
+                clauses.iter().map(Clause::input).chain(until).chain([&key.value]).collect()
+            }
+            Op::Close { key, path, identity, manifest, .. } => {
+                entry_keys(path).chain(manifest).chain([identity, &key.value]).collect()
+            }
+            Op::Once { identity, key, .. } => identity.iter().chain([&key.value]).collect(),
+            Op::Seal { key, .. } => vec![&key.value],
+            Op::Take { amount, key, clauses, .. } => {
+                clauses.iter().map(Clause::input).chain([amount, &key.value]).collect()
+            }
+            Op::Fold { key, update, .. } => vec![&key.value, update],
+            Op::Call { args, .. } => args.iter().collect(),
+            Op::Commit { holds } => holds.iter().filter_map(|(_, note)| note.as_ref()).collect(),
+            Op::Release { .. } => vec![],
+        }
+    }
 }
 
 impl Flow {
@@ -71,6 +97,13 @@ impl Flow {
         }
         all
     }
+}
+
+/// The outermost expressions of the rest of a flow, those of its arms included.
+pub fn expressions<'a>(steps: &'a [Step], end: &'a End) -> Vec<&'a Expr> {
+    let (End::Reply { body: answer, .. } | End::Error { detail: answer, .. }) = end;
+    let in_arms = steps.iter().flat_map(|step| &step.arms).flat_map(|arm| expressions(&arm.flow.steps, &arm.flow.end));
+    steps.iter().flat_map(|step| step.op.expressions()).chain(in_arms).chain([answer]).collect()
 }
 
 /// The keys of the maps that a path goes through.

@@ -59,6 +59,7 @@ counts! {
     workflows,
     takes,
     calls,
+    rules_over_budget,
 }
 
 impl Env {

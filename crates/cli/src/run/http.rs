@@ -41,7 +41,7 @@ async fn respond(
     let http = HttpRequest {
         method: head.method.as_str(),
         target: head.uri.path_and_query().map_or("/", |target| target.as_str()),
-        authorization: head.headers.get("authorization").and_then(|value| value.to_str().ok()),
+        authorization: head.headers.get("authorization").and_then(|value| str::from_utf8(value.as_bytes()).ok()),
         body: &read_body(body).await?,
     };
     let answer = match events.context.route(http) {

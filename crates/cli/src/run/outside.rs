@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// As in a cluster, a longer response settles nothing.
+const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
 pub struct Outside {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,

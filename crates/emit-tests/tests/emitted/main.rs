@@ -1,3 +1,6 @@
-//! Emitted flows, driven by hand: each test plays the runtime's part.
+//! Emitted flows, driven by hand: the tests play the runtime's part.
 
+mod budget;
+mod requests;
 mod settings;
+mod twins;

@@ -113,8 +113,9 @@ pub type WorkflowFn = fn(Cx, &[u8]) -> Flow;
 /// From the value so far (`None` at first) and the `event` of [`Op::Fold`](crate::Op::Fold), the next value; or
 /// `None` for a fault.
 pub type FoldFn = fn(Option<&[u8]>, &[u8]) -> Option<Bytes>;
-/// Everything that follows from one key's facts. More facts never give less.
-pub type RuleFn = fn(&Settings, &[u8], &Facts) -> Vec<Derived>;
+/// Everything that follows from one key's facts. More facts never give less, unless the rule goes over its budget,
+/// which gives `None`.
+pub type RuleFn = fn(&Settings, &[u8], &Facts) -> Option<Vec<Derived>>;
 
 pub struct Routed {
     pub flow: Flow,

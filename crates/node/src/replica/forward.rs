@@ -85,10 +85,18 @@ impl Forwarder {
         }
     }
 
-    fn derive(&self, env: &Env, table: TableId, key: &[u8], facts: &Facts) -> BTreeMap<(TableId, Bytes), Facts> {
+    fn derive(&self, env: &mut Env, table: TableId, key: &[u8], facts: &Facts) -> BTreeMap<(TableId, Bytes), Facts> {
         let mut targets = BTreeMap::<_, Vec<Facts>>::new();
         for (_, rule) in self.rules.iter().filter(|rule| rule.0 == table) {
-            for derived in rule(&env.settings, key, facts) {
+            let Some(consequences) = rule(&env.settings, key, facts) else {
+                env.counts.rules_over_budget += 1;
+                if env.counts.rules_over_budget.is_power_of_two() {
+                    let state = env.schema.tables[table as usize].name;
+                    env.notice(format!("a rule is over its budget on a key of `{state}`, and derives no more from it"));
+                }
+                continue;
+            };
+            for derived in consequences {
                 targets.entry((derived.table, derived.key)).or_default().push(derived.facts);
             }
         }

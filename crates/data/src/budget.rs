@@ -1,0 +1,76 @@
+//! The budget of work and memory, without which one request could stop a node, and then each node that replayed it.
+//!
+//! Costs are defined by "The budget" in `docs/language.md`, in terms of values, so that the reference interpreter
+//! faults at exactly the same inputs. Work is paid for before it is done.
+//!
+//! A flow runs without a pause from one operation's outcome to its next operation, and each such run has a new budget.
+//! So what is left can be kept by the thread, as tokio keeps its tasks' budgets, and no function has to pass it on.
+
+use std::cell::Cell;
+use std::cmp::Ordering;
+
+use crate::{Fault, Value};
+
+/// For one run of a flow, one update of a fold, or one test of a service's answer.
+pub const EVENT: usize = 8 << 20;
+/// For one rule on one key. A rule has no client to tell of a fault, so only a runaway is stopped.
+pub const RULE: usize = 16 * EVENT;
+
+/// The size of a value apart from its contents, and the cost of a call or of a turn of a loop.
+pub const UNIT: usize = 32;
+/// What leaves an event is also encoded, copied and logged.
+const SENDING: usize = 4;
+
+thread_local! {
+    /// Negative once it is overspent, so that every later cost is refused as well.
+    static LEFT: Cell<i64> = const { Cell::new(EVENT as i64) };
+}
+
+#[inline]
+pub(crate) fn renew(budget: usize) {
+    LEFT.set(budget as i64);
+}
+
+/// Runs `work` on a budget of its own.
+pub(crate) fn apart<T>(work: impl FnOnce() -> T) -> T {
+    let outer = LEFT.replace(EVENT as i64);
+    let result = work();
+    LEFT.set(outer);
+    result
+}
+
+/// `None` if it is overspent.
+pub fn left() -> Option<usize> {
+    LEFT.get().try_into().ok()
+}
+
+#[inline]
+pub(crate) fn spend(cost: usize) -> Result<(), Fault> {
+    let left = LEFT.get().saturating_sub_unsigned(cost as u64);
+    LEFT.set(left);
+    if left < 0 { Err(Fault::OverBudget) } else { Ok(()) }
+}
+
+/// Pays for a call of a function, or a turn of a loop.
+#[inline]
+pub fn turn() -> Result<(), Fault> {
+    spend(UNIT)
+}
+
+/// Pays for a value that is put into a collection.
+#[inline]
+pub fn kept<T: Value>(value: T) -> Result<T, Fault> {
+    spend(value.size()).map(|()| value)
+}
+
+/// Pays for a value that leaves the event.
+#[inline]
+pub fn sent<T: Value>(value: &T) -> Result<&T, Fault> {
+    spend(SENDING * value.size()).map(|()| value)
+}
+
+/// A comparison ends, at the latest, where the smaller value does.
+#[inline]
+pub fn compare<T: Value>(a: &T, b: &T) -> Result<Ordering, Fault> {
+    spend(a.size().min(b.size())).map(|()| a.cmp(b))
+}

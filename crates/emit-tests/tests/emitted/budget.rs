@@ -1,0 +1,132 @@
+//! The budget: the emitted code and the reference spend exactly the same, and no request gets past it.
+
+use std::rc::Rc;
+
+use becalm_data::{Slot, Text, budget};
+use becalm_emit_tests::costs::{GATEWAY, ROLES};
+use becalm_interpret::{EVENT_BUDGET, HttpRequest, derive};
+use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use serde_json::json;
+
+use crate::twins;
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn everything_costs_the_same_in_both_forms(xs in vec(0..9, 0..6), words in vec("[ab.é]{0,2}|[a-z]{40,60}", 0..6)) {
+        let mut twins = twins!(costs);
+        for target in ["/builtins", "/operators", "/lattices", "/workflow"] {
+            let passage = twins.post(target, json!({ "id": "a", "xs": xs, "words": words }));
+            assert!(matches!(passage.status, 200 | 409), "{target}: {passage:?}");
+        }
+    }
+}
+
+fn numbers(count: usize) -> serde_json::Value {
+    json!({ "id": "a", "xs": Vec::from_iter((0..count).map(|n| n * 7 % 10)) })
+}
+
+/// The first size in the range that does not pass.
+fn first_to_fail(sizes: std::ops::Range<usize>, mut passes: impl FnMut(usize) -> bool) -> usize {
+    sizes.start + Vec::from_iter(sizes).partition_point(|&size| passes(size))
+}
+
+#[test]
+fn a_costly_request_faults_from_the_same_size_in_both_forms() {
+    for target in ["/sums", "/ranks", "/squares", "/idles", "/scatters", "/carries", "/hoards", "/holds"] {
+        let status = |count| twins!(costs).post(target, numbers(count)).status;
+        assert_eq!(status(32_000), 422, "{target} with the largest body that is allowed");
+        let least = first_to_fail(1..600, |count| status(count) == 200);
+        assert_eq!((status(least - 1), status(least)), (200, 422), "{target}");
+    }
+}
+
+#[test]
+fn the_last_byte_of_the_budget_can_be_spent() {
+    // The event pays four times for the identity, which is also the key, so each of its bytes costs eight.
+    let passage = |length| {
+        let mut body = numbers(225);
+        body["id"] = json!("a".repeat(length));
+        twins!(costs).post("/carries", body)
+    };
+    let least = first_to_fail(0..60_000, |length| passage(length).status == 200);
+    assert_eq!((passage(least - 1).spent[0], passage(least).status), (EVENT_BUDGET, 422));
+}
+
+#[test]
+fn a_wait_costs_the_same_however_often_it_reads() {
+    let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
+    let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), numbers(350).to_string());
+    let request = Request { method: "POST", target: "/repeats", authorization: None, body: Some(body.as_bytes()) };
+    let flow = route(cx.clone(), &request).unwrap().flow;
+    let Next::Perform(step, Op::Once { event, .. }) = Coroutine::new(cx.clone(), flow).resume(None) else { panic!() };
+    let left_after = |repeats| {
+        let (_, start) = workflows.iter().find(|it| it.0 == step).unwrap();
+        let mut workflow = Coroutine::new(cx.clone(), start(cx.clone(), &event));
+        workflow.resume(None);
+        for _ in 0..repeats {
+            let below = workflow.resume(Some(Outcome::Facts(vec![Facts::default()])));
+            assert!(matches!(below, Next::Perform(_, Op::Again)));
+            assert!(budget::left().unwrap() < EVENT_BUDGET / 10, "one test of the threshold takes most of a budget");
+            assert!(matches!(workflow.resume(Some(Outcome::Done)), Next::Perform(_, Op::Read { .. })));
+        }
+        let raised = Slot::at(&Text::from("a")).field(3).flag(true).facts;
+        let end = workflow.resume(Some(Outcome::Facts(vec![raised])));
+        assert!(matches!(end, Next::Reply(reply) if reply.status == 200));
+        budget::left()
+    };
+    assert_eq!(left_after(20), left_after(0));
+}
+
+#[test]
+fn a_rule_stops_at_the_same_size_in_both_forms() {
+    let Part::Role { rules: [(table, rule)], .. } = ROLES[0].part else { panic!() };
+    let with_numbers = |count| {
+        let mut twins = twins!(costs);
+        // The rule divides by each of them, and so drops the facts for zero.
+        twins.post("/derives", json!({ "id": "a", "xs": Vec::from_iter(0..count) }));
+        twins
+    };
+    let emitted = |count| {
+        let (key, facts) = with_numbers(count).emitted.facts.pop_first().unwrap();
+        assert_eq!(key.0, *table);
+        rule(&[], &key.1, &facts).map(|derived| derived[0].facts.len())
+    };
+    let reference = |count| {
+        let mut reference = with_numbers(count).reference;
+        let ((_, key), facts) = reference.facts.pop_first().unwrap();
+        let derived = derive(reference.context, &reference.context.program.rules[0], &key, &facts);
+        derived.into_values().next().map(|facts| facts.len())
+    };
+    let least = first_to_fail(2..1000, |count| emitted(count).is_some());
+    assert_eq!((reference(least - 1), reference(least)), (emitted(least - 1), None));
+    assert_eq!(emitted(10_000), None);
+}
+
+/// Each of a key's three replicas takes facts up to the limit, so racing writers can leave three times as many.
+#[test]
+fn the_largest_cart_is_bought_with_room_to_spare() {
+    for (lines, share) in [(1024, 5), (3 * 1024, 1)] {
+        let mut emitted = twins!(quillmart).emitted;
+        let mut send = |method, target: &str, body: serde_json::Value| {
+            let body = body.to_string();
+            emitted.run(HttpRequest { method, target, authorization: Some("Bearer set"), body: body.as_bytes() })
+        };
+        let ids = Vec::from_iter((0..lines).map(|line| format!("{line:064}")));
+        for id in &ids {
+            send("PUT", &format!("/items/{id}"), json!({ "price_cents": 1_000_000_000, "version": 0 }));
+            send("POST", &format!("/carts/{}/lines", ids[0]), json!({ "id": id, "sku": id, "qty": 999 }));
+        }
+        let mut checkout = |body| send("POST", &format!("/carts/{}/checkouts", ids[0]), body);
+        let bought = checkout(json!({ "id": ids[0], "payment_method": "p".repeat(255) }));
+        let changed = checkout(json!({ "id": ids[0], "payment_method": "p", "seen": ids[..970] }));
+        assert_eq!((&bought.body["status"], &changed.body["reason"]), (&json!("confirmed"), &json!("cart_changed")));
+        let viewed = send("GET", &format!("/carts/{}", ids[0]), json!({}));
+        let spent = [bought.spent, changed.spent, viewed.spent].concat();
+        assert!(spent.iter().all(|spent| spent * share < EVENT_BUDGET), "{lines} lines: {spent:?}");
+    }
+}

@@ -1,0 +1,190 @@
+//! One program in both of its forms, each in a small world of its own in which nothing is refused and nothing races.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use becalm_data::budget;
+use becalm_interpret::{self as reference, Action, Context, Event, HttpRequest, Resumed, Scope, Value};
+use becalm_ir::{self as ir, StateId, StateKind};
+use becalm_node::{Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request};
+use serde_json::Value as Json;
+
+/// What every outside service answers, with status 200.
+const RESPONSE: &[u8] = br#"{"id": "pi_1", "status": "succeeded", "word": "w", "xs": [3, 1]}"#;
+
+/// All that can be seen of one event.
+#[derive(Debug, PartialEq)]
+pub struct Passage {
+    /// What it had spent of its budget at each operation, and then at its answer, unless that is a refusal or a fault.
+    pub spent: Vec<usize>,
+    pub status: u16,
+    /// Only the `code`, of a problem.
+    pub body: Json,
+}
+
+pub struct Twins {
+    pub emitted: Emitted,
+    pub reference: Reference,
+}
+
+/// The twins of a module of `becalm_emit_tests`.
+#[macro_export]
+macro_rules! twins {
+    ($program:ident) => {{
+        use becalm_emit_tests::$program::{GATEWAY, ROLES, SOURCE};
+        $crate::twins::Twins::new(SOURCE, GATEWAY, ROLES)
+    }};
+}
+
+impl Twins {
+    pub fn new(source: &str, gateway: &'static Program, roles: &'static [&'static Program]) -> Twins {
+        let program = Box::leak(Box::new(becalm_resolve::resolve(source).unwrap()));
+        let given = program.settings.iter().map(|it| (it.name.clone(), it.default.clone().unwrap_or("set".into())));
+        let given: Vec<_> = given.collect();
+        let context = Context { program, settings: becalm_interpret::settings(program, &given).unwrap().leak() };
+        let settings = given.into_iter().map(|(_, value)| value).collect();
+        Twins {
+            emitted: Emitted { gateway, roles, settings, facts: BTreeMap::new() },
+            reference: Reference { context, facts: BTreeMap::new() },
+        }
+    }
+
+    /// Sends a request to both, which must agree.
+    #[track_caller]
+    pub fn send(&mut self, method: &str, target: &str, authorization: Option<&str>, body: &[u8]) -> Passage {
+        let http = HttpRequest { method, target, authorization, body };
+        let (emitted, reference) = (self.emitted.run(http), self.reference.run(http));
+        let body = String::from_utf8_lossy(&body[..body.len().min(300)]);
+        assert_eq!(emitted, reference, "the emitted code and the reference differ on {method} {target} {body}");
+        emitted
+    }
+
+    #[track_caller]
+    pub fn post(&mut self, target: &str, body: Json) -> Passage {
+        self.send("POST", target, None, body.to_string().as_bytes())
+    }
+}
+
+impl Passage {
+    fn new(mut spent: Vec<usize>, status: u16, body: Json) -> Passage {
+        if status == 422 {
+            spent.pop();
+        }
+        Passage { spent, status, body: if status < 300 { body } else { body["code"].clone() } }
+    }
+}
+
+pub struct Emitted {
+    gateway: &'static Program,
+    roles: &'static [&'static Program],
+    settings: Rc<[String]>,
+    pub facts: BTreeMap<(u16, Bytes), Facts>,
+}
+
+impl Emitted {
+    pub fn run(&mut self, HttpRequest { method, target, authorization, body }: HttpRequest) -> Passage {
+        let Part::Gateway { route } = self.gateway.part else { unreachable!() };
+        let (authorization, body) = (authorization.map(str::as_bytes), Some(body).filter(|it| it.len() <= MAX_BODY));
+        let (cx, mut spent) = (Cx::new(self.settings.clone()), Vec::new());
+        let reply = match route(cx.clone(), &Request { method, target, authorization, body }) {
+            Ok(routed) => self.drive(cx, routed.flow, &mut spent),
+            Err(refusal) => refusal,
+        };
+        Passage::new(spent, reply.status, serde_json::from_slice(&reply.body).unwrap())
+    }
+
+    fn drive(&mut self, cx: Cx, flow: Flow, spent: &mut Vec<usize>) -> Reply {
+        let (mut flow, mut outcome) = (Coroutine::new(cx.clone(), flow), None);
+        loop {
+            let next = flow.resume(outcome);
+            spent.push(budget::EVENT - budget::left().unwrap_or(0));
+            outcome = Some(match next {
+                Next::Reply(reply) => return reply,
+                Next::Perform(step, Op::Once { role, event, .. }) => {
+                    let Part::Role { workflows, .. } = self.roles[usize::from(role)].part else { unreachable!() };
+                    let (_, start) = workflows.iter().find(|it| it.0 == step).unwrap();
+                    return self.drive(cx.clone(), start(cx, &event), spent);
+                }
+                Next::Perform(step, op) => self.perform(step, op),
+            });
+        }
+    }
+
+    fn perform(&mut self, step: u32, op: Op) -> Outcome {
+        let facts = |table, key| self.facts.get(&(table, key)).cloned().unwrap_or_default();
+        match op {
+            Op::Read { table, keys, .. } => Outcome::Facts(keys.into_iter().map(|key| facts(table, key)).collect()),
+            Op::Seal { table, key } => Outcome::Cut(facts(table, key)),
+            Op::Merge { table, writes } => {
+                writes.into_iter().for_each(|(key, facts)| self.facts.entry((table, key)).or_default().merge(&facts));
+                Outcome::Done
+            }
+            Op::Peek { keys, .. } => Outcome::Values(vec![None; keys.len()]),
+            Op::Fold { event, .. } => {
+                let Part::Role { folds, .. } = self.roles[0].part else { unreachable!() };
+                let (_, update) = folds.iter().find(|it| it.0 == step).unwrap();
+                update(None, &event).map_or(Outcome::Fault, |after| Outcome::Folded { before: None, after })
+            }
+            Op::Call { .. } => Outcome::Response { status: 200, body: RESPONSE.into() },
+            Op::Again => panic!("it would wait for ever"),
+            _ => Outcome::Done,
+        }
+    }
+}
+
+pub struct Reference {
+    pub context: Context<'static>,
+    pub facts: BTreeMap<(StateId, Value), reference::Facts>,
+}
+
+impl Reference {
+    fn run(&mut self, http: HttpRequest) -> Passage {
+        let mut event = match self.context.route(http) {
+            Ok(routed) => Event::start(self.context, routed),
+            Err(refusal) => return Passage::new(Vec::new(), refusal.status, refusal.body),
+        };
+        let mut spent = Vec::new();
+        loop {
+            // The runtime releases an event's holds at a fault without being asked.
+            let is_tidying = matches!(event.next(), reference::Next::Action { action: Action::Release(_), .. })
+                && !event.step().is_some_and(|step| matches!(step.op, ir::Op::Release { .. }));
+            if !is_tidying {
+                spent.push(reference::EVENT_BUDGET - event.scope().budget);
+            }
+            let outcome = match event.next() {
+                reference::Next::Answer(answer) => return Passage::new(spent, answer.status, answer.body.clone()),
+                reference::Next::Action { action, .. } => self.perform(action),
+            };
+            assert_eq!(event.resume(outcome), Resumed::Moved);
+        }
+    }
+
+    fn perform(&mut self, action: &Action) -> reference::Outcome {
+        match action {
+            Action::Read { state, keys } => {
+                reference::Outcome::Values(keys.iter().map(|key| (key.clone(), self.value(*state, key))).collect())
+            }
+            Action::Seal { state, key } | Action::Fold { state, key } => {
+                reference::Outcome::Value(self.value(*state, key))
+            }
+            Action::Merge { state, facts } => {
+                for (key, facts) in facts {
+                    self.facts.entry((*state, key.clone())).or_default().merge(facts);
+                }
+                reference::Outcome::Done
+            }
+            Action::Call(call) => call.outcome(self.context, 200, RESPONSE).unwrap(),
+            _ => reference::Outcome::Done,
+        }
+    }
+
+    fn value(&self, state: StateId, key: &Value) -> Value {
+        match &self.context.program.states[state].kind {
+            StateKind::Lattice { lattice, .. } => {
+                self.facts.get(&(state, key.clone())).unwrap_or(&reference::Facts::default()).value(lattice)
+            }
+            StateKind::Ordered { initial, .. } => Scope::new(self.context).eval(initial).unwrap(),
+            StateKind::Bounded => unimplemented!("no test reads a counter"),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What an event may spend, as "The budget" in `docs/language.md` defines it.
+
+use std::collections::BTreeSet;
+
+use becalm_ir::{Builtin, Expr};
+
+use crate::{Fault, Scope, Value};
+
+pub const EVENT_BUDGET: usize = 8 * 1024 * 1024;
+pub const RULE_BUDGET: usize = 128 * 1024 * 1024;
+/// The cost of a call of a function, and of a turn of a `for`.
+pub(crate) const TURN: usize = 32;
+
+impl Value {
+    pub fn size(&self) -> usize {
+        32 + match self {
+            Value::Bool(_) | Value::Int(_) => 0,
+            Value::Text(text) => text.len(),
+            Value::List(parts) | Value::Record(parts) => total_size(parts),
+            Value::Set(items) => total_size(items),
+            Value::Map(map) => total_size(map.keys()) + total_size(map.values()),
+            Value::Variant(_, payload) => total_size(payload.as_deref()),
+        }
+    }
+}
+
+pub(crate) fn total_size<'v>(values: impl IntoIterator<Item = &'v Value>) -> usize {
+    values.into_iter().map(Value::size).sum()
+}
+
+pub(crate) fn builtin_cost(which: Builtin, args: &[Value]) -> usize {
+    match which {
+        Builtin::Count => 0,
+        Builtin::Get => args[1].size(),
+        _ => total_size(args),
+    }
+}
+
+pub(crate) fn comparison_cost(left: &Value, right: &Value) -> usize {
+    if matches!(left, Value::Int(_) | Value::Bool(_)) { 0 } else { left.size().min(right.size()) }
+}
+
+impl Scope<'_> {
+    pub(crate) fn spend(&mut self, cost: usize) -> Result<(), Fault> {
+        self.budget = self.budget.checked_sub(cost).ok_or(Fault::OverBudget)?;
+        Ok(())
+    }
+
+    /// Evaluates something that is put into a collection.
+    pub(crate) fn keep(&mut self, expr: &Expr) -> Result<Value, Fault> {
+        let value = self.eval(expr)?;
+        self.spend(value.size()).map(|()| value)
+    }
+
+    /// Evaluates something that leaves the event.
+    pub(crate) fn send(&mut self, expr: &Expr) -> Result<Value, Fault> {
+        let value = self.eval(expr)?;
+        self.spend(4 * value.size()).map(|()| value)
+    }
+
+    /// Pays for sending the event's values that these expressions use to where they will be evaluated.
+    pub(crate) fn send_values_for(&mut self, expressions: &[&Expr]) -> Result<(), Fault> {
+        let used: BTreeSet<_> = expressions.iter().flat_map(|expr| expr.variables()).collect();
+        self.spend(4 * total_size(used.into_iter().filter_map(|name| self.get(name))))
+    }
+}

@@ -1,0 +1,39 @@
+# The budget of an event
+
+**The problem.** `set([a + b for a in xs for b in xs])` on a valid body of 64 KB asks for a billion numbers. After a `once`, each
+leader that replayed it ran out of memory, for good. A quadratic sort took 3 s, so each leader was deposed and the next began again.
+
+**Options.**
+- *A time limit* is not deterministic: a replay could fault where the first run had gone on to charge.
+- *A static bound*, from declared lengths, would reject every program that loops over a state without a `limit`.
+- *Counting allocations* would tie the meaning of a program to one representation, which the interpreter does not share.
+- *Costs defined on values*, paid before the work is done. This was built, and `docs/language.md` has the table.
+
+Collections are shared, so `[xs for x in xs]` is quick to make and enormous to compare or send. A cost is therefore a deep size, which
+each collection remembers. Every value counts 32 bytes, about what it takes in memory, so one number bounds both time and memory.
+
+**Where it is renewed.** With one budget for a whole event, a wait would use it up, a replay would cost less than the first run, and
+work before a charge could cause a fault after it. Renewing it at each outcome avoids all three, and is exactly one poll of the
+flow's future, so the budget can be a thread-local and no signature mentions it. The price is that a replay may spend one budget
+for each step of its path.
+
+**What is read is free.** To fault on a large value the flow would have to be given it first, by when it has been sent and logged.
+Charging would save nothing, and would make `count` of a large key fail. A counter's cost could not even be told from its value.
+
+**Rules** cannot fault: nobody is there to be told, and stopping makes the result depend on order. But a rule with two loops could
+exhaust every replica, again after each restart. So a rule has sixteen times the budget, and the node says when one is stopped. A run
+just within that took 180 ms. Incremental rules would be the real cure.
+
+| Quillmart's emitted code, in instructions (cachegrind) | add | remove | view, 3 lines | view, 500 | checkout, 3 lines |
+| --- | --- | --- | --- | --- | --- |
+| before | 6,277 | 3,829 | 6,686 | 825,689 | 34,346 |
+| after | 6,305 | 3,847 | 7,013 | 879,547 | 36,311 |
+
+In the standard mix that is about 250 instructions a request. A request takes some 28 µs of CPU in all, so this should be under 0.5%,
+though that was not timed. The worst of nine costly programs, at ten sizes each, ran for 5 ms on a busy machine.
+
+A cart of 1,024 lines with the longest ids spends 1.4 MB of its 8.4 at the worst step of a checkout. Racing writers could leave three
+times as many lines, which still check out. The view of a sealed cart shows its lines twice, so it would fault from about 2,950.
+
+**Tests.** `crates/emit-tests` compares what the two forms have spent at every step, to the byte. Writing the costs down showed one
+old difference between them: emitted code skipped the later keys of a `close`'s path when an earlier one was absent, and so missed a fault.
