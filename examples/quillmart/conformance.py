@@ -33,6 +33,8 @@ CODES = {400: "invalid", 401: "unauthorized", 404: "not_found", 409: "cart_seale
 TRY_AGAIN = ("contended", "unavailable")
 REASONS = ("empty_cart", "cart_changed", "out_of_stock", "payment_declined", *TRY_AGAIN)
 VISA, DECLINED, NO_SUCH_CARD = "pm_card_visa", "pm_card_chargeDeclined", "pm_no_such_card"
+# Cards for which the provider answers 200 without charging, and the status that it gives.
+UNFINISHED = {"pm_card_authenticationRequired": "requires_action", "pm_card_unusable": "requires_payment_method"}
 BAD_IDS = ["", "x" * 65, "a b", "a/b", "a.b", "a\n", "é", 7, None, ["a"]]
 BAD_BODIES = [b"", b"{", b"not json", b"null", b"[]", b"{}", b'{"id": "\xff"}']
 
@@ -142,6 +144,9 @@ class Provider(http.server.ThreadingHTTPServer):
                 account.declines.add(checkout)
                 kind = "card_error" if method == DECLINED else "invalid_request_error"
                 intent["answer"] = 402 if method == DECLINED else 400, {"error": {"type": kind}}
+            elif method in UNFINISHED:
+                account.declines.add(checkout)
+                intent["answer"] = 200, {"id": "pi_" + fresh(), "status": UNFINISHED[method], "amount": amount}
             else:
                 charge = "pi_" + fresh()
                 account.charges.append((checkout, amount, charge, method))
@@ -734,7 +739,7 @@ def an_item_without_a_price_is_out_of_stock(shop):
 def a_declined_checkout_frees_everything_and_a_new_one_succeeds(shop):
     sku = shop.item(qty=3)
     cart = shop.cart(("a", sku, 2))
-    for method in (DECLINED, NO_SUCH_CARD):
+    for method in (DECLINED, NO_SUCH_CARD, *UNFINISHED):
         rejection = cart.buy("payment_declined", method=method)
         cart.checkout(rejection["id"], VISA)
         cart.holds("open", ("a", sku, 2, False))

@@ -161,7 +161,11 @@ impl Planner<'_> {
                 == (&edge.from, &edge.to, &edge.operator, edge.mechanism)
         };
         match of_this_flow.into_iter().find(is_same) {
-            Some(same) => same.lines.extend(edge.lines),
+            Some(same) => {
+                same.lines.extend(edge.lines);
+                // An arm that several outcomes share is met once for each.
+                same.lines.dedup();
+            }
             None => self.plan.edges.push(edge),
         }
     }

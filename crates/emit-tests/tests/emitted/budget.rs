@@ -107,6 +107,17 @@ fn a_rule_stops_at_the_same_size_in_both_forms() {
     assert_eq!(emitted(10_000), None);
 }
 
+/// The answer is kept for ever, and a client can have one more for each small request.
+#[test]
+fn a_rejected_checkout_has_a_small_answer_however_large_its_cart() {
+    let mut twins = twins!(quillmart);
+    for line in 0..1024 {
+        twins.post("/carts/c/lines", json!({ "id": format!("{line}"), "sku": format!("{line:064}"), "qty": 1 }));
+    }
+    let answer = twins.post("/carts/c/checkouts", json!({ "id": "a", "payment_method": "p" })).body;
+    assert!(answer["reason"] == "out_of_stock" && answer.to_string().len() < 200, "{answer}");
+}
+
 /// Each of a key's three replicas takes facts up to the limit, so racing writers can leave three times as many.
 #[test]
 fn the_largest_cart_is_bought_with_room_to_spare() {

@@ -33,6 +33,9 @@ use ledger::{Intent, Ledger};
 /// A payment with this method gets errors until it is unstuck.
 pub const STUCK_METHOD: &str = "pm_card_stuck";
 const DECLINED_METHOD: &str = "pm_card_chargeDeclined";
+/// Payments with these methods get a 200, but are not charged. Each has the status that says why.
+const UNFINISHED_METHODS: [(&str, &str); 2] =
+    [("pm_card_authenticationRequired", "requires_action"), ("pm_card_unusable", "requires_payment_method")];
 
 #[derive(clap::Parser)]
 #[group(skip)]
@@ -192,10 +195,14 @@ impl State {
         let behaviour = *self.behaviour.read().expect("no panics");
         let stuck = &*intent.method == STUCK_METHOD
             && !self.unstuck.read().expect("no panics").iter().any(|tag| intent.has_tag(tag));
+        let unfinished = UNFINISHED_METHODS.iter().find(|it| it.0 == &*intent.method).map(|(_, status)| status);
         let luck: f64 = rand::random();
         let decision = if stuck || luck < behaviour.error_before {
             Decision::Undecided
-        } else if &*intent.method == DECLINED_METHOD || rand::random::<f64>() < behaviour.declined {
+        } else if &*intent.method == DECLINED_METHOD
+            || unfinished.is_some()
+            || rand::random::<f64>() < behaviour.declined
+        {
             Decision::Declined
         } else {
             Decision::Charged(rand::random())
@@ -212,7 +219,10 @@ impl State {
             Decision::Undecided => error(500, "api_error"),
             _ if luck < behaviour.error_before + behaviour.error_after => error(500, "api_error"),
             _ if luck >= 1.0 - behaviour.lost => Err(io::Error::other("the reply is lost")),
-            Decision::Declined => error(402, "card_error"),
+            Decision::Declined => match unfinished {
+                Some(status) => reply(200, &json!({ "id": "pi_unfinished", "status": status, "amount": amount })),
+                None => error(402, "card_error"),
+            },
             Decision::Charged(id) => {
                 reply(200, &json!({ "id": Decision::charge_id(id), "status": "succeeded", "amount": amount }))
             }
