@@ -79,12 +79,33 @@ fn openapi_tells_a_lower_bound_from_a_final_answer() {
     assert_eq!(bounds, [true, false]);
 }
 
+/// Has 24,000 alphabets in one route, each of which takes work to make.
+fn widest() -> String {
+    let variants: String = (0..200).map(|index| format!("v{index}(Text(1..9, \" -~\")),")).collect();
+    let params: String = (0..120).map(|index| format!("p{index}: Wide,")).collect();
+    format!("enum Wide {{ {variants} }} request wide({params}) = POST \"/\" wide |> reply 1")
+}
+
+/// Has the deepest type that is allowed, and each of its levels is several to rustc.
+fn deepest() -> String {
+    let deep = "Map<Int, ".repeat(31) + "Text" + &">".repeat(31);
+    format!(
+        r#"role Desk by key: Text, replicas 3
+state kept at Desk: Ordered<{deep}> = []
+request deep(key: Text, value: {deep}) = POST "/"
+deep |> once key at Desk[key] ordered "first"
+  |> fold kept[key] from before to after = if value > before then value else before ordered "in turn"
+  |> reply after"#
+    )
+}
+
 /// `BECALM_PROGRAMS=5000` tries more.
 #[test]
 fn awkward_and_random_programs_compile_without_a_warning() {
     let count = std::env::var("BECALM_PROGRAMS").map_or(25, |count| count.parse().unwrap());
     let awkward = [include_str!("emitted/awkward.calm"), "", "request ping() = GET \"/\"\nping |> reply {}"];
-    let programs = awkward.map(str::to_owned).into_iter().chain((0..count).map(becalm_generate::generate));
+    let programs = awkward.map(str::to_owned).into_iter().chain([widest(), deepest()]);
+    let programs = programs.chain((0..count).map(becalm_generate::generate));
     let (mut files, mut main) = (Vec::new(), "#![deny(warnings)]\nfn main() {}\n".to_owned());
     for (index, text) in programs.enumerate() {
         files.push((format!("src/program{index}.rs"), with_source("awkward", &text, becalm_emit::library)));
@@ -97,4 +118,20 @@ fn awkward_and_random_programs_compile_without_a_warning() {
     let (cache, out) = (Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache"), tempdir().unwrap());
     let binaries = becalm_launch::Cache::at(&cache).unwrap().build(&package, out.path()).unwrap();
     assert!(Command::new(&binaries[0]).status().unwrap().success());
+}
+
+#[test]
+fn each_role_is_built_under_the_name_that_its_nodes_look_for() {
+    let dir = tempdir().unwrap();
+    let roles = ["FrontDesk", "Shared", "Back_Office"].map(|role| format!("role {role} by key: Text, replicas 3\n"));
+    std::fs::write(dir.path().join("names.calm"), roles.concat()).unwrap();
+    std::fs::write(dir.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
+    for words in ["build . --dir .", "cluster . --machines machines"] {
+        let mut becalm = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        becalm.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache")).current_dir(&dir);
+        assert!(becalm.args(words.split(' ')).status().unwrap().success(), "becalm {words}");
+    }
+    for node in becalm_cluster::Cluster::load(&dir.path().join("cluster.toml")).unwrap().nodes {
+        assert!(dir.path().join("bin").join(node.binary()).exists(), "nothing was built for {}", node.name);
+    }
 }

@@ -198,7 +198,7 @@ impl Node {
 
     /// The name of the binary that it runs.
     pub fn binary(&self) -> String {
-        if self.is_hub() { GATEWAY.into() } else { self.role.to_lowercase() }
+        binary_name(if self.is_hub() { GATEWAY } else { &self.role })
     }
 
     pub fn has_role(&self, role: &str) -> bool {
@@ -210,4 +210,9 @@ impl Node {
 /// has an authority of its own, so the node's name is enough.
 pub fn certificate_name(node: &str) -> String {
     format!("{node}.becalm.internal")
+}
+
+/// What the binary of a role, or of the gateway, is called by whatever builds, packs or starts it.
+pub fn binary_name(role: &str) -> String {
+    role.to_lowercase()
 }

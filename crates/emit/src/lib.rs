@@ -46,8 +46,8 @@ pub struct Source<'a> {
 pub struct Package {
     /// Each file's path and text. The library, `src/lib.rs`, must be called `shared`.
     pub files: Vec<(String, String)>,
-    /// For each role and then the gateway: the stem of its binary's file in `src/bin`.
-    pub binaries: Vec<String>,
+    /// For each role and then the gateway: the path of the file with its `main`.
+    pub mains: Vec<String>,
 }
 
 /// One binary for each role and one for the gateway. The roles of the `earlier` versions, which must have the same
@@ -60,18 +60,15 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
     for (name, &source) in names.iter().zip(earlier) {
         files.push((format!("src/{name}.rs"), Emitter::for_cluster(source).library()));
     }
-    for Module { name, role, items } in &parts {
+    let mains: Vec<_> = parts.iter().map(|part| format!("src/bin/{}.rs", part.name)).collect();
+    for (Module { role, items, .. }, path) in parts.iter().zip(&mains) {
         let openapi = if role.is_none() { quote!(Some(include_str!("../openapi.json"))) } else { quote!(None) };
         let (header, gap) = (emitter.header(*role), emitter.printer.gap());
         let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi) });
-        files.push((
-            format!("src/bin/{name}.rs"),
-            emitter.printer.file(quote!(#header use shared::*; #items #gap #main)),
-        ));
+        files.push((path.clone(), emitter.printer.file(quote!(#header use shared::*; #items #gap #main))));
     }
     files.push(("src/openapi.json".to_owned(), format!("{:#}\n", openapi(source))));
-    let binaries = parts.into_iter().map(|part| part.name).collect();
-    Package { files, binaries }
+    Package { files, mains }
 }
 
 /// The whole program as the contents of one module, for running all of its roles in one process.

@@ -92,8 +92,7 @@ pub struct Globals {
 
 impl Globals {
     pub fn new(program: &Program, names: &mut Namespace) -> Globals {
-        // Cargo keeps the last four for its own folders.
-        let modules = ["gateway", "shared", "becalm_node", "build", "deps", "examples", "incremental"];
+        let modules = ["gateway", "shared", "becalm_node"];
         let mut modules = Namespace(modules.map(String::from).into());
         let answers = program.services.iter().map(|service| format!("{} answer", service.name));
         Globals {

@@ -19,8 +19,8 @@ pub struct Types<'a> {
     enums: Vec<Named>,
     /// By erased type.
     records: BTreeMap<Type, Named>,
-    /// The author's named types that have been needed as shapes.
-    shapes: BTreeMap<usize, (Ident, TokenStream)>,
+    /// The shapes that are declared as constants.
+    shapes: BTreeMap<Type, (Ident, TokenStream)>,
 }
 
 /// A struct and its fields, or an enum and its variants.
@@ -100,14 +100,23 @@ impl<'a> Types<'a> {
         quote!(#name::#variant)
     }
 
+    /// A shape that is large, or takes work to make, is a constant of its own. Spelled out at each use, it could take
+    /// the table of routes past rustc's limit on the evaluation of one constant.
     pub fn shape(&mut self, ty: &Type) -> TokenStream {
-        let alias = self.program.aliases.iter().position(|(_, alias)| alias == ty && *ty != ty.erased());
-        let Some(alias) = alias else { return self.spelled_shape(ty) };
-        if !self.shapes.contains_key(&alias) {
+        if !self.shapes.contains_key(ty) {
+            let alias = self.program.aliases.iter().find(|(_, alias)| alias == ty && *ty != ty.erased());
+            let name = match (alias, ty) {
+                (Some((name, _)), _) => name.clone(),
+                (None, Type::Record(_) | Type::Enum(_)) => format!("{} shape", self.named(ty).name),
+                (None, Type::Text(Some(TextRule { length: (min, max), alphabet: Some(_) }))) => {
+                    format!("text {min} to {max}")
+                }
+                _ => return self.spelled_shape(ty),
+            };
             let shape = self.spelled_shape(ty);
-            self.shapes.insert(alias, (self.names.claim(&self.program.aliases[alias].0, Case::Shouty), shape));
+            self.shapes.insert(ty.clone(), (self.names.claim(&name, Case::Shouty), shape));
         }
-        let name = &self.shapes[&alias].0;
+        let name = &self.shapes[ty].0;
         quote!(#name)
     }
 

@@ -26,8 +26,9 @@ pub use up::{Options, up};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role and then the gateway's.
 pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {
-    let becalm_emit::Package { files, binaries } = becalm_emit::package(source, earlier);
-    let binaries = binaries.iter().map(|name| (name.clone(), format!("src/bin/{name}.rs"))).collect();
+    let becalm_emit::Package { files, mains } = becalm_emit::package(source, earlier);
+    let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
+    let binaries = roles.map(becalm_cluster::binary_name).zip(mains).collect();
     let package = Package { name: source.name, uses: &["data", "node", "server"], files, binaries, optimised: true };
     let cache = Cache::open()?;
     cache.write(&package, &dir.join("rust"))?;

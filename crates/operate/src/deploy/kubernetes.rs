@@ -44,7 +44,8 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
             manifests += &fill(include_str!("group.yaml"), &[("group", &group)]);
         }
     }
-    let binaries: Vec<_> = roles.iter().map(|(role, _)| role.to_lowercase()).chain([GATEWAY.into()]).collect();
+    let binaries: Vec<_> =
+        roles.iter().map(|(role, _)| *role).chain([GATEWAY]).map(becalm_cluster::binary_name).collect();
     Ok(vec![
         ("manifests.yaml".into(), manifests),
         ("Containerfile".into(), fill(include_str!("Containerfile"), &[("binaries", &binaries.join(" "))])),
