@@ -32,8 +32,14 @@ just within that took 180 ms. Incremental rules would be the real cure.
 In the standard mix that is about 250 instructions a request. A request takes some 28 µs of CPU in all, so this should be under 0.5%,
 though that was not timed. The worst of nine costly programs, at ten sizes each, ran for 5 ms on a busy machine.
 
+On real processes both requests above now get 422, and no election follows. What the runtime then does with the largest step that is
+allowed is not as quick: with a 10 MB answer of escaped text, a fold to 2 MiB, or a take from 14,000 keys, other requests to the shard
+waited 300 to 400 ms, on a machine with five times as much work as cores. Lower limits would have left a full cart little margin.
+
 A cart of 1,024 lines with the longest ids spends 1.4 MB of its 8.4 at the worst step of a checkout. Racing writers could leave three
 times as many lines, which still check out. The view of a sealed cart shows its lines twice, so it would fault from about 2,950.
 
-**Tests.** `crates/emit-tests` compares what the two forms have spent at every step, to the byte. Writing the costs down showed one
+**Tests.** `crates/emit-tests` compares what the two forms have spent at every step, to the byte. With both
+budgets lowered to 1,500 bytes, so that half of all answers were faults, 60 random programs passed 20 seeds each in the simulator.
+Writing the costs down showed one
 old difference between them: emitted code skipped the later keys of a `close`'s path when an earlier one was absent, and so missed a fault.
