@@ -37,6 +37,23 @@ enum State {
     Lingering,
 }
 
+/// What a client is doing with its connection.
+#[derive(Clone, Copy)]
+pub enum Activity {
+    /// It has not yet begun a request.
+    Silent,
+    /// It is part of the way through sending a request, taking a response, or hanging up.
+    Transferring,
+    /// It has been answered, and keeps the connection for another request.
+    KeepingAlive,
+    /// The next move is the server's.
+    Waiting,
+}
+
+impl Activity {
+    pub const COUNT: usize = Activity::Waiting as usize + 1;
+}
+
 pub struct Connection {
     pub socket: Socket,
     pub caller: Caller,
@@ -46,6 +63,9 @@ pub struct Connection {
     pub surplus: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
+    /// Since when `held` has been above zero.
+    held_since: Time,
+    answered: bool,
     state: State,
     since: Time,
     parser: Parser,
@@ -55,8 +75,19 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(now: Time, socket: Socket, caller: Caller) -> Connection {
-        let (parser, input, surplus) = (Parser::default(), Vec::new(), caller.late);
-        Connection { socket, caller, listed: false, surplus, held: 0, state: State::Idle, since: now, parser, input }
+        Connection {
+            socket,
+            caller,
+            listed: false,
+            surplus: caller.late,
+            held: 0,
+            held_since: now,
+            answered: false,
+            state: State::Idle,
+            since: now,
+            parser: Parser::default(),
+            input: Vec::new(),
+        }
     }
 
     /// An error means that the connection is over.
@@ -71,6 +102,7 @@ impl Connection {
 
     pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: &Response) -> io::Result<()> {
         let State::Handling(manner) = self.state else { return Ok(()) };
+        self.answered = true;
         output.clear();
         response.write(manner, output);
         self.socket.write(output)?;
@@ -88,6 +120,19 @@ impl Connection {
             State::Receiving | State::Lingering => self.socket.is_readable(),
             State::Handling(_) | State::Sending(_) => false,
         }
+    }
+
+    pub fn activity(&self) -> Activity {
+        match self.state {
+            State::Idle if self.answered => Activity::KeepingAlive,
+            State::Idle => Activity::Silent,
+            State::Receiving | State::Sending(_) | State::Lingering => Activity::Transferring,
+            State::Handling(_) => Activity::Waiting,
+        }
+    }
+
+    pub fn holding_since(&self) -> Option<Time> {
+        (self.held > 0).then_some(self.held_since)
     }
 
     /// Since when its client has been silent, if it may be closed to make room for another.
@@ -110,7 +155,8 @@ impl Connection {
     }
 
     /// The memory that this connection's buffers take.
-    pub fn measure(&mut self) -> usize {
+    pub fn measure(&mut self, now: Time) -> usize {
+        self.held_since = self.holding_since().unwrap_or(now);
         self.held = self.input.capacity() + self.parser.held() + self.socket.held();
         self.held
     }

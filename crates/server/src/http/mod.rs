@@ -4,6 +4,7 @@
 //! listens fills its own buffers and not ours.
 
 mod connection;
+mod eviction;
 pub(crate) mod parse;
 mod queue;
 mod response;
@@ -13,7 +14,7 @@ mod tests;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 
-use becalm_node::{MILLISECOND, Request, RequestId, SECOND, Time};
+use becalm_node::{Request, RequestId, SECOND, Time};
 use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpListener;
@@ -21,20 +22,19 @@ use slab::Slab;
 
 use crate::net::{self, LISTENER, Socket, Source};
 use connection::{Buffers, Connection};
+use eviction::Eviction;
 use queue::Queue;
 pub use response::Response;
 
 /// A flood of new connections must leave time for serving.
 const ACCEPTS_PER_TURN: usize = 128;
-/// Finding the idle connections takes a look at all of them.
-const SEARCH_EVERY: Time = 10 * MILLISECOND;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
-    /// An eighth is kept for turning clients away. When the rest are taken, a new connection displaces the one that has
-    /// been idle longest, or if none is idle, is told that the server is overloaded.
+    /// An eighth is kept for turning clients away. When the rest are taken, a new connection displaces an idle one,
+    /// or if none is idle, is told that the server is overloaded.
     pub connections: usize,
-    /// For all unfinished requests and unsent responses. A connection that goes beyond it is closed.
+    /// For all unfinished requests and unsent responses. Beyond it, those that hog the most are closed.
     pub buffered_bytes: usize,
 }
 
@@ -61,9 +61,7 @@ pub struct Server {
     accepted: u32,
     /// The connections that may have something to do.
     ready: Vec<usize>,
-    /// Connections that were idle at the last search, and since when; the longest idle last.
-    idle: Vec<(Time, usize)>,
-    next_search: Time,
+    eviction: Eviction,
     queue: Queue,
     buffered_bytes: usize,
     buffers: Buffers,
@@ -80,8 +78,7 @@ impl Server {
             connections: Slab::new(),
             accepted: 0,
             ready: Vec::new(),
-            idle: Vec::new(),
-            next_search: 0,
+            eviction: Eviction::default(),
             queue: Queue::default(),
             buffered_bytes: 0,
             buffers: Buffers::new(),
@@ -102,7 +99,7 @@ impl Server {
 
     /// When [`Server::receive`] has work even if no socket stirs.
     pub fn next_turn(&self) -> Time {
-        let accept = if self.may_accept { self.next_search.max(1) } else { Time::MAX };
+        let accept = if self.may_accept { self.eviction.next_slot_search.max(1) } else { Time::MAX };
         if self.ready.is_empty() { self.next_sweep.min(accept).min(self.queue.next_turn()) } else { 0 }
     }
 
@@ -130,7 +127,7 @@ impl Server {
                 (connection.listed, connection.caller.late) = (false, late || connection.surplus);
                 connection.caller.waited = now - since;
                 let outcome = connection.advance(now, &mut self.buffers, &mut counting);
-                self.review(slot, outcome);
+                self.review(now, slot, outcome);
             }
         }
         self.queue.admitted(now, admitted);
@@ -148,19 +145,19 @@ impl Server {
                 self.queue.answered(admitted);
             }
             let outcome = connection.respond(now, &mut self.buffers.output, response);
-            self.review(slot, outcome);
+            self.review(now, slot, outcome);
         }
     }
 
     fn accept(&mut self, now: Time, registry: &Registry) {
         let most = self.limits.connections;
         for _ in 0..ACCEPTS_PER_TURN {
-            if !self.may_accept || self.connections.len() >= most && !self.close_idlest(now) {
+            if !self.may_accept || self.connections.len() >= most && !self.close_an_idler(now) {
                 break;
             }
             match self.listener.accept() {
                 Ok((stream, address)) => {
-                    let late = self.connections.len() >= most - most / 8 && !self.close_idlest(now);
+                    let late = self.connections.len() >= most - most / 8 && !self.close_an_idler(now);
                     let slot = self.connections.vacant_key();
                     self.accepted = self.accepted.wrapping_add(1);
                     let caller =
@@ -177,37 +174,36 @@ impl Server {
     }
 
     /// Whether there was an idle connection to close.
-    fn close_idlest(&mut self, now: Time) -> bool {
-        loop {
-            if self.idle.is_empty() && now >= self.next_search {
-                self.idle.extend(self.connections.iter().filter_map(|(slot, it)| Some((it.idle_since(now)?, slot))));
-                self.idle.sort_unstable_by(|a, b| b.cmp(a));
-                self.next_search = now + SEARCH_EVERY;
-            }
-            let Some((since, slot)) = self.idle.pop() else { return false };
-            if self.connections.get(slot).is_some_and(|connection| connection.idle_since(now) == Some(since)) {
-                self.buffered_bytes -= self.connections.remove(slot).held;
-                return true;
-            }
-        }
+    fn close_an_idler(&mut self, now: Time) -> bool {
+        self.eviction.idler(now, &self.connections).map(|slot| self.close(slot)).is_some()
+    }
+
+    fn close(&mut self, slot: usize) {
+        self.buffered_bytes -= self.connections.remove(slot).held;
     }
 
     /// After a connection has done something: closes it, or accounts for what it holds and sees to its next turn.
-    fn review(&mut self, slot: usize, outcome: io::Result<()>) {
+    fn review(&mut self, now: Time, slot: usize, outcome: io::Result<()>) {
         let connection = &mut self.connections[slot];
-        let (before, held) = (connection.held, connection.measure());
+        let (before, held) = (connection.held, connection.measure(now));
         self.buffered_bytes = self.buffered_bytes - before + held;
-        if outcome.is_err() || (held > before && self.buffered_bytes > self.limits.buffered_bytes) {
-            self.buffered_bytes -= held;
-            self.connections.remove(slot);
+        // Closing all the others would not make room for one that is over the limit by itself.
+        if outcome.is_err() || held > self.limits.buffered_bytes {
+            self.close(slot);
         } else if connection.has_work() && !std::mem::replace(&mut connection.listed, true) {
             self.ready.push(slot);
+        }
+        while self.buffered_bytes > self.limits.buffered_bytes
+            && let Some(hoarder) = self.eviction.hoarder(now, &self.connections)
+        {
+            self.close(hoarder);
         }
     }
 
     fn sweep(&mut self, now: Time) {
         self.connections.retain(|_, connection| !connection.is_overdue(now));
         self.buffered_bytes = self.connections.iter().map(|(_, connection)| connection.held).sum();
+        self.eviction.forget();
         self.may_accept = true;
         self.next_sweep = now + SECOND;
     }

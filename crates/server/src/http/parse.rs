@@ -114,6 +114,8 @@ fn take_head<'a>(input: &mut &'a [u8]) -> Result<Option<Head<'a>>, Malformed> {
     let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
     let mut head = httparse::Request::new(&mut []);
     match head.parse_with_uninit_headers(&input[..input.len().min(MAX_HEAD)], &mut headers) {
+        // `httparse` ends a line at a bare LF, where a proxy may see the middle of one.
+        Ok(Status::Complete(length)) if has_bare_line_feed(&input[..length]) => return Err(bare_line_feed()),
         Ok(Status::Complete(length)) => *input = &input[length..],
         Ok(Status::Partial) if input.len() < MAX_HEAD => return Ok(None),
         Ok(Status::Partial) | Err(httparse::Error::TooManyHeaders) => {
@@ -124,9 +126,19 @@ fn take_head<'a>(input: &mut &'a [u8]) -> Result<Option<Head<'a>>, Malformed> {
     interpret(&head).map(Some)
 }
 
+/// Without an early exit, so that the compiler can look at many bytes at once.
+fn has_bare_line_feed(head: &[u8]) -> bool {
+    let pairs = head.iter().zip(&head[1..]);
+    pairs.fold(head[0] == b'\n', |found, (&before, &byte)| found | (byte == b'\n') & (before != b'\r'))
+}
+
+fn bare_line_feed() -> Malformed {
+    invalid("Lines must end with CR LF.")
+}
+
 fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed> {
     let (method, old) = (head.method.unwrap_or_default(), head.version == Some(0));
-    let (mut authorization, mut framing) = (None, None);
+    let (mut authorization, mut host, mut framing) = (None, None, None);
     let (mut close, mut keep_alive, mut awaits_leave) = (false, false, false);
     for &httparse::Header { name, value } in head.headers.iter() {
         let is = |known: &str| name.eq_ignore_ascii_case(known);
@@ -140,7 +152,9 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
                 return Err(invalid("Send either Content-Length or Transfer-Encoding: chunked."));
             }
         } else if is("authorization") {
-            authorization = Some(value);
+            only_once(&mut authorization, value)?;
+        } else if is("host") {
+            only_once(&mut host, value)?;
         } else if is("connection") {
             let has = |word: &[u8]| value.split(|&b| b == b',').any(|it| it.trim_ascii().eq_ignore_ascii_case(word));
             close |= has(b"close");
@@ -150,19 +164,26 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
         }
     }
     Ok(Head {
-        request: Request { method, target: origin_form(head.path.unwrap_or_default()), authorization, body: None },
+        request: Request { method, target: origin_form(head.path.unwrap_or_default())?, authorization, body: None },
         manner: Manner { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
         next: framing.unwrap_or(Next::Bytes(0)),
         awaits_leave,
     })
 }
 
+/// A proxy might heed the first of two, and we the last.
+fn only_once<'a>(header: &mut Option<&'a [u8]>, value: &'a [u8]) -> Result<(), Malformed> {
+    header.replace(value).map_or(Ok(()), |_| Err(invalid("Host and Authorization may each be given only once.")))
+}
+
 /// Drops the scheme and host that a client puts first when it takes us for a proxy.
-fn origin_form(target: &str) -> &str {
-    match target.strip_prefix("http://") {
-        Some(rest) => rest.find('/').map_or("/", |path| &rest[path..]),
+fn origin_form(target: &str) -> Result<&str, Malformed> {
+    let path = match target.strip_prefix("http://") {
+        Some(rest) => rest.find(['/', '?', '#']).map_or("/", |end| &rest[end..]),
         None => target,
-    }
+    };
+    let ambiguous = path.starts_with('?') || path.contains('#');
+    if ambiguous { Err(invalid("The target must be a path, and have no fragment.")) } else { Ok(path) }
 }
 
 /// Digits alone: no sign and no spaces.
@@ -214,13 +235,29 @@ impl Partial {
 
 fn after_line(next: Next, line: &[u8]) -> Option<Next> {
     match next {
+        Next::ChunkSize if !is_plain(line) => None,
         Next::ChunkSize => match number(line.split(|&b| b == b';').next()?, 16)? {
             0 => Some(Next::Trailer),
             size => Some(Next::Chunk(size)),
         },
         Next::ChunkEnd => line.is_empty().then_some(Next::ChunkSize),
-        _ => Some(if line.is_empty() { Next::Bytes(0) } else { Next::Trailer }),
+        _ if line.is_empty() => Some(Next::Bytes(0)),
+        _ => is_field(line).then_some(Next::Trailer),
     }
+}
+
+/// Whether a chunk's extensions end with their line for everyone: some proxies read on until a quotation is closed.
+fn is_plain(line: &[u8]) -> bool {
+    let quotes = line.iter().filter(|&&b| b == b'"').count();
+    quotes % 2 == 0 && !line.iter().any(|&b| b == b'\\' || b.is_ascii_control() && b != b'\t')
+}
+
+/// A proxy that expects no trailer would take one that is not a header for the next request.
+fn is_field(line: &[u8]) -> bool {
+    matches!(
+        httparse::parse_headers(&[line, b"\r\n\r\n"].concat(), &mut [httparse::EMPTY_HEADER]),
+        Ok(Status::Complete(_))
+    )
 }
 
 fn take_line<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
@@ -233,5 +270,5 @@ fn take_line<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
     };
     let line = input[..end].strip_suffix(b"\r").filter(|line| !line.contains(&b'\r'));
     *input = &input[end + 1..];
-    line.map(Some).ok_or_else(|| invalid("Lines must end with CR LF."))
+    line.map(Some).ok_or_else(bare_line_feed)
 }

@@ -4,9 +4,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use becalm_node::MAX_BODY;
+use becalm_node::{MAX_BODY, MILLISECOND};
 use mio::{Events, Poll};
 
+use super::eviction::SEARCH_EVERY;
 use super::parse::{Parsed, Parser};
 use super::*;
 
@@ -234,4 +235,79 @@ fn unfinished_requests_cannot_fill_memory() {
     assert_eq!(rig.server.buffered_bytes, 10_000);
     let honest = rig.client("GET /honest HTTP/1.1\r\n\r\n");
     assert!(rig.read(&honest, "GET /honest ").starts_with("HTTP/1.1 200"));
+}
+
+#[test]
+fn what_a_proxy_might_read_differently_is_refused() {
+    for wire in [
+        "GET /a HTTP/1.1\nHost: x\r\n\r\n",
+        "GET /a HTTP/1.1\r\nA: b\nContent-Length: 1\r\n\r\nx",
+        "GET /a HTTP/1.1\r\nHost: x\r\n\n",
+        "\nGET /a HTTP/1.1\r\n\r\n",
+        "GET /a HTTP/1.1\r\nA: b\rContent-Length: 1\r\n\r\nx",
+        "GET /a HTTP/1.1\r\nHost: x\r\nHost: y\r\n\r\n",
+        "GET /a HTTP/1.1\r\nAuthorization: Bearer x\r\nAuthorization: Bearer y\r\n\r\n",
+        "GET /a#/../b HTTP/1.1\r\n\r\n",
+        "GET http://host?/b HTTP/1.1\r\n\r\n",
+    ] {
+        check(wire, &["400"]);
+    }
+    for body in
+        ["1;x=\"\r\na\r\n0\r\n\r\n", "1;\0\r\na\r\n0\r\n\r\n", "0\r\nGET /a:b HTTP/1.1\r\n\r\n", "0\r\n \r\n\r\n"]
+    {
+        check(&post(CHUNKED, body), &["400"]);
+    }
+}
+
+fn begin_body(length: usize, sent: usize) -> String {
+    format!("PUT /a HTTP/1.1\r\nContent-Length: {length}\r\n\r\n{}", "x".repeat(sent))
+}
+
+/// Whether the hogs' buffers are larger than the honest client's, or smaller.
+#[test]
+fn clients_that_stall_lose_their_buffers_to_one_that_does_not() {
+    for (hogs, hog_bytes, honest_bytes) in [(10, 995, 10), (100, 95, 5000)] {
+        let mut rig = Rig::new(1000, 10_000);
+        let _hogs: Vec<_> = (0..hogs).map(|_| rig.client(&begin_body(60_000, hog_bytes))).collect();
+        rig.run_until(|rig| rig.server.buffered_bytes == 10_000);
+        rig.now += SECOND;
+        let expecting = begin_body(honest_bytes + 1, honest_bytes).replacen("\r\n", "\r\nExpect: 100-continue\r\n", 1);
+        let mut honest = rig.client(&expecting);
+        assert!(rig.read(&honest, "\r\n\r\n").starts_with("HTTP/1.1 100"));
+        assert!(rig.server.buffered_bytes <= 10_000);
+        honest.write_all(b"!").unwrap();
+        assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
+    }
+}
+
+#[test]
+fn a_response_that_can_never_fit_costs_nobody_else_a_connection() {
+    let mut rig = Rig::new(8, 10_000);
+    let (mut honest, _deaf) = (rig.client(&begin_body(2, 1)), rig.client("GET /later HTTP/1.1\r\n\r\n"));
+    rig.run_until(|rig| rig.server.buffered_bytes > 0 && !rig.later.is_empty());
+    rig.now += 9 * SECOND;
+    rig.server.respond(rig.now, rig.later[0], &Response::json(200, vec![b' '; 64 << 20]));
+    assert_eq!(rig.server.connections.len(), 1);
+    honest.write_all(b"!").unwrap();
+    assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
+}
+
+/// The honest clients are the oldest, so age alone would choose them.
+#[test]
+fn a_flood_of_connections_displaces_only_its_own_kind() {
+    for flood in ["", "GET /never-fini"] {
+        let mut rig = Rig::new(32, 1 << 20);
+        let mut pool = [(); 4].map(|()| rig.client("GET /a HTTP/1.1\r\n\r\n"));
+        pool.iter().for_each(|client| drop(rig.read(client, "GET /a ")));
+        let mut hogs = Vec::new();
+        for accepted in 5..100 {
+            rig.now += 50 * MILLISECOND;
+            hogs.push(rig.client(flood));
+            rig.run_until(|rig| rig.server.accepted == accepted);
+        }
+        for client in &mut pool {
+            client.write_all(b"GET /b HTTP/1.1\r\n\r\n").unwrap();
+            assert!(rig.read(client, "GET /b ").starts_with("HTTP/1.1 200"));
+        }
+    }
 }
