@@ -74,11 +74,12 @@ class Cluster:
 
     def launch(self, program, port, provider_url, options):
         command = [self.becalm, "up", program, "--dir", self.folder, "--listen", f"127.0.0.1:{port}",
-                   "--set", f"admin_token={ADMIN_TOKEN}", "--set", f"payments_url={provider_url}",
-                   "--set", f"payments_key={KEY}", *options]
+                   "--set-env", "admin_token=ADMIN_TOKEN", "--set", f"payments_url={provider_url}",
+                   "--set-env", "payments_key=PAYMENTS_KEY", *options]
+        environment = {**os.environ, "ADMIN_TOKEN": ADMIN_TOKEN, "PAYMENTS_KEY": KEY}
         log = self.folder.with_name("up.log")
         with open(log, "w") as out:
-            self.up = subprocess.Popen(command, stdout=out, stderr=out, start_new_session=True)
+            self.up = subprocess.Popen(command, env=environment, stdout=out, stderr=out, start_new_session=True)
         while " is up at " not in log.read_text():
             if self.up.poll() is not None:
                 raise SystemExit(f"the cluster did not start:\n{log.read_text()[-2000:]}")

@@ -10,6 +10,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR") or ROOT / "target").resolve()
 ADMIN_TOKEN, PAYMENTS_KEY = "bench-admin", "bench-payments"
+# The options of `becalm up` that name the secrets, and the environment in which it finds them.
+SECRET_OPTIONS = ["--set-env=admin_token=ADMIN_TOKEN", "--set-env=payments_key=PAYMENTS_KEY"]
+SECRETS = {"ADMIN_TOKEN": ADMIN_TOKEN, "PAYMENTS_KEY": PAYMENTS_KEY}
 
 
 def free_port(count=1):
@@ -28,11 +31,10 @@ class Becalm:
 
     def __init__(self, folder, provider_url, args):
         self.address, self.cluster = f"127.0.0.1:{free_port()}", folder / "cluster.json"
-        settings = {"admin_token": ADMIN_TOKEN, "payments_url": provider_url, "payments_key": PAYMENTS_KEY}
         self.command = [TARGET / "release" / "becalm", "up", ROOT / "examples" / "quillmart", "--dir", folder]
-        self.command += ["--listen", self.address, *(f"--set={name}={value}" for name, value in settings.items())]
+        self.command += ["--listen", self.address, f"--set=payments_url={provider_url}", *SECRET_OPTIONS]
         self.command += args.up
-        self.environment = {}
+        self.environment = SECRETS
         self.target = ["--cluster", self.cluster]
 
     def roles(self, _up):

@@ -1,6 +1,7 @@
 """One Quillmart on Becalm that stays up through several runs, for the benchmarks that look inside its nodes."""
 
 import argparse
+import hmac
 import json
 import os
 import select
@@ -9,12 +10,13 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 import urllib.request
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from compare import commit
-from services import ADMIN_TOKEN, PAYMENTS_KEY, ROOT, TARGET, free_port, stat
+from services import ADMIN_TOKEN, PAYMENTS_KEY, ROOT, SECRET_OPTIONS, SECRETS, TARGET, free_port, stat
 from trial import LOAD, VERDICTS, running, wait_until_healthy
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -78,10 +80,12 @@ class Shop:
         command = [LOAD, "provider", "--listen", self.provider, "--key", PAYMENTS_KEY, *provider]
         wait_until_healthy(self.provider, self.stack.enter_context(running(command, self.load_cores)))
         address = f"127.0.0.1:{free_port()}"
-        settings = {"admin_token": ADMIN_TOKEN, "payments_url": f"http://{self.provider}", "payments_key": PAYMENTS_KEY}
         command = [*up, "--dir", self.folder, "--listen", address]
-        command += [f"--set={name}={value}" for name, value in settings.items()]
-        wait_until_healthy(address, self.stack.enter_context(running(command, self.cores)))
+        # Some benchmarks run earlier commits, which took secrets on the command line and had no key for the admin port.
+        self.signs = b"--set-env" in subprocess.check_output([*up[:2], "--help"])
+        spelled_out = [f"--set={name.lower()}={value}" for name, value in SECRETS.items()]
+        command += [f"--set=payments_url=http://{self.provider}", *(SECRET_OPTIONS if self.signs else spelled_out)]
+        wait_until_healthy(address, self.stack.enter_context(running(command, self.cores, SECRETS)))
         self.url = f"http://{address}"
         self.nodes = {node["name"]: node for node in json.loads(self.target[1].read_text())["nodes"]}
         self.wait_for("ready")
@@ -127,9 +131,21 @@ class Shop:
     def named(self, role):
         return [name for name, node in self.nodes.items() if node["role"] == role]
 
+    def ask(self, name, target):
+        """A request to a node's admin port, signed as docs/operations.md says."""
+        base = self.nodes[name]["admin"]
+        if not self.signs:
+            return DIRECT.open(base + target, timeout=2)
+        key = tomllib.loads((self.folder / "cluster.secrets").read_text())["admin_key"]
+        with DIRECT.open(base + "/challenge", timeout=2) as challenge:
+            parts = [name.encode(), challenge.read(), b"GET", target.encode(), b""]
+        signature = hmac.digest(key.encode(), b"".join(len(it).to_bytes(8, "little") + it for it in parts), "sha256")
+        headers = {"Authorization": f"Bearer {signature.hex()}"}
+        return DIRECT.open(urllib.request.Request(base + target, headers=headers), timeout=2)
+
     def status(self, name):
         """The node's flags, counters and gauges in one map, which is empty if it is down."""
-        with suppress(OSError, ValueError), DIRECT.open(self.nodes[name]["admin"] + "/status", timeout=2) as answer:
+        with suppress(OSError, ValueError), self.ask(name, "/status") as answer:
             status = json.load(answer)
             return {**dict(status.pop("counters") + status.pop("gauges")), **status}
         return {}

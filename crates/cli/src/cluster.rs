@@ -1,10 +1,11 @@
-//! `becalm cluster`: writes a cluster file, and prints where each node is.
+//! `becalm cluster`: writes a cluster file and the cluster's own secrets, and prints where each node is.
 
 use crate::load::load;
-use crate::up::{count, pairs};
+use crate::settings;
+use crate::up::count;
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, SettingValue, Size};
-use becalm_ir::{Program, Type};
+use becalm_cluster::{Cluster, Secrets, SettingValue, Size};
+use becalm_ir::Program;
 use becalm_launch::CLUSTER_FILE;
 use becalm_operate::place::{Ports, parse_machines, place};
 use std::collections::{BTreeMap, HashSet};
@@ -21,15 +22,8 @@ pub struct Args {
     /// The number of nodes of a role, of `gateway` or of `hub` [default: one shard; 2 gateways; hubs from 60 machines]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
-    /// Give a setting its value. Not for secrets
-    #[arg(long = "set", value_name = "NAME=VALUE")]
-    values: Vec<String>,
-    /// Have nodes read a setting from a file. A relative path starts at the cluster file
-    #[arg(long = "set-file", value_name = "NAME=PATH")]
-    files: Vec<String>,
-    /// Have nodes read a setting from their environment
-    #[arg(long = "set-env", value_name = "NAME=VARIABLE")]
-    variables: Vec<String>,
+    #[command(flatten)]
+    settings: settings::Args,
     /// Each node's memory budget, such as 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
@@ -42,7 +36,7 @@ pub struct Args {
     /// Have only this pair of roles use the hubs. May be repeated [default: all do]
     #[arg(long, num_args = 2, value_name = "ROLE")]
     through_hubs: Vec<String>,
-    /// Do without TLS: whoever can reach a peer port can then read and change everything
+    /// Do without TLS: whoever is on the path between two nodes can then read and change everything
     #[arg(long)]
     trust_network: bool,
     /// Each node takes two ports, counting up from this one on each machine
@@ -78,6 +72,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(!args.out.exists(), "{} exists, and a new one would orphan its cluster's data", args.out.display());
     let loaded = load(&args.path)?;
     let list = std::fs::read_to_string(&args.machines);
+    let secrets = args.out.with_extension("secrets");
     let mut cluster = Cluster {
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
@@ -85,38 +80,26 @@ pub fn run(args: Args) -> Result<()> {
         batch_ms: args.batch_ms,
         hub_batch_ms: args.hub_batch_ms,
         through_hubs: args.through_hubs.as_chunks().0.to_vec(),
+        secrets: secrets.file_name().map(PathBuf::from),
         tls: (!args.trust_network).then(|| "certificates".into()),
         trust_network: args.trust_network,
-        settings: settings(&args, &loaded.program)?,
+        settings: all_settings(&args, &loaded.program)?,
         machines: parse_machines(&list.with_context(|| format!("cannot read {}", args.machines.display()))?)?,
         nodes: Vec::new(),
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     place(&mut cluster, &roles, &args.nodes, Ports { first: args.first_port, http: args.http_port })?;
+    Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
     std::fs::write(&args.out, cluster.to_toml()).with_context(|| format!("cannot write {}", args.out.display()))?;
     print_places(&cluster, &roles)
 }
 
-fn settings(args: &Args, program: &Program) -> Result<BTreeMap<String, SettingValue>> {
-    let mut settings = BTreeMap::new();
-    let mut add = |given: &[String], value: fn(String) -> SettingValue| {
-        pairs(given).map(|pairs| settings.extend(pairs.into_iter().map(|(name, it)| (name, value(it)))))
-    };
-    add(&args.values, SettingValue::Text)?;
-    add(&args.files, |file| SettingValue::File { file: file.into() })?;
-    add(&args.variables, |env| SettingValue::Env { env })?;
-    if let Some(name) = settings.keys().find(|name| !program.settings.iter().any(|setting| setting.name == **name)) {
-        bail!("the program has no setting `{name}`");
+fn all_settings(args: &Args, program: &Program) -> Result<BTreeMap<String, SettingValue>> {
+    let sources = args.settings.sources(program)?;
+    if let Some(setting) = program.settings.iter().find(|it| it.default.is_none() && !sources.contains_key(&it.name)) {
+        bail!("`{}` needs --set, --set-file or --set-env", setting.name);
     }
-    for setting in &program.settings {
-        let name = &setting.name;
-        match (settings.get(name), &setting.ty) {
-            (Some(SettingValue::Text(_)), Type::Secret) => bail!("`{name}` is a secret: use --set-file or --set-env"),
-            (None, _) if setting.default.is_none() => bail!("`{name}` needs --set, --set-file or --set-env"),
-            _ => {}
-        }
-    }
-    Ok(settings)
+    Ok(sources)
 }
 
 /// One line a node, for people and for `awk`.

@@ -12,6 +12,7 @@ mod load;
 mod new;
 mod refound;
 mod run;
+mod settings;
 mod settle;
 mod sim;
 mod start;

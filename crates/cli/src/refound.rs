@@ -24,7 +24,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let node = &cluster.nodes[cluster.node_id(&args.node)? as usize];
-    Admin::new(&cluster, TIMEOUT).refound(node)?;
+    Admin::new(&cluster, TIMEOUT)?.refound(node)?;
     println!(
         "{} has founded its shard's group again. `becalm status --wait` shows when the others have joined.",
         node.name

@@ -23,7 +23,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let node = Admin::new(&cluster, TIMEOUT).settle(&args.key, args.status, &args.body)?;
+    let node = Admin::new(&cluster, TIMEOUT)?.settle(&args.key, args.status, &args.body)?;
     println!(
         "{} has taken the answer. If it fails before logging it, `becalm status` shows the call again.",
         node.name

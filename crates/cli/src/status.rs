@@ -37,7 +37,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (cluster, program) = (args.cluster.load()?, program(&args)?);
     let seconds = |count: u32| Duration::from_secs(count.into());
-    let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout)), Instant::now() + seconds(args.wait));
+    let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout))?, Instant::now() + seconds(args.wait));
     let (mut asked, mut answers) = (Instant::now(), admin.ask_all());
     while Instant::now() < deadline && !Report::new(&cluster, &answers, None, None).healthy {
         sleep(BETWEEN_TRIES);

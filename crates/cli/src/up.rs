@@ -1,7 +1,7 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
-use crate::build;
 use crate::load::{Loaded, load};
+use crate::{build, settings};
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -14,9 +14,8 @@ pub struct Args {
     /// Where the first gateway listens [default: the first free port from 127.0.0.1:8080]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     listen: Option<SocketAddr>,
-    /// Give a setting its value
-    #[arg(long = "set", value_name = "NAME=VALUE")]
-    settings: Vec<String>,
+    #[command(flatten)]
+    settings: settings::Args,
     /// The number of nodes of a role, of `gateway` or of `hub` [default: as before, or to suit the cores]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
@@ -26,26 +25,17 @@ pub struct Args {
 }
 
 pub fn run(Args { build, listen, settings, nodes, memory }: Args) -> Result<()> {
-    let settings = pairs(&settings)?;
     let loaded = load(&build.path)?;
+    let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let options = becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, memory };
     let earlier = build.earlier(&loaded)?;
     becalm_launch::up(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &options)
 }
 
-/// Not left to clap, which would quote a malformed secret.
-pub fn pairs(settings: &[String]) -> Result<Vec<(String, String)>> {
-    settings.iter().map(|it| pair(it).context("a setting is given as NAME=VALUE")).collect()
-}
-
-fn pair(text: &str) -> Option<(String, String)> {
-    text.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned()))
-}
-
 pub fn count(text: &str) -> Result<(String, usize)> {
-    let (role, count) = pair(text).context("there is no `=`")?;
-    Ok((role, count.parse()?))
+    let (role, count) = text.split_once('=').context("there is no `=`")?;
+    Ok((role.to_owned(), count.parse()?))
 }
 
 fn address(text: &str) -> Result<SocketAddr> {

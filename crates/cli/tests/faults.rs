@@ -139,7 +139,8 @@ impl Shop {
         command.args(["up", concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/quillmart")]);
         command.arg("--dir").arg(folder.path()).args(["--listen=127.0.0.1:0", "--memory=128MiB"]);
         command.args(["Cart=3", "Checkout=3", "Stock=3", "Gateway=2"].map(|count| format!("--nodes={count}")));
-        command.args(["--set=admin_token=token", "--set=payments_key=key", &format!("--set=payments_url={provider}")]);
+        command.envs([("TOKEN", "token"), ("KEY", "key")]).arg(format!("--set=payments_url={provider}"));
+        command.args(["--set-env=admin_token=TOKEN", "--set-env=payments_key=KEY"]);
         let mut shop = Shop { up: command.spawn().unwrap(), folder };
         let mut output = BufReader::new(shop.up.stdout.as_mut().unwrap()).lines().map_while(Result::ok);
         assert!(output.any(|line| line.starts_with("Ctrl-C")), "`becalm up examples/quillmart` failed");

@@ -8,6 +8,8 @@ pub enum Error {
     Read { path: PathBuf, source: std::io::Error },
     #[error("line {line} of the cluster file: {message}")]
     Syntax { line: usize, message: String },
+    #[error("{} must give `hash_seed`, and a `peer_key` and an `admin_key` of 32 characters or more", .0.display())]
+    Secrets(PathBuf),
     #[error("`{0}` is not a valid name: use 1 to 63 letters, digits, `-` and `_`")]
     BadName(String),
     #[error("two {kind}s are named `{name}`")]
@@ -26,7 +28,7 @@ pub enum Error {
     StrayHttp(String),
     #[error(
         "machine `{0}` is off loopback, so nodes need mutual TLS: set `tls` to a folder of certificates, or \
-         `trust_network = true` if nobody else can reach these machines"
+         `trust_network = true` if nobody else can see or change what these machines send"
     )]
     NeedsTls(String),
     #[error("node `{node}` has the role `{role}`, but the program's roles are: {known}")]

@@ -9,6 +9,8 @@ impl Cluster {
     ///
     /// A shard's replicas are always on different machines. They are in different zones if any grouping allows that,
     /// and otherwise each zone is spread over the shards as thinly as it can be.
+    ///
+    /// The seed is left at 0. To place keys, give it [`Secrets::hash_seed`](crate::Secrets::hash_seed).
     pub fn layout(&self, roles: &[(&str, usize)]) -> Result<Layout, Error> {
         let known = || roles.iter().map(|&(name, _)| name).chain([GATEWAY, HUB]);
         if let Some(node) = self.nodes.iter().find(|node| !known().any(|role| node.has_role(role))) {
@@ -16,7 +18,7 @@ impl Cluster {
             return Err(Error::UnknownRole { node: node.name.clone(), role: node.role.clone(), known });
         }
         let roles = roles.iter().map(|&(role, replicas)| self.shards(role, replicas)).collect::<Result<_, _>>()?;
-        Ok(Layout { version: self.version, roles, nodes: self.nodes.len() })
+        Ok(Layout { version: self.version, seed: 0, roles, nodes: self.nodes.len() })
     }
 
     /// Lines the nodes up by zone and machine, and deals them out like cards: a run of neighbours no longer than the

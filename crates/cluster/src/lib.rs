@@ -7,6 +7,7 @@
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
 //! hub_batch_ms = 6            # optional: the same for what goes to and through hubs; 4 by default
 //! through_hubs = [["gateway", "store"]]   # optional: only these pairs of roles use the hubs; all by default
+//! secrets = "cluster.secrets" # optional: the file with the cluster's own keys and seed
 //! tls = "certificates"        # optional: a folder with ca.pem, and NODE.pem and NODE.key for each node
 //!
 //! [settings]
@@ -36,14 +37,14 @@
 //!
 //! All but gateways and hubs need `--data` and `--anchor`, and the anchor lies outside the data folder. A node listens on its
 //! machine's address and also connects from it, so a firewall rule on that address cuts it off. The admin port serves
-//! `GET /status`, `/metrics` and `/ready`, and, to its own machine alone, `POST /settle` with
-//! `{"workflow": 7, "status": 200, "body": "the service's answer"}`. Logs go to standard error.
+//! `GET /metrics` and `/ready` to anyone, and the rest to whoever signs an [`AdminRequest`]. Logs go to standard error.
 
 #[cfg(feature = "certificates")]
 mod certificates;
 mod error;
 mod hubs;
 mod layout;
+mod secrets;
 mod setting;
 mod size;
 #[cfg(test)]
@@ -59,6 +60,7 @@ use serde::{Deserialize, Serialize};
 
 pub use error::Error;
 pub use hubs::suggested_hubs;
+pub use secrets::{AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use size::Size;
 
@@ -87,10 +89,13 @@ pub struct Cluster {
     /// If there are any, only these pairs of roles talk through the hubs. The others pay more packets for less delay.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub through_hubs: Vec<[String; 2]>,
+    /// The file of [`Secrets`], if it is not [`SECRETS_FILE`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secrets: Option<PathBuf>,
     /// The folder of certificates for mutual TLS, which is required off loopback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<PathBuf>,
-    /// Does without TLS off loopback. Whoever can reach a peer port can then read and change everything.
+    /// Does without TLS off loopback. Whoever is on the path between two nodes can then read and change everything.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_network: bool,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -135,6 +140,7 @@ impl Cluster {
         let text = std::fs::read_to_string(path).map_err(|source| Error::Read { path: path.into(), source })?;
         let mut cluster = Cluster::parse(&text)?;
         let folder = path.parent().unwrap_or(Path::new(""));
+        cluster.secrets = Some(folder.join(cluster.secrets_file()));
         cluster.tls = cluster.tls.map(|tls| folder.join(tls));
         for value in cluster.settings.values_mut() {
             if let SettingValue::File { file } = value {

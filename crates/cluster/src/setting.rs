@@ -45,7 +45,8 @@ impl Cluster {
 }
 
 impl SettingValue {
-    fn read(&self) -> Result<String, String> {
+    /// An error ends a sentence about the setting.
+    pub fn read(&self) -> Result<String, String> {
         match self {
             SettingValue::Text(text) => Ok(text.clone()),
             SettingValue::Int(int) => Ok(int.to_string()),

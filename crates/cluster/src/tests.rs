@@ -131,3 +131,21 @@ fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
     cluster.nodes[60].serves = None;
     assert!(cluster.hubs()[..60].iter().all(|&hubs| hubs == Some([60, 60])));
 }
+
+#[test]
+fn secrets_are_fresh_never_replaced_and_never_quoted() {
+    let folder = tempfile::tempdir().unwrap();
+    let [(path, a), (_, b)] = ["a", "b"].map(|name| {
+        let path = folder.path().join(name);
+        Secrets::create(&path).unwrap();
+        (path.clone(), Cluster { secrets: Some(path), ..three() })
+    });
+    let [ours, theirs] = [&a, &b].map(|cluster| cluster.load_secrets().unwrap());
+    assert!(ours.hash_seed != theirs.hash_seed && ours.peer_key.0 != theirs.peer_key.0);
+    assert_ne!(ours.peer_key.0, ours.admin_key.0);
+    assert!(Secrets::create(&path).is_err());
+    for weak in ["hash_seed = 1\npeer_key = 'hunter2'\nadmin_key = 'hunter2'", "hash_seed = 'hunter2'"] {
+        std::fs::write(&path, weak).unwrap();
+        assert!(!a.load_secrets().err().unwrap().to_string().contains("hunter2"));
+    }
+}

@@ -55,7 +55,9 @@ pub fn settings(program: &Program, given: &[(String, String)]) -> Result<Vec<Val
     let value_of = |setting: &becalm_ir::Setting| {
         let name = &setting.name;
         let text = given.iter().rfind(|(given, _)| given == name).map(|(_, text)| text).or(setting.default.as_ref());
-        let text = text.ok_or_else(|| Invalid(format!("the setting `{name}` needs a value: --set {name}=VALUE")))?;
+        let how = if setting.ty == becalm_ir::Type::Secret { ("--set-file", "PATH") } else { ("--set", "VALUE") };
+        let text =
+            text.ok_or_else(|| Invalid(format!("the setting `{name}` needs a value: {} {name}={}", how.0, how.1)))?;
         Value::from_text(text, &setting.ty, program).map_err(|invalid| invalid.within(name))
     };
     program.settings.iter().map(value_of).collect()

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 
-use crate::settings::Settings;
+use crate::settings::{Settings, secret_file};
 
 const FILE: &str = "becalm.toml";
 
@@ -81,8 +81,8 @@ impl Request {
         Ok(answer.ok().filter(|(status, _)| !matches!(status, 503 | 504)))
     }
 
-    /// A token is spelled out only if we made it up.
-    pub fn as_curl(&self, base: &str, settings: &Settings) -> Result<String> {
+    /// A token goes from its file in `dir` to curl through a pipe, so that it is in no command line.
+    pub fn as_curl(&self, base: &str, dir: &Path) -> Result<String> {
         let (method, path) = self.method_and_path()?;
         let mut words = vec!["curl".to_owned()];
         if method != "GET" {
@@ -90,10 +90,9 @@ impl Request {
         }
         words.push(quoted(&format!("{base}{path}")));
         if let Some(name) = &self.bearer {
-            let token =
-                settings.generated().find(|(generated, _)| generated == name).map(|(_, token)| token.to_owned());
-            words
-                .push(format!("-H \"Authorization: Bearer {}\"", token.unwrap_or(format!("${}", name.to_uppercase()))));
+            let file = quoted(&dir.join(secret_file(name)).to_string_lossy());
+            words.insert(0, format!("sed 's/^/Authorization: Bearer /' {file} |"));
+            words.push("-H @-".to_owned());
         }
         words.extend(self.body.iter().map(|body| format!("-d {}", quoted(&body.to_string()))));
         Ok(words.join(" "))

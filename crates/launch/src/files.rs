@@ -1,9 +1,9 @@
 //! Ways of writing files that others may be reading.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 pub const ORDINARY: u32 = 0o644;
 pub const PRIVATE: u32 = 0o600;
 pub const EXECUTABLE: u32 = 0o755;
+const PRIVATE_FOLDER: u32 = 0o700;
 
 /// Replaces a file all at once. One that is already right keeps its time, so that cargo sees no change.
 pub fn write(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
@@ -40,8 +41,21 @@ fn replace(path: &Path, contents: &[u8], mode: u32, finish: fn(&File) -> std::io
 /// Creates the file and its folder, if need be.
 pub fn open(path: &Path, options: &mut OpenOptions) -> Result<File> {
     let folder = path.parent().context("a file is in a folder")?;
-    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    create_folder(folder)?;
     options.create(true).open(path).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// A new folder is for its owner alone.
+fn create_folder(path: &Path) -> Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(path);
+    made.with_context(|| format!("cannot make {}", path.display()))
+}
+
+/// Makes the folder, or if it is there already, shuts others out of it.
+pub fn private_folder(path: &Path) -> Result<()> {
+    create_folder(path)?;
+    let closed = fs::set_permissions(path, fs::Permissions::from_mode(PRIVATE_FOLDER));
+    closed.with_context(|| format!("cannot make {} private", path.display()))
 }
 
 /// Writes these files under `root`, and removes any others from its subfolder `sources`.

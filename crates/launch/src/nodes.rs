@@ -38,7 +38,7 @@ pub fn start(
     binaries: &[PathBuf],
     dir: &Path,
 ) -> Result<Vec<Process>> {
-    files::write_durably(&dir.join(CLUSTER_FILE), cluster.to_toml().as_bytes(), files::ORDINARY)?;
+    files::write_durably(&dir.join(CLUSTER_FILE), cluster.to_toml().as_bytes(), files::PRIVATE)?;
     let (mut processes, mut listing) = (Vec::new(), Vec::new());
     for node in &cluster.nodes {
         let role = program.roles.iter().position(|role| node.has_role(&role.name)).unwrap_or(program.roles.len());
@@ -46,7 +46,6 @@ pub fn start(
         let mut argv = vec![binaries[role].clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
         argv.extend(["--name".into(), PathBuf::from(&node.name)]);
         if let Some(data) = &data {
-            std::fs::create_dir_all(dir.join("anchors"))?;
             argv.extend(["--data".into(), data.clone(), "--anchor".into(), dir.join("anchors").join(&node.name)]);
         }
         argv.extend(machine::cores_of(cluster, node).into_iter().flat_map(|list| ["--cores".into(), list.into()]));
@@ -61,7 +60,7 @@ pub fn start(
         processes.push(process);
     }
     let listing = serde_json::json!({ "nodes": serde_json::to_value(listing).context("a path is not UTF-8")? });
-    files::write(&dir.join(LISTING_FILE), format!("{listing:#}\n").as_bytes(), files::ORDINARY)?;
+    files::write(&dir.join(LISTING_FILE), format!("{listing:#}\n").as_bytes(), files::PRIVATE)?;
     for mut gate in processes.iter_mut().filter_map(|process| process.child.stdin.take()) {
         gate.write_all(b"\n")?;
     }

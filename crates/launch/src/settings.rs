@@ -1,7 +1,7 @@
-//! The values of a program's settings. The first to give one wins: `--set`, then a companion, then `becalm.toml`.
+//! The values of a program's settings. The first to give one wins: the command line, then a companion, then `becalm.toml`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use becalm_cluster::SettingValue;
@@ -28,9 +28,9 @@ impl Settings {
         self.values.entry(name.to_owned()).or_insert(value);
     }
 
-    /// The secrets that we made up, which alone may be shown.
-    pub fn generated(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.generated.iter().map(|name| (name.as_str(), self.values[name].as_str()))
+    /// The names of the secrets that we made up.
+    pub fn generated(&self) -> impl Iterator<Item = &str> {
+        self.generated.iter().map(String::as_str)
     }
 
     /// Fills in the rest, and checks them all. A secret is made up once for each folder.
@@ -55,12 +55,17 @@ impl Settings {
             if !program.settings.iter().any(|setting| setting.name == *name && setting.ty == Type::Secret) {
                 return Ok((name.clone(), SettingValue::Text(value.clone())));
             }
-            let file = Path::new("secrets").join(name);
+            let file = secret_file(name);
             files::write_durably(&dir.join(&file), value.as_bytes(), files::PRIVATE)?;
             Ok((name.clone(), SettingValue::File { file }))
         };
         self.values.iter().map(store).collect()
     }
+}
+
+/// Where a secret's value is kept, within the cluster's folder.
+pub fn secret_file(name: &str) -> PathBuf {
+    Path::new("secrets").join(name)
 }
 
 /// A name that no other cluster has.

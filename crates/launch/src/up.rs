@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Size};
+use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, Size};
 use becalm_emit::Source;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -17,7 +17,7 @@ use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::layout::{self, Addresses, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE};
-use crate::settings::{Settings, new_cluster_name};
+use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::{files, sample};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -38,6 +38,7 @@ pub struct Options {
 pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let (program, dir) = (source.program, &std::path::absolute(&options.dir)?);
     let _lock = claim(dir)?;
+    furnish(dir)?;
     let before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
     let sizes = Sizes::choose(program, &options.nodes, before.as_ref())?;
     let mut cluster = without_nodes(source.name, before, options)?;
@@ -84,6 +85,16 @@ fn claim(dir: &Path) -> Result<File> {
         fs::remove_file(dir.join(LISTING_FILE))?;
     }
     Ok(lock)
+}
+
+/// The folder itself may be one that the user made, and has other uses for, so it is left as it is.
+fn furnish(dir: &Path) -> Result<()> {
+    ["anchors", "data", "logs", "secrets"].iter().try_for_each(|name| files::private_folder(&dir.join(name)))?;
+    let secrets = dir.join(SECRETS_FILE);
+    if !secrets.exists() {
+        Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
+    }
+    Ok(())
 }
 
 fn without_nodes(program: &str, before: Option<Cluster>, options: &Options) -> Result<Cluster> {
@@ -149,10 +160,10 @@ impl Running {
         let roles: Vec<_> = roles.map(|nodes| format!("{} {}", nodes.len(), nodes[0].role)).collect();
         println!("\n{name} is up at {base}\n");
         println!("  nodes: {}; see {}", roles.join(", "), dir.join(LISTING_FILE).display());
-        self.settings.generated().for_each(|(name, secret)| println!("  {name}: {secret}"));
+        self.settings.generated().for_each(|name| println!("  {name}: in {}", dir.join(secret_file(name)).display()));
         println!("\nTry:");
         for request in tries {
-            println!("  {}", request.as_curl(base, &self.settings)?);
+            println!("  {}", request.as_curl(base, dir)?);
         }
         println!("\nCtrl-C stops it. The data stays in {}.", dir.display());
         Ok(())

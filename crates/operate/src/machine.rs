@@ -7,8 +7,9 @@
 //! DIR/pids/NODE       locked for as long as the node runs, so a stale number is never signalled
 //! ```
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -61,7 +62,7 @@ impl Starter {
         let mut command = Command::new(&binary);
         command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
         if node.keeps_data() {
-            fs::create_dir_all(self.dir.join("anchors"))?;
+            ["anchors", "data"].iter().try_for_each(|name| create_private_folder(&self.dir.join(name)))?;
             command.arg("--data").arg(self.dir.join("data").join(&node.name));
             command.arg("--anchor").arg(self.dir.join("anchors").join(&node.name));
             command.args(self.restored.then_some("--restored"));
@@ -102,8 +103,12 @@ fn is_locked(file: &File) -> Result<bool> {
     }
 }
 
+fn create_private_folder(path: &Path) -> std::io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
 fn open(path: &Path) -> Result<File> {
-    fs::create_dir_all(path.parent().context("a file is in a folder")?)
-        .and_then(|()| File::options().create(true).append(true).open(path))
+    create_private_folder(path.parent().context("a file is in a folder")?)
+        .and_then(|()| File::options().create(true).append(true).mode(0o600).open(path))
         .with_context(|| format!("cannot open {}", path.display()))
 }

@@ -45,7 +45,11 @@ impl Resolver {
             {
                 Ok(value.to_string())
             }
-            (ExprKind::Text(text), Type::Text(None) | Type::Secret) => Ok(text.clone()),
+            (_, Type::Secret) => {
+                let error = Diagnostic::new("a secret cannot have a default", default.span, "would be in every binary");
+                self.fail(error.hint("give it at start-up, with `--set-file` or `--set-env`"))
+            }
+            (ExprKind::Text(text), Type::Text(None)) => Ok(text.clone()),
             (ExprKind::Text(text), Type::Text(Some(rule)))
                 if within(rule.length, text) && rule.alphabet.as_ref().is_none_or(|ranges| spelt(ranges, text)) =>
             {

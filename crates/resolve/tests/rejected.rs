@@ -234,3 +234,9 @@ fn shared_arms_count_towards_the_limit_of_steps() {
 fn once_without_an_identity() {
     rejected_pipelines("once_without_an_identity", 1, "a |> once at Room[room] ordered \"one\" |> reply 1\n");
 }
+
+#[test]
+fn a_secret_has_no_default() {
+    let errors = becalm_resolve::resolve(r#"setting key: Secret = "hunter2""#).unwrap_err();
+    assert_eq!(errors[0].title, "a secret cannot have a default");
+}

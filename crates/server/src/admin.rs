@@ -1,7 +1,10 @@
 //! The admin port: what a node says of itself, and the operator's word on a stuck call or a stopped group.
+//!
+//! Probes and Prometheus need no credential, so what they are shown is numbers only: no key and no name.
+
+mod guard;
 
 use std::fmt::Write;
-use std::net::IpAddr;
 
 use becalm_node::{Input, Node, Status, Time};
 use mio::Registry;
@@ -12,10 +15,11 @@ use crate::net::Source;
 use crate::os;
 use crate::peers::Peers;
 use crate::place::Place;
+use guard::Guard;
 
 pub struct Admin {
     pub server: Server,
-    own_ip: IpAddr,
+    guard: Guard,
 }
 
 /// The body of `POST /settle`: the answer that the outside service would have given.
@@ -30,7 +34,8 @@ impl Admin {
     pub fn listen(place: &Place, registry: &Registry) -> anyhow::Result<Admin> {
         let limits = Limits { connections: 64, buffered_bytes: 4 << 20 };
         let server = Server::listen(place.address(place.node().admin_port), limits, registry, Source::Admin)?;
-        Ok(Admin { server, own_ip: place.ip })
+        let server = server.closed_to_pages(&place.cluster.machine_of(place.node()).address);
+        Ok(Admin { server, guard: Guard::new(place.secrets.admin_key.clone(), place.node().name.clone()) })
     }
 
     /// A hub has no node, and is ready as soon as it listens.
@@ -45,19 +50,20 @@ impl Admin {
             status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));
             status
         };
-        self.server.receive(now, registry, &mut |caller, request| {
+        self.server.receive(now, registry, &mut |_, request| {
             Some(match (request.method, request.target) {
                 ("GET", "/ready") => Response::readiness(status(node.as_deref()).ready),
+                ("GET", "/metrics") => Response::text(metrics(&status(node.as_deref()))),
+                ("GET", "/challenge") => Response::text(self.guard.challenge().into()),
+                _ if !self.guard.admits(&request) => {
+                    Response::problem(401, "unauthorized", "Only /metrics and /ready are open. Use `becalm status`.")
+                }
                 ("GET", "/status") => {
                     Response::json(200, serde_json::to_vec(&status(node.as_deref())).expect("plain data"))
                 }
-                ("GET", "/metrics") => Response::text(metrics(&status(node.as_deref()))),
-                ("POST", _) if !caller.ip.is_loopback() && caller.ip != self.own_ip => {
-                    Response::problem(403, "forbidden", "Do this from the node's own machine.")
-                }
                 ("POST", "/settle") => settle(now, node.as_deref_mut(), request.body.unwrap_or_default()),
                 ("POST", "/refound") => refound(now, node.as_deref_mut()),
-                _ => Response::problem(404, "not_found", "Try GET /status, /metrics or /ready."),
+                _ => Response::problem(404, "not_found", "This node has no such command."),
             })
         });
     }

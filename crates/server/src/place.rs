@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, GATEWAY};
+use becalm_cluster::{Cluster, GATEWAY, Secrets};
 use becalm_node::{Config, Layout, NodeId, Part, Program, Tuning};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,6 +21,7 @@ const FORMAT: u32 = 7;
 pub struct Place {
     pub program: &'static Program,
     pub cluster: Cluster,
+    pub secrets: Secrets,
     pub id: NodeId,
     pub ip: IpAddr,
     pub memory: usize,
@@ -38,6 +39,9 @@ pub struct Charter {
     pub layout_version: u64,
     /// A digest of who holds what, which catches an edited file whose version was left alone.
     pub shards: u64,
+    /// The fingerprint of the seed that places keys. Older formats have none, and must be told from damage.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub seed: String,
 }
 
 impl Place {
@@ -54,19 +58,21 @@ impl Place {
         ensure!(fits, "`{}` has the role `{}`, but this binary is for `{role}`", node.name, node.role);
 
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
-        let layout = Arc::new(cluster.layout(&roles)?);
+        let secrets = cluster.load_secrets()?;
+        let layout = Arc::new(Layout { seed: secrets.hash_seed, ..cluster.layout(&roles)? });
         let charter = Charter {
             format: FORMAT,
             cluster: cluster.name.clone(),
             fingerprint: schema.fingerprint,
             layout_version: layout.version,
             shards: xxh3_64(&serde_json::to_vec(&layout.roles)?),
+            seed: secrets.seed_fingerprint(),
         };
         let memory = args.memory.or(cluster.memory).map_or(DEFAULT_MEMORY, |size| size.0);
         ensure!(memory >= LEAST_MEMORY, "a node needs a memory budget of at least {} MiB", LEAST_MEMORY >> 20);
         let settings = cluster.resolve_settings(schema.settings)?;
         let ip = own_address(&cluster.machine_of(node).endpoint(node.peer_port))?;
-        Ok(Place { program, cluster, id, ip, memory: memory as usize, charter, layout, settings })
+        Ok(Place { program, cluster, secrets, id, ip, memory: memory as usize, charter, layout, settings })
     }
 
     pub fn node(&self) -> &becalm_cluster::Node {
@@ -122,6 +128,8 @@ impl Charter {
             format!("has version {} of the layout, not {}", other.layout_version, self.layout_version)
         } else if other.shards != self.shards {
             "has another layout: the cluster file's stateful nodes, their order or their zones differ".into()
+        } else if other.seed != self.seed {
+            "places keys under another `hash_seed`: every machine needs the cluster's original file of secrets".into()
         } else {
             return None;
         })

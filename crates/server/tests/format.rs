@@ -10,14 +10,14 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (7, "3b0ef71a8d754c56");
+const RECORDED: (u32, &str) = (7, "44c8fff5312db37c");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
 const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
 
 /// What is encoded by hand: a file, and names in it.
-const BY_HAND: [(&str, &[&str]); 19] = [
+const BY_HAND: [(&str, &[&str]); 20] = [
     ("data/src/collections.rs", &["encode"]),
     ("data/src/encoding.rs", &["encode"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
@@ -36,6 +36,7 @@ const BY_HAND: [(&str, &[&str]); 19] = [
     ("server/src/disk/log.rs", &["record", "checksum"]),
     ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
     ("server/src/peers/frame.rs", &["put"]),
+    ("server/src/peers/handshake.rs", &["new", "receive"]),
     ("server/src/peers/parcel.rs", &["Kind", "put"]),
 ];
 

@@ -12,7 +12,7 @@ use becalm_interpret::Context;
 use tokio::net::TcpListener;
 
 use crate::load::load;
-use crate::up::pairs;
+use crate::settings;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,9 +21,8 @@ pub struct Args {
     /// Where to serve HTTP; port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
-    /// Give one of the program's settings a value
-    #[arg(long = "set", value_name = "NAME=VALUE")]
-    settings: Vec<String>,
+    #[command(flatten)]
+    settings: settings::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -31,7 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let openapi = Box::leak(Box::new(becalm_emit::openapi(loaded.to_emit())));
     let program = Box::leak(Box::new(loaded.program));
-    let settings = becalm_interpret::settings(program, &pairs(&args.settings)?)?.leak();
+    let settings = becalm_interpret::settings(program, &args.settings.values(program)?)?.leak();
     let events = &*Box::leak(Box::new(events::Events::new(Context { program, settings })));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await;

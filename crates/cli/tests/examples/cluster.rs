@@ -24,7 +24,15 @@ pub fn up_command(program: &Path, dir: &Path, settings: &[String]) -> Command {
     command.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache"));
     command.arg("up").arg(program).arg("--dir").arg(dir);
     command.args(["--listen", "127.0.0.1:0", "--nodes", "Gateway=2", "--memory", "128MiB"]);
-    command.args(settings.iter().flat_map(|setting| ["--set", setting]));
+    give_settings(&mut command, settings);
+    command
+}
+
+/// Each is `NAME=VALUE`. They go through the environment, since some are secrets.
+pub fn give_settings<'a>(command: &'a mut Command, settings: &[String]) -> &'a mut Command {
+    for (name, value) in settings.iter().map(|setting| setting.split_once('=').unwrap()) {
+        command.env(name, value).arg(format!("--set-env={name}={name}"));
+    }
     command
 }
 

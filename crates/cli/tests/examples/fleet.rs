@@ -6,10 +6,12 @@ use std::process::{Command, Output};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use becalm_cluster::{AdminRequest, Cluster};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::client::{Client, TOKEN};
+use crate::intruders::exchange;
 
 pub const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/operated.calm");
 pub const MAIL_KEY: &str = "key-7c1e55d0";
@@ -79,6 +81,17 @@ impl Fleet {
 
     pub fn admin(&self, machine: usize) -> String {
         format!("{}:{}", self.address(machine), PEER_PORT + 1)
+    }
+
+    /// All that `desk-N` says of itself to an operator.
+    pub fn signed_status(&self, machine: usize) -> String {
+        let (address, node) = (self.admin(machine), &format!("desk-{machine}"));
+        let key = Cluster::load(&self.path("cluster.toml")).unwrap().load_secrets().unwrap().admin_key;
+        let response = exchange(&address, "GET /challenge", "Host: localhost", "");
+        let challenge = response.lines().next_back().unwrap();
+        let signature =
+            key.sign(&AdminRequest { node, challenge, method: "GET", target: "/status", body: b"" }.parts());
+        exchange(&address, "GET /status", &format!("Authorization: Bearer {signature}"), "")
     }
 
     pub fn becalm(&self, words: &str) -> Output {

@@ -55,8 +55,10 @@ fn an_edited_rule_changes_the_answer_and_keeps_the_data() {
     let (folder, dir) = (tempdir().unwrap(), tempdir().unwrap());
     copy_quillmart(folder.path(), "edited.calm", |text| text);
     let mut cluster = Cluster::up(folder.path(), dir.path(), &[]);
-    let token =
-        |cluster: &Cluster| cluster.announcement.lines().find(|it| it.contains("admin_token: ")).unwrap().to_owned();
+    let token = |cluster: &Cluster| {
+        let file = cluster.announcement.lines().find_map(|line| line.split_once("admin_token: in ")).unwrap().1;
+        fs::read_to_string(file).unwrap()
+    };
     let (order, first_token) = (buy(&cluster, "before"), token(&cluster));
     assert_eq!(order["total_cents"], 300);
     assert!(cluster.stop("INT").success());
@@ -126,7 +128,7 @@ fn mistakes_are_found_before_the_build() {
     check(&["--nodes", "cart=4"], "keeps 3 replicas");
     check(&["--nodes", "shelf=3"], "the roles are cart, checkout, stock, gateway");
     check(&["--set", "colour=red"], "no setting `colour`");
-    check(&["--set", "payments_url=http://127.0.0.1:1"], "--set payments_key=");
+    check(&["--set", "payments_url=http://127.0.0.1:1"], "--set-file payments_key=");
 }
 
 fn listens(node: &Value) -> bool {

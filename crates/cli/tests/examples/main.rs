@@ -6,6 +6,8 @@ mod cluster;
 #[cfg(target_os = "linux")]
 mod edits;
 mod fleet;
+#[cfg(target_os = "linux")]
+mod intruders;
 mod launcher;
 #[cfg(target_os = "linux")]
 mod operations;

@@ -1,8 +1,6 @@
 //! What docs/operations.md promises.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -10,12 +8,13 @@ use serde_json::{Value, json};
 
 use crate::client::TOKEN;
 use crate::fleet::{Fleet, MACHINES, MAIL_KEY, printed};
+use crate::intruders::exchange;
 
 const TICKETS: u64 = 1_000_000;
 const CLIENTS: u64 = 4;
 
 #[track_caller]
-fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
+pub fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
     let started = Instant::now();
     loop {
         if let Some(found) = look() {
@@ -27,7 +26,7 @@ fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
 }
 
 /// Tries one gateway after another until the answer is definite, and it must be a success.
-fn send(fleet: &Fleet, request: &str) -> Value {
+pub fn send(fleet: &Fleet, request: &str) -> Value {
     let mut gateways = MACHINES.into_iter().cycle().skip(request.bytes().map(usize::from).sum::<usize>() % 3);
     let mut attempt = || fleet.client(gateways.next().unwrap()).attempt(request);
     let (status, body) = wait_for(|| Some(attempt()).filter(|(status, _)| !matches!(status, 503 | 504)));
@@ -205,17 +204,21 @@ fn assert_no_secret_shows(fleet: &Fleet) {
             let pid = read(&format!("m{machine}/pids/{role}-{machine}"));
             shown.extend([fleet.log(machine, role), read(&format!("/proc/{}/cmdline", pid.trim()))]);
         }
-        for path in ["/status", "/metrics"] {
-            let (mut stream, mut text) = (TcpStream::connect(fleet.admin(machine)).unwrap(), String::new());
-            stream
-                .write_all(format!("GET {path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n").as_bytes())
-                .unwrap();
-            stream.read_to_string(&mut text).unwrap();
+        let metrics = exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", "");
+        for text in [metrics, fleet.signed_status(machine)] {
             assert!(text.contains("packets_sent"), "{text}");
             shown.push(text);
         }
     }
-    shown.iter().for_each(|text| assert!(!text.contains(TOKEN) && !text.contains(MAIL_KEY), "{text}"));
+    let secrets = secrets(fleet);
+    shown.iter().for_each(|text| assert!(!secrets.iter().any(|secret| text.contains(secret)), "{text}"));
+}
+
+/// The program's, and the cluster's own.
+fn secrets(fleet: &Fleet) -> Vec<String> {
+    let own = fs::read_to_string(fleet.path("cluster.secrets")).unwrap();
+    let values = own.lines().map(|line| line.split_once(" = ").unwrap().1.trim_matches('"'));
+    values.chain([TOKEN, MAIL_KEY]).map(String::from).collect()
 }
 
 #[test]
@@ -228,5 +231,12 @@ fn deploy_writes_every_node_and_no_secret() {
     for (words, times) in [("ExecStart=", 6), ("kind: StatefulSet", 6), ("--anchor", 6), ("generic tls-", 6)] {
         assert_eq!(text.matches(words).count(), times, "{words}");
     }
-    assert!(![TOKEN, MAIL_KEY, "PRIVATE KEY", "ca.key"].iter().any(|secret| text.contains(secret)));
+    assert!(text.contains("--from-file=cluster.secrets="));
+    assert!(
+        !secrets(&fleet)
+            .iter()
+            .map(String::as_str)
+            .chain(["PRIVATE KEY", "ca.key"])
+            .any(|secret| text.contains(secret))
+    );
 }

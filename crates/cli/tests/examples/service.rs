@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, give_settings};
 
 pub struct Service {
     pub address: SocketAddr,
@@ -23,14 +23,9 @@ pub fn example(name: &str) -> PathBuf {
 impl Service {
     /// Under the reference interpreter.
     pub fn run(name: &str, settings: &[String]) -> Service {
-        let mut process = Command::new(env!("CARGO_BIN_EXE_becalm"))
-            .arg("run")
-            .arg(example(name))
-            .args(["--listen", "127.0.0.1:0"])
-            .args(settings.iter().flat_map(|setting| ["--set", setting]))
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        command.arg("run").arg(example(name)).args(["--listen", "127.0.0.1:0"]);
+        let mut process = give_settings(&mut command, settings).stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
         let address = line.trim().strip_prefix("listening on http://").expect("it started").parse().unwrap();

@@ -17,6 +17,8 @@ pub const PARTITIONS: usize = 1 << 14;
 pub struct Layout {
     /// Nodes that differ in this do not talk to each other.
     pub version: u64,
+    /// Of the hashes that place keys. It is a secret, so that no client can aim its keys at one shard or bucket.
+    pub seed: u64,
     /// By role, then by shard: its replicas. Every role has a shard, and a node is in at most one. The rest are
     /// gateways.
     pub roles: Vec<Vec<Vec<NodeId>>>,
@@ -32,7 +34,7 @@ pub struct Shard {
 
 impl Layout {
     pub fn shard_of(&self, role: RoleId, key: &[u8]) -> Shard {
-        let partition = xxhash_rust::xxh3::xxh3_64(key) as usize % PARTITIONS;
+        let partition = xxhash_rust::xxh3::xxh3_64_with_seed(key, self.seed) as usize % PARTITIONS;
         Shard { role, index: (partition * self.roles[role as usize].len() / PARTITIONS) as u16 }
     }
 
@@ -52,5 +54,19 @@ impl Layout {
     /// A node's shard, and its place among the replicas; `None` for a gateway.
     pub fn place_of(&self, node: NodeId) -> Option<(Shard, usize)> {
         self.shards().find_map(|shard| Some((shard, self.replicas(shard).iter().position(|&id| id == node)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_aimed_at_one_shard_under_one_seed_are_spread_under_another() {
+        let layout = |seed| Layout { version: 1, seed, roles: vec![vec![Vec::new(); 4]], nodes: 0 };
+        let (guessed, secret, mut counts) = (layout(0), layout(0x5eed), [0; 4]);
+        let aimed = (0u32..).map(u32::to_le_bytes).filter(|key| guessed.shard_of(0, key).index == 0);
+        aimed.take(1000).for_each(|key| counts[usize::from(secret.shard_of(0, &key).index)] += 1);
+        assert!(counts.iter().all(|count| (200..300).contains(count)), "{counts:?}");
     }
 }

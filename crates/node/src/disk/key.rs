@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Config, TableId};
 
@@ -25,14 +25,16 @@ const PREFIX: usize = 7;
 /// Makes keys, and tells their buckets.
 #[derive(Clone, Copy)]
 pub struct Keys {
-    /// Differs between clusters, so that nobody can choose keys that collide.
+    /// Secret, so that nobody can choose keys that collide. It is not the layout's own seed, under which all the keys
+    /// of one shard have some bits in common.
     seed: u64,
     bucket_bits: u32,
 }
 
 impl Keys {
     pub fn new(config: &Config) -> Keys {
-        Keys { seed: xxh3_64(config.cluster.as_bytes()), bucket_bits: config.tuning.bucket_bits }
+        let seed = xxh3_64_with_seed(config.cluster.as_bytes(), config.layout.seed);
+        Keys { seed, bucket_bits: config.tuning.bucket_bits }
     }
 
     pub fn key(self, space: Space, table: TableId, name: &[u8]) -> Key {

@@ -93,8 +93,12 @@ impl Cluster {
     }
 
     pub fn start(&mut self, node: NodeId) {
-        let layout =
-            Layout { version: 1, roles: [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into(), nodes: 10 };
+        let layout = Layout {
+            version: 1,
+            seed: 0,
+            roles: [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into(),
+            nodes: 10,
+        };
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning = Tuning { relay_from_shards: if self.relays { 1 } else { 2 }, max_requests: 20, ..tuning };

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use becalm_cluster::{Cluster, GATEWAY, Machine, Node, SettingValue, Size};
+use becalm_cluster::{Cluster, GATEWAY, Machine, Node, SECRETS_FILE, SettingValue, Size};
 use becalm_ir::{Program, Type};
 use serde_json::json;
 
@@ -55,7 +55,8 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
 
 /// The cluster file as the pods see it, with certificates and secrets beside it.
 fn in_pods(given: &Cluster, program: &Program) -> Result<Cluster> {
-    let mut cluster = Cluster { tls: given.tls.as_ref().map(|_| ".".into()), machines: Vec::new(), ..given.clone() };
+    let mut cluster =
+        Cluster { tls: given.tls.as_ref().map(|_| ".".into()), secrets: None, machines: Vec::new(), ..given.clone() };
     for node in &mut cluster.nodes {
         let (name, zone) = (label(&node.name), given.machine_of(node).zone.clone());
         cluster.machines.push(Machine { address: format!("{name}-0.nodes"), name: name.clone(), zone });
@@ -108,6 +109,7 @@ fn secrets_script(cluster: &Cluster) -> Result<String> {
     let mut script =
         "# Makes the cluster's secrets. Its arguments, such as --namespace, go to kubectl.\nset -eu\n".to_owned();
     script += "kubectl \"$@\" create secret generic settings";
+    script += &format!(" \\\n  --from-file={SECRETS_FILE}={}", quoted(&cluster.secrets_file())?);
     for (name, value) in &cluster.settings {
         let source = match value {
             SettingValue::File { file } => quoted(file)?,

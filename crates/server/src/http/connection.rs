@@ -74,7 +74,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Time, socket: Socket, caller: Caller) -> Connection {
+    pub fn new(now: Time, socket: Socket, caller: Caller, parser: Parser) -> Connection {
         Connection {
             socket,
             caller,
@@ -85,7 +85,7 @@ impl Connection {
             answered: false,
             state: State::Idle,
             since: now,
-            parser: Parser::default(),
+            parser,
             input: Vec::new(),
         }
     }

@@ -3,6 +3,7 @@
 //! A connection has one request under way at a time, and is not read meanwhile, so a client that sends faster than it
 //! listens fills its own buffers and not ours.
 
+mod browsers;
 mod connection;
 mod eviction;
 pub(crate) mod parse;
@@ -12,7 +13,8 @@ mod response;
 mod tests;
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
+use std::rc::Rc;
 
 use becalm_node::{Request, RequestId, SECOND, Time};
 use mio::Registry;
@@ -23,6 +25,7 @@ use slab::Slab;
 use crate::net::{self, LISTENER, Socket, Source};
 use connection::{Buffers, Connection};
 use eviction::Eviction;
+use parse::Parser;
 use queue::Queue;
 pub use response::Response;
 
@@ -42,7 +45,6 @@ pub struct Limits {
 pub struct Caller {
     /// The connection's slot, and above that a serial number, so that a late response reaches no later client.
     pub id: RequestId,
-    pub ip: IpAddr,
     /// The server is overloaded, and the request should be refused unless it is trivial.
     pub late: bool,
     /// How long the request was kept in the queue.
@@ -56,6 +58,8 @@ pub struct Server {
     listener: TcpListener,
     source: Source,
     limits: Limits,
+    /// Set if web pages are refused.
+    own_name: Option<Rc<str>>,
     may_accept: bool,
     connections: Slab<Connection>,
     accepted: u32,
@@ -74,6 +78,7 @@ impl Server {
             listener: net::listen(address, registry, source)?,
             source,
             limits,
+            own_name: None,
             may_accept: false,
             connections: Slab::new(),
             accepted: 0,
@@ -84,6 +89,11 @@ impl Server {
             buffers: Buffers::new(),
             next_sweep: 0,
         })
+    }
+
+    /// Refuses whatever a web page may have sent. `own_name` is the machine's address in the cluster file.
+    pub fn closed_to_pages(self, own_name: &str) -> Server {
+        Server { own_name: Some(own_name.into()), ..self }
     }
 
     pub fn note(&mut self, number: usize, event: &Event) {
@@ -156,14 +166,14 @@ impl Server {
                 break;
             }
             match self.listener.accept() {
-                Ok((stream, address)) => {
+                Ok((stream, _)) => {
                     let late = self.connections.len() >= most - most / 8 && !self.close_an_idler(now);
                     let slot = self.connections.vacant_key();
                     self.accepted = self.accepted.wrapping_add(1);
-                    let caller =
-                        Caller { id: u64::from(self.accepted) << 32 | slot as u64, ip: address.ip(), late, waited: 0 };
+                    let caller = Caller { id: u64::from(self.accepted) << 32 | slot as u64, late, waited: 0 };
                     if let Ok(socket) = Socket::new(stream, registry, self.source.token(slot)) {
-                        self.connections.insert(Connection::new(now, socket, caller));
+                        let parser = Parser::new(self.own_name.clone());
+                        self.connections.insert(Connection::new(now, socket, caller, parser));
                     }
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}

@@ -2,11 +2,12 @@
 //! front might have read differently (RFC 9112, section 6).
 
 use std::mem::MaybeUninit;
+use std::rc::Rc;
 
 use becalm_node::{MAX_BODY, Request};
 use httparse::Status;
 
-use super::Response;
+use super::{Response, browsers};
 
 const MAX_HEAD: usize = 16 << 10;
 const MAX_HEADERS: usize = 100;
@@ -36,6 +37,8 @@ pub enum Parsed<T> {
 #[derive(Default)]
 pub struct Parser {
     partial: Option<Box<Partial>>,
+    /// Set if web pages are refused.
+    own_name: Option<Rc<str>>,
 }
 
 /// A request whose body did not come with its head.
@@ -73,6 +76,10 @@ fn invalid(detail: &str) -> Malformed {
 }
 
 impl Parser {
+    pub fn new(own_name: Option<Rc<str>>) -> Parser {
+        Parser { partial: None, own_name }
+    }
+
     /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`.
     pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request) -> T) -> Parsed<T> {
         self.try_parse(input, handle).unwrap_or_else(Parsed::Malformed)
@@ -89,7 +96,9 @@ impl Parser {
         let (mut partial, awaits_leave) = match self.partial.take() {
             Some(partial) => (partial, false),
             None => {
-                let Some(head) = take_head(input)? else { return Ok(Parsed::Unfinished { awaits_leave: false }) };
+                let Some(head) = take_head(input, self.own_name.as_deref())? else {
+                    return Ok(Parsed::Unfinished { awaits_leave: false });
+                };
                 // Nearly always the body is already here, and nothing is copied.
                 if let Next::Bytes(length) = head.next
                     && length <= input.len().min(MAX_BODY) as u64
@@ -110,7 +119,7 @@ impl Parser {
     }
 }
 
-fn take_head<'a>(input: &mut &'a [u8]) -> Result<Option<Head<'a>>, Malformed> {
+fn take_head<'a>(input: &mut &'a [u8], own_name: Option<&str>) -> Result<Option<Head<'a>>, Malformed> {
     let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
     let mut head = httparse::Request::new(&mut []);
     match head.parse_with_uninit_headers(&input[..input.len().min(MAX_HEAD)], &mut headers) {
@@ -122,6 +131,10 @@ fn take_head<'a>(input: &mut &'a [u8]) -> Result<Option<Head<'a>>, Malformed> {
             return Err(Response::problem(431, "too_large", "The request's head is over 16 KiB, or 100 headers."));
         }
         Err(_) => return Err(invalid("This is not an HTTP/1.1 request.")),
+    }
+    if own_name.is_some_and(|name| browsers::may_come_from_a_page(head.headers, name)) {
+        let detail = "Send no Origin, and call this machine by its IP address or as the cluster file does.";
+        return Err(Response::problem(403, "forbidden", detail));
     }
     interpret(&head).map(Some)
 }

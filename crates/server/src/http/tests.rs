@@ -8,7 +8,7 @@ use becalm_node::{MAX_BODY, MILLISECOND};
 use mio::{Events, Poll};
 
 use super::eviction::SEARCH_EVERY;
-use super::parse::{Parsed, Parser};
+use super::parse::Parsed;
 use super::*;
 
 fn describe(request: Request) -> String {
@@ -256,6 +256,20 @@ fn what_a_proxy_might_read_differently_is_refused() {
         ["1;x=\"\r\na\r\n0\r\n\r\n", "1;\0\r\na\r\n0\r\n\r\n", "0\r\nGET /a:b HTTP/1.1\r\n\r\n", "0\r\n \r\n\r\n"]
     {
         check(&post(CHUNKED, body), &["400"]);
+    }
+}
+
+#[test]
+fn a_port_for_tools_is_closed_to_web_pages() {
+    let admits = |header: &str| {
+        let wire = format!("GET /metrics HTTP/1.1\r\n{header}\r\n\r\n");
+        matches!(Parser::new(Some("m1.example".into())).parse(&mut wire.as_bytes(), |_| ()), Parsed::Request(..))
+    };
+    for header in ["Host: 10.0.0.1:7001", "Host: [::1]:7001", "Host: localhost", "Host: M1.example:7001", "A: b"] {
+        assert!(admits(header), "{header}");
+    }
+    for header in ["Origin: null", "Host: evil.example:7001", "Host: m1.example.evil.example", "Host: 10.0.0.1.evil"] {
+        assert!(!admits(header), "{header}");
     }
 }
 

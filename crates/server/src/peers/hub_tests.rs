@@ -36,7 +36,7 @@ struct Net {
 
 fn roster(id: NodeId, endpoints: &[String]) -> Roster {
     let nodes = endpoints.iter().enumerate().map(|(id, endpoint)| (format!("n{id}"), endpoint.clone()));
-    Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), Charter::default(), None)
+    Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), Charter::default(), super::tests::key(), None)
 }
 
 impl Net {

@@ -10,6 +10,7 @@ use mio::{Registry, Token};
 use socket2::{Domain, SockRef, Type};
 
 use super::frame::{self, MAX_PACKET};
+use super::handshake::{Handshake, Step};
 use super::roster::{Hello, Roster};
 use super::tls::Session;
 use super::{parcel, refusal};
@@ -42,6 +43,8 @@ pub struct Link {
     pub deadline: Time,
     began: Time,
     session: Option<Session>,
+    /// While the stage is `Greeting`.
+    handshake: Option<Box<Handshake>>,
     /// The start of a frame.
     input: Vec<u8>,
 }
@@ -72,6 +75,7 @@ impl Link {
             deadline,
             began: now,
             session: None,
+            handshake: None,
             input: Vec::new(),
         })
     }
@@ -90,8 +94,15 @@ impl Link {
         // Who was called has no measure of the round trip, and allows for a long one.
         let round_trip = if self.dialed.is_some() { now - self.began } else { SECOND };
         (self.stage, self.deadline) = (Stage::Greeting, now + GREETING_LIMIT + 4 * round_trip);
+        let handshake = Handshake::new(roster, self.dialed, self.socket.stream.local_addr()?, self.remote);
+        self.write_frame(handshake.hello())?;
+        self.handshake = Some(Box::new(handshake));
+        Ok(())
+    }
+
+    fn write_frame(&mut self, contents: &[u8]) -> io::Result<()> {
         let mut bytes = Vec::new();
-        frame::put(&mut bytes, &serde_json::to_vec(&roster.hello)?);
+        frame::put(&mut bytes, contents);
         self.write(&bytes)
     }
 
@@ -123,10 +134,13 @@ impl Link {
         let mut rest = if kept.is_empty() { fresh } else { &kept };
 
         let mut hello = None;
-        if self.stage == Stage::Greeting
+        while let Some(handshake) = &mut self.handshake
             && let Some(frame) = frame::take(&mut rest, MAX_HELLO)?
         {
-            hello = Some(self.open(now, frame, roster)?);
+            match handshake.receive(frame, roster)? {
+                Step::Send(proof) => self.write_frame(&proof)?,
+                Step::Open(theirs) => hello = Some(self.open(now, theirs)?),
+            }
         }
         if let Stage::Open(from) = self.stage {
             while let Some(frame) = frame::take(&mut rest, MAX_PACKET + parcel::OVERHEAD)? {
@@ -138,13 +152,12 @@ impl Link {
         Ok(hello)
     }
 
-    fn open(&mut self, now: Time, frame: &[u8], roster: &Roster) -> io::Result<Hello> {
-        let hello = roster.admit(frame, self.dialed)?;
+    fn open(&mut self, now: Time, hello: Hello) -> io::Result<Hello> {
         if self.session.as_ref().is_some_and(|session| !session.is_with(&hello.name)) {
             return Err(refusal(format!("calls itself `{}`, but has another node's certificate", hello.name)));
         }
-        self.stage = Stage::Open(hello.id);
-        // The handshake took at least half a round trip.
+        (self.stage, self.handshake) = (Stage::Open(hello.id), None);
+        // The handshake took at least a round trip.
         let limit = Duration::from_micros(SILENCE_LIMIT + (4 * (now - self.began)).min(2 * SECOND));
         #[cfg(target_os = "linux")]
         SockRef::from(&self.socket.stream).set_tcp_user_timeout(Some(limit))?;

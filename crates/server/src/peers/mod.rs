@@ -8,6 +8,7 @@ mod allowance;
 mod brake;
 mod counts;
 pub mod frame;
+mod handshake;
 #[cfg(test)]
 mod hub_tests;
 mod link;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, mpsc};
 
+use becalm_cluster::Key;
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ pub struct Roster {
     pub(super) hello: Hello,
     pub(super) address: SocketAddr,
     pub(super) members: Vec<Arc<Member>>,
+    pub(super) key: Key,
     pub(super) tls: Option<Tls>,
     /// Looks up host names, which can block. `None` until there is one to look up.
     resolver: Option<mpsc::SyncSender<Arc<Member>>>,
@@ -35,6 +37,9 @@ pub(super) struct Hello {
     pub name: String,
     /// Differs at every start, which shows that older connections to this node are dead.
     pub process: u64,
+    /// Differs on every connection. Older formats have none, and are read far enough to say so.
+    #[serde(default)]
+    pub nonce: String,
 }
 
 impl Roster {
@@ -43,7 +48,8 @@ impl Roster {
         let nodes =
             cluster.nodes.iter().map(|node| (node.name.clone(), cluster.machine_of(node).endpoint(node.peer_port)));
         let tls = cluster.tls.as_ref().map(|folder| Tls::load(folder, &place.node().name)).transpose()?;
-        Ok(Roster::of(nodes, place.id, place.address(place.node().peer_port), place.charter.clone(), tls))
+        let (address, key) = (place.address(place.node().peer_port), place.secrets.peer_key.clone());
+        Ok(Roster::of(nodes, place.id, address, place.charter.clone(), key, tls))
     }
 
     /// `nodes` are names and endpoints, in the order of their ids.
@@ -52,12 +58,14 @@ impl Roster {
         id: NodeId,
         address: SocketAddr,
         charter: Charter,
+        key: Key,
         tls: Option<Tls>,
     ) -> Roster {
         let member = |(name, endpoint)| Arc::new(Member { name, endpoint, resolved: Mutex::new(None) });
         let members: Vec<_> = nodes.map(member).collect();
-        let hello = Hello { charter, id, name: members[id as usize].name.clone(), process: os::random() };
-        Roster { hello, address, members, tls, resolver: None }
+        let hello =
+            Hello { charter, id, name: members[id as usize].name.clone(), process: os::random(), nonce: String::new() };
+        Roster { hello, address, members, key, tls, resolver: None }
     }
 
     /// Where a node was last known to be. A host name is looked up again for next time, as its machine may have moved.

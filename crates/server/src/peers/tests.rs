@@ -1,12 +1,14 @@
 //! Two nodes' transports on loopback, under a clock that moves only when the test says.
 
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
-use becalm_cluster::{Cluster, Node};
+use becalm_cluster::{Cluster, Key, Node};
 use mio::{Events, Poll};
 
+use super::handshake::{Handshake, Step};
 use super::router::QUEUE_BYTES;
 use super::tls::Tls;
 use super::*;
@@ -30,6 +32,10 @@ fn frames_are_whole_or_nothing() {
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
+pub(super) fn key() -> Key {
+    Key("ours".into())
+}
+
 struct Host {
     peers: Peers,
     poll: Poll,
@@ -41,7 +47,8 @@ impl Host {
     fn new(id: NodeId, other: Option<&Host>, charter: Charter, tls: Option<Tls>) -> Host {
         let endpoint = other.map_or("127.0.0.1:1".into(), |other| other.address().to_string());
         let nodes = NAMES.into_iter().map(|name| (name.into(), endpoint.clone()));
-        let (roster, poll) = (Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), charter, tls), Poll::new().unwrap());
+        let (roster, poll) =
+            (Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), charter, key(), tls), Poll::new().unwrap());
         Host { peers: Peers::listen(roster, Map::default(), 0, poll.registry()).unwrap(), poll, received: Vec::new() }
     }
 
@@ -128,6 +135,7 @@ fn strangers_are_refused() {
         (Charter { cluster: "other".into(), ..Charter::default() }, None, None),
         (Charter { fingerprint: 1, ..Charter::default() }, None, None),
         (Charter { layout_version: 1, ..Charter::default() }, None, None),
+        (Charter { seed: "other".into(), ..Charter::default() }, None, None),
         (Charter::default(), None, secure()),
         (Charter::default(), tls(theirs.path(), "a"), secure()),
         (Charter::default(), tls(ours.path(), "c"), secure()),
@@ -140,6 +148,74 @@ fn strangers_are_refused() {
         });
         assert_eq!((b.received.len(), b.peers.counts().links_opened), (0, 0));
     }
+}
+
+#[test]
+fn a_node_without_the_key_is_refused_whichever_side_calls() {
+    for stranger in 0..2 {
+        let mut b = Host::new(1, None, Charter::default(), None);
+        let mut a = Host::new(0, Some(&b), Charter::default(), None);
+        [&mut a, &mut b][stranger].peers.roster.key = Key("theirs".into());
+        a.peers.send(0, 1, vec![1]);
+        run_until(0, &mut a, &mut b, |a, b| a.peers.counts().links_refused + b.peers.counts().links_refused > 0);
+        assert_eq!((b.received.len(), a.peers.counts().links_opened, b.peers.counts().links_opened), (0, 0, 0));
+    }
+}
+
+#[test]
+fn a_stranger_who_repeats_what_it_is_told_is_refused() {
+    let mut b = Host::new(1, None, Charter::default(), None);
+    let mut stranger = TcpStream::connect(b.address()).unwrap();
+    let mut hello = Vec::new();
+    frame::put(
+        &mut hello,
+        &serde_json::to_vec(&Hello { id: 0, name: "a".into(), ..b.peers.roster.hello.clone() }).unwrap(),
+    );
+    stranger.write_all(&hello).and_then(|()| stranger.set_nonblocking(true)).unwrap();
+    let mut heard = Vec::new();
+    let proof = loop {
+        b.turn(0);
+        let _ = stranger.read_to_end(&mut heard);
+        let mut rest = &heard[..];
+        if frame::take(&mut rest, 4096).unwrap().is_some() && frame::take(&mut &*rest, 4096).unwrap().is_some() {
+            break rest;
+        }
+        assert_eq!(b.peers.counts().links_opened, 0);
+    };
+    stranger.write_all(proof).unwrap();
+    while !b.peers.links.is_empty() {
+        b.turn(0);
+        assert_eq!(b.peers.counts().links_opened, 0);
+    }
+}
+
+#[test]
+fn a_proof_is_good_for_one_connection_only() {
+    let [a, b] = [0, 1].map(|id| Host::new(id, None, Charter::default(), None).peers.roster);
+    let side = |roster, dialed, ends: [&str; 2]| {
+        Handshake::new(roster, dialed, ends[0].parse().unwrap(), ends[1].parse().unwrap())
+    };
+    let proof = |from: &mut Handshake, to: &mut Handshake| {
+        to.receive(from.hello(), &b).unwrap();
+        let Ok(Step::Send(proof)) = from.receive(to.hello(), &a) else { panic!("the hello was refused") };
+        proof
+    };
+    let opens = |mut from, mut to| {
+        let proof = proof(&mut from, &mut to);
+        to.receive(&proof, &b).is_ok()
+    };
+    let (x, y, relay) = ("127.0.0.1:1", "127.0.0.2:2", "127.0.0.3:3");
+    assert!(opens(side(&a, Some(1), [x, y]), side(&b, None, [y, x])));
+    // Passed on by one who was listening at the node's address.
+    assert!(!opens(side(&a, Some(1), [x, y]), side(&b, None, [y, relay])));
+    // Passed on by one who called both, from another machine.
+    let (x, y, relay) = ("10.0.0.1:1", "10.0.0.2:2", "10.0.0.3:3");
+    assert!(!opens(side(&a, None, [x, relay]), side(&b, None, [y, relay])));
+    // Recorded, and played again.
+    let (mut from, mut later) = (side(&a, Some(1), [x, y]), side(&b, None, [y, x]));
+    let recorded = proof(&mut from, &mut side(&b, None, [y, x]));
+    later.receive(from.hello(), &b).unwrap();
+    assert!(later.receive(&recorded, &b).is_err());
 }
 
 #[test]
@@ -160,7 +236,7 @@ fn a_restarted_peer_replaces_its_old_connection() {
 fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
     let nodes = (0..400).map(|id| (format!("n{id}"), "127.0.0.1:1".into()));
     let (roster, poll) =
-        (Roster::of(nodes, 0, ([127, 0, 0, 1], 0).into(), Charter::default(), None), Poll::new().unwrap());
+        (Roster::of(nodes, 0, ([127, 0, 0, 1], 0).into(), Charter::default(), key(), None), Poll::new().unwrap());
     let mut peers = Peers::listen(roster, Map::default(), 0, poll.registry()).unwrap();
     // It is never told what became of an attempt, as if the network had swallowed it.
     for now in (0..500).map(|step| step * 20 * MILLISECOND) {

@@ -1,0 +1,110 @@
+//! What docs/operations.md promises against those who can reach a node, or its machine, but have none of its secrets.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde_json::json;
+use tempfile::tempdir;
+
+use crate::cluster::{Cluster, up_command};
+use crate::fleet::{Fleet, MACHINES, printed};
+use crate::operations::{send, wait_for};
+use crate::service::example;
+
+/// The whole response to `METHOD TARGET`.
+pub fn exchange(address: &str, request: &str, headers: &str, body: &str) -> String {
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    let head = format!("{request} HTTP/1.1\r\n{headers}\r\nConnection: close\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+/// Writes `NAME.toml`, which is the fleet's cluster file with one of its secrets changed.
+fn with_another(fleet: &Fleet, name: &str, value: &str) -> String {
+    let read = |file| fs::read_to_string(fleet.path(file)).unwrap();
+    let mut secrets: Vec<_> =
+        read("cluster.secrets").lines().filter(|it| !it.starts_with(name)).map(String::from).collect();
+    secrets.push(format!("{name} = {value}"));
+    fs::write(fleet.path(name), secrets.join("\n")).unwrap();
+    fs::write(fleet.path(&format!("{name}.toml")), read("cluster.toml").replace("cluster.secrets", name)).unwrap();
+    format!("{name}.toml")
+}
+
+const WRONG_KEY: &str = "'0123456789abcdef0123456789abcdef'";
+
+#[test]
+fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
+    let fleet = Fleet::running();
+    fleet.client(1).assert_waits("PUT /invitations/ann {}");
+    let stuck = wait_for(|| Some(fleet.status()["stuck_calls"].get(0)?.clone()));
+    let forged = json!({"workflow": stuck["workflow"], "status": 200, "body": r#"{"id": "forged"}"#}).to_string();
+    for address in MACHINES.map(|machine| fleet.admin(machine)) {
+        let status = |request, headers: &str, body| exchange(&address, request, headers, body)[9..12].to_owned();
+        let host = format!("Host: {address}");
+        for (request, body) in [("POST /settle", &*forged), ("POST /refound", ""), ("GET /status", "")] {
+            assert_eq!(status(request, &format!("{host}\r\nOrigin: http://evil.example"), body), "403");
+            assert_eq!(status(request, &host, body), "401");
+            assert_eq!(status(request, &format!("{host}\r\nAuthorization: Bearer "), body), "401");
+        }
+        for request in ["GET /ready", "GET /metrics"] {
+            assert_eq!([status(request, &host, ""), status(request, "Host: rebound.example", "")], ["200", "403"]);
+        }
+    }
+    let (file, key) = (with_another(&fleet, "admin_key", WRONG_KEY), stuck["idempotency_key"].as_str().unwrap());
+    assert!(printed(&fleet.becalm(&format!("status {file}"))).contains("another `admin_key`"));
+    assert!(!fleet.becalm(&format!(r#"settle {file} {key} --status 200 --body {{"id":"forged"}}"#)).status.success());
+    fleet.ok(&format!(r#"settle . {key} --status 200 --body {{"id":"true"}}"#));
+    assert_eq!(send(&fleet, "PUT /invitations/ann {}"), json!({"id": "true"}));
+}
+
+#[test]
+fn without_tls_a_peer_still_needs_the_key_and_data_still_needs_its_seed() {
+    let fleet = Fleet::plan();
+    let with_tls = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    fs::write(fleet.path("cluster.toml"), with_tls.replace("tls = \"certificates\"", "")).unwrap();
+    MACHINES.into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
+    fleet.await_health();
+    let logged = |machine, words: &str| wait_for(|| fleet.log(machine, "desk").contains(words).then_some(()));
+
+    fleet.stop(3);
+    fleet.start_from(&with_another(&fleet, "peer_key", WRONG_KEY), 3);
+    logged(1, "calls itself `desk-3`, but cannot prove that it has the `peer_key`");
+
+    fleet.stop(3);
+    fleet.start_from(&with_another(&fleet, "hash_seed", "1"), 3);
+    logged(3, "/data/desk-3 places keys under another `hash_seed`");
+
+    fleet.stop(3);
+    assert!(fleet.start(3).status.success());
+    fleet.await_health();
+    ["cluster.secrets", "certificates", "m3", "m3/logs"].iter().for_each(|name| assert_private(&fleet.path(name)));
+}
+
+#[test]
+fn up_keeps_its_secrets_from_other_users() {
+    let folder = tempdir().unwrap();
+    let dir = folder.path().join("cluster");
+    let refusal = up_command(&example("seats"), &dir, &[]).arg("--set=admin_token=hunter2").output().unwrap();
+    assert!(!refusal.status.success() && printed(&refusal).contains("is a secret"));
+    assert!(!printed(&refusal).contains("hunter2"));
+
+    let cluster = Cluster::up(&example("auction"), &dir, &[]);
+    let token = fs::read_to_string(dir.join("secrets/admin_token")).unwrap();
+    assert!(!cluster.announcement.contains(&token));
+    assert_private(&dir);
+    dir.read_dir()
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .filter(|it| it.is_dir())
+        .for_each(|it| assert_private(&it));
+    ["cluster.toml", "cluster.json", "cluster.secrets"].iter().for_each(|name| assert_private(&dir.join(name)));
+}
+
+#[track_caller]
+fn assert_private(path: &Path) {
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+}
