@@ -15,6 +15,10 @@ const GRACE: Time = 100 * MILLISECOND;
 /// For a whole request to arrive, or a whole response to be taken.
 const TRANSFER_LIMIT: Time = 10 * SECOND;
 
+/// The most that is read in an ordinary turn, which is all of nearly any request, and in a turn for a long upload.
+pub const SHORT_READ: usize = 4 << 10;
+pub const LONG_READ: usize = 64 << 10;
+
 /// Shared by all connections, which keep memory of their own only for what is unfinished.
 pub struct Buffers {
     input: Vec<u8>,
@@ -23,7 +27,7 @@ pub struct Buffers {
 
 impl Buffers {
     pub fn new() -> Buffers {
-        Buffers { input: vec![0; 64 << 10], output: Vec::new() }
+        Buffers { input: vec![0; LONG_READ], output: Vec::new() }
     }
 }
 
@@ -90,10 +94,10 @@ impl Connection {
         }
     }
 
-    /// An error means that the connection is over.
-    pub fn advance(&mut self, now: Time, buffers: &mut Buffers, handler: &mut Handler) -> io::Result<()> {
+    /// Reads at most `limit` bytes of a request. An error means that the connection is over.
+    pub fn advance(&mut self, now: Time, limit: usize, buffers: &mut Buffers, handler: &mut Handler) -> io::Result<()> {
         match self.state {
-            State::Idle | State::Receiving => self.receive(now, buffers, handler),
+            State::Idle | State::Receiving => self.receive(now, limit, buffers, handler),
             State::Handling(_) => Ok(()),
             State::Sending(manner) => self.send(now, manner),
             State::Lingering => self.socket.read(&mut buffers.input).map(drop),
@@ -161,11 +165,11 @@ impl Connection {
         self.held
     }
 
-    fn receive(&mut self, now: Time, buffers: &mut Buffers, handler: &mut Handler) -> io::Result<()> {
+    fn receive(&mut self, now: Time, limit: usize, buffers: &mut Buffers, handler: &mut Handler) -> io::Result<()> {
         self.socket.flush()?;
         // Requests that came in a pipeline are served before more is read.
         let pipelined = self.state == State::Idle && !self.input.is_empty();
-        let fresh = if pipelined { &[] } else { self.socket.read(&mut buffers.input)? };
+        let fresh = if pipelined { &[] } else { self.socket.read(&mut buffers.input[..limit])? };
         if fresh.is_empty() && !pipelined {
             return Ok(());
         }

@@ -23,7 +23,7 @@ use mio::net::TcpListener;
 use slab::Slab;
 
 use crate::net::{self, LISTENER, Socket, Source};
-use connection::{Buffers, Connection};
+use connection::{Activity, Buffers, Connection, LONG_READ, SHORT_READ};
 use eviction::Eviction;
 use parse::Parser;
 use queue::Queue;
@@ -31,6 +31,8 @@ pub use response::Response;
 
 /// A flood of new connections must leave time for serving.
 const ACCEPTS_PER_TURN: usize = 128;
+/// So must a flood of long uploads. These are half as many bytes as a full turn of short reads.
+const UPLOADS_PER_TURN: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -67,6 +69,8 @@ pub struct Server {
     ready: Vec<usize>,
     eviction: Eviction,
     queue: Queue,
+    /// Those that had more of a request to give than one read took. They wait apart, so that they delay only each other.
+    uploads: Queue,
     buffered_bytes: usize,
     buffers: Buffers,
     next_sweep: Time,
@@ -84,7 +88,8 @@ impl Server {
             accepted: 0,
             ready: Vec::new(),
             eviction: Eviction::default(),
-            queue: Queue::default(),
+            queue: Queue::new(queue::PER_TURN),
+            uploads: Queue::new(UPLOADS_PER_TURN),
             buffered_bytes: 0,
             buffers: Buffers::new(),
             next_sweep: 0,
@@ -110,7 +115,8 @@ impl Server {
     /// When [`Server::receive`] has work even if no socket stirs.
     pub fn next_turn(&self) -> Time {
         let accept = if self.may_accept { self.eviction.next_slot_search.max(1) } else { Time::MAX };
-        if self.ready.is_empty() { self.next_sweep.min(accept).min(self.queue.next_turn()) } else { 0 }
+        let queued = self.queue.next_turn().min(self.uploads.next_turn());
+        if self.ready.is_empty() { self.next_sweep.min(accept).min(queued) } else { 0 }
     }
 
     /// Takes at most one request from each connection.
@@ -132,11 +138,20 @@ impl Server {
             admitted += usize::from(response.is_none());
             response
         };
-        for (since, slot, late) in self.queue.take(now).into_iter().chain(surplus) {
+        let short = self.queue.take(now).into_iter().chain(surplus).map(|turn| (turn, SHORT_READ));
+        for ((since, slot, late), limit) in
+            short.chain(self.uploads.take(now).into_iter().map(|turn| (turn, LONG_READ)))
+        {
             if let Some(connection) = self.connections.get_mut(slot) {
-                (connection.listed, connection.caller.late) = (false, late || connection.surplus);
-                connection.caller.waited = now - since;
-                let outcome = connection.advance(now, &mut self.buffers, &mut counting);
+                // An upload does not shed what it met in the first queue.
+                let (was_late, waited) = if limit == LONG_READ {
+                    (connection.caller.late, connection.caller.waited)
+                } else {
+                    (connection.surplus, 0)
+                };
+                (connection.listed, connection.caller.late) = (false, late || was_late);
+                connection.caller.waited = waited + now - since;
+                let outcome = connection.advance(now, limit, &mut self.buffers, &mut counting);
                 self.review(now, slot, outcome);
             }
         }
@@ -201,7 +216,10 @@ impl Server {
         if outcome.is_err() || held > self.limits.buffered_bytes {
             self.close(slot);
         } else if connection.has_work() && !std::mem::replace(&mut connection.listed, true) {
-            self.ready.push(slot);
+            match connection.activity() {
+                Activity::Transferring => self.uploads.push(now, slot),
+                _ => self.ready.push(slot),
+            }
         }
         while self.buffered_bytes > self.limits.buffered_bytes
             && let Some(hoarder) = self.eviction.hoarder(now, &self.connections)

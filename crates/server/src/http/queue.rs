@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use becalm_node::{MILLISECOND, SECOND, Time};
 
 /// Between two looks at the answers that have come.
-const PER_TURN: usize = 256;
+pub const PER_TURN: usize = 256;
 /// At most this many requests are unanswered and younger than [`YOUNG`]. Older ones wait for something other than
 /// a core, such as an outside call or a shard that is down, and must not hold up the rest.
 const WINDOW: usize = 1024;
@@ -32,6 +32,7 @@ const LONGEST_RETRY_AFTER: Time = 60 * SECOND;
 
 #[derive(Default)]
 pub struct Queue {
+    per_turn: usize,
     /// Connections, and since when.
     waiting: VecDeque<(Time, usize)>,
     /// For each recent turn: how many of its requests are unanswered.
@@ -51,6 +52,10 @@ struct Overload {
 }
 
 impl Queue {
+    pub fn new(per_turn: usize) -> Queue {
+        Queue { per_turn, ..Queue::default() }
+    }
+
     pub fn push(&mut self, now: Time, connection: usize) {
         self.waiting.push_back((now, connection));
     }
@@ -70,7 +75,7 @@ impl Queue {
         let begins = stands.then_some(Overload { since: now, last_refusal: now });
         self.overload = self.overload.filter(|overload| now < overload.last_refusal + CALM).or(begins);
 
-        let room = WINDOW.saturating_sub(self.young).min(PER_TURN).min(self.waiting.len());
+        let room = WINDOW.saturating_sub(self.young).min(self.per_turn).min(self.waiting.len());
         let first = if self.overload.is_some() { self.waiting.len() - room } else { 0 };
         let mut turn: Vec<_> =
             self.waiting.drain(first..first + room).map(|(since, slot)| (since, slot, false)).collect();
@@ -135,7 +140,7 @@ mod tests {
     /// Offers `rate` requests each millisecond for 4 s, to a service that answers in order, as many as `capacity` says
     /// for that time. Returns the served and the refused; their number and wait are those of the last second.
     fn offer(rate: usize, capacity: impl Fn(Time) -> usize) -> [Fates; 2] {
-        let (mut queue, mut inside, mut fates) = (Queue::default(), VecDeque::new(), <[Fates; 2]>::default());
+        let (mut queue, mut inside, mut fates) = (Queue::new(PER_TURN), VecDeque::new(), <[Fates; 2]>::default());
         for now in (0..4 * SECOND).step_by(MILLISECOND as usize) {
             inside.drain(..capacity(now).min(inside.len())).for_each(|admitted| queue.answered(admitted));
             (0..rate).for_each(|_| queue.push(now, 0));

@@ -325,3 +325,13 @@ fn a_flood_of_connections_displaces_only_its_own_kind() {
         }
     }
 }
+
+#[test]
+fn a_short_request_does_not_wait_for_long_uploads_to_be_read() {
+    let mut rig = Rig::new(1000, 100 << 20);
+    let _uploads = [(); 100].map(|()| rig.client(&begin_body(60_000, 50_000)));
+    let _short = rig.client("GET /later HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| !rig.later.is_empty());
+    assert!(rig.server.buffered_bytes < 100 * 50_000 / 2, "{}", rig.server.buffered_bytes);
+    rig.run_until(|rig| rig.server.buffered_bytes >= 100 * 50_000);
+}
