@@ -1,6 +1,6 @@
 //! `becalm cluster`: writes a cluster file and the cluster's own secrets, and prints where each node is.
 
-use crate::load::load;
+use crate::load::{Source, load};
 use crate::settings;
 use crate::up::count;
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +10,7 @@ use becalm_launch::CLUSTER_FILE;
 use becalm_operate::place::{Ports, parse_machines, place};
 use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,6 +65,16 @@ impl Existing {
 
     pub fn load(&self) -> Result<Cluster> {
         Ok(Cluster::load(&self.file())?)
+    }
+
+    /// The one at `path`; or without that, the one in the cluster's folder, if there is one.
+    pub fn program(&self, path: Option<&Path>) -> Result<Option<Program>> {
+        if let Some(path) = path {
+            return Ok(Some(load(path)?.program));
+        }
+        let folder = if self.given.ends_with(".becalm") { self.given.join("..") } else { self.given.clone() };
+        let source = Source::read(&folder).ok().filter(|_| folder.is_dir());
+        Ok(source.and_then(|source| becalm_resolve::resolve(&source.text).ok()))
     }
 }
 

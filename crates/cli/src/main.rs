@@ -1,6 +1,7 @@
 //! The `becalm` command. Each subcommand is a module with its `Args` and a `run`.
 
 mod build;
+mod cancel;
 mod certs;
 mod check;
 mod cluster;
@@ -20,6 +21,7 @@ mod status;
 mod stop;
 mod up;
 mod versions;
+mod workflows;
 
 use clap::Parser;
 use std::process::ExitCode;
@@ -54,8 +56,12 @@ enum Command {
     Start(start::Args),
     /// Stop the nodes that `start` started
     Stop(stop::Args),
-    /// Show how a cluster is: nodes, leaders, lagging replicas, hot keys and stuck calls
+    /// Show how a cluster is: nodes, leaders, lagging replicas, hot keys, and whatever needs an operator
     Status(status::Args),
+    /// List the requests that are past their `once` and have no answer yet
+    Workflows(workflows::Args),
+    /// End workflows that are waiting, and have made no outside call
+    Cancel(cancel::Args),
     /// Say what a stuck call to an outside service came to
     Settle(settle::Args),
     /// Start a shard again from its last replica, after the others have lost their disks
@@ -82,6 +88,8 @@ fn main() -> ExitCode {
         Command::Start(args) => start::run(args),
         Command::Stop(args) => stop::run(args),
         Command::Status(args) => status::run(args),
+        Command::Workflows(args) => workflows::run(args),
+        Command::Cancel(args) => cancel::run(args),
         Command::Settle(args) => settle::run(args),
         Command::Refound(args) => refound::run(args),
         Command::Fmt(args) => fmt::run(args),

@@ -1,10 +1,7 @@
 //! `becalm refound`: starts a shard again that has lost most of its replicas' disks or anchors.
 
 use crate::cluster::Existing;
-use becalm_operate::admin::Admin;
-use std::time::Duration;
-
-const TIMEOUT: Duration = Duration::from_secs(5);
+use becalm_operate::admin::{Admin, PATIENCE};
 
 #[derive(clap::Args)]
 #[command(
@@ -24,7 +21,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let node = &cluster.nodes[cluster.node_id(&args.node)? as usize];
-    Admin::new(&cluster, TIMEOUT)?.refound(node)?;
+    Admin::new(&cluster, PATIENCE)?.refound(node)?;
     println!(
         "{} has founded its shard's group again. `becalm status --wait` shows when the others have joined.",
         node.name

@@ -1,9 +1,7 @@
 //! `becalm status`: asks every node how it is. It fails unless the cluster is healthy.
 
 use crate::cluster::Existing;
-use crate::load::{Source, load};
 use anyhow::{Result, ensure};
-use becalm_ir::Program;
 use becalm_operate::admin::Admin;
 use becalm_operate::status::{Baseline, Report};
 use std::io::Write;
@@ -35,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (cluster, program) = (args.cluster.load()?, program(&args)?);
+    let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
     let seconds = |count: u32| Duration::from_secs(count.into());
     let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout))?, Instant::now() + seconds(args.wait));
     let (mut asked, mut answers) = (Instant::now(), admin.ask_all());
@@ -56,14 +54,4 @@ pub fn run(args: Args) -> Result<()> {
     std::io::stdout().write_all(text.as_bytes())?;
     ensure!(report.healthy, "the cluster is not healthy");
     Ok(())
-}
-
-fn program(args: &Args) -> Result<Option<Program>> {
-    if let Some(path) = &args.program {
-        return Ok(Some(load(path)?.program));
-    }
-    let given = &args.cluster.given;
-    let folder = if given.ends_with(".becalm") { given.join("..") } else { given.clone() };
-    let source = Source::read(&folder).ok().filter(|_| folder.is_dir());
-    Ok(source.and_then(|source| becalm_resolve::resolve(&source.text).ok()))
 }

@@ -6,10 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{AdminRequest, Cluster, Key, Node};
 use becalm_node::Status;
+use serde::de::DeserializeOwned;
 
 /// Each takes a thread and a socket, and many systems allow a process only 1,024 open files.
 const MOST_AT_ONCE: usize = 400;
 
+/// How long a command waits for each answer.
+pub const PATIENCE: Duration = Duration::from_secs(5);
 /// Another operator's command, or a restart, can change a node's challenge before it is met.
 const ATTEMPTS: usize = 3;
 
@@ -17,7 +20,7 @@ const ATTEMPTS: usize = 3;
 pub type Answer = Result<Status, String>;
 
 pub struct Admin<'a> {
-    cluster: &'a Cluster,
+    pub(crate) cluster: &'a Cluster,
     key: Key,
     agent: ureq::Agent,
 }
@@ -44,22 +47,6 @@ impl<'a> Admin<'a> {
         answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
-    /// Gives the stuck call that has this idempotency key the response that its service would have given.
-    pub fn settle(&self, key: &str, status: u16, body: &str) -> Result<&'a Node> {
-        let workflow =
-            |answer: &Status| answer.stuck_calls.iter().find(|it| it.idempotency_key == key).map(|it| it.workflow);
-        let answers = self.cluster.nodes.iter().zip(self.ask_all());
-        let found = answers.filter_map(|(node, answer)| Some((node, workflow(&answer.ok()?)?))).next();
-        let (node, number) =
-            found.with_context(|| format!("no node that answers has a stuck call with the key {key}"))?;
-
-        let word = serde_json::json!({ "workflow": number, "status": status, "body": body });
-        self.tell(node, "/settle", &word.to_string())?;
-        let settled = workflow(&self.ask(node)?).is_none();
-        ensure!(settled, "the call is still stuck: that status and body match no `answer` of the program's service");
-        Ok(node)
-    }
-
     /// Founds a stopped consensus group again from its last member.
     pub fn refound(&self, node: &Node) -> Result<()> {
         ensure!(
@@ -71,14 +58,18 @@ impl<'a> Admin<'a> {
         self.tell(node, "/refound", "")
     }
 
-    fn tell(&self, node: &Node, target: &str, body: &str) -> Result<()> {
+    pub(crate) fn tell(&self, node: &Node, target: &str, body: &str) -> Result<()> {
         self.send(node, "POST", target, body.as_bytes())
             .map(drop)
             .with_context(|| format!("cannot tell `{}`", node.name))
     }
 
     fn ask(&self, node: &Node) -> Result<Status> {
-        serde_json::from_slice(&self.send(node, "GET", "/status", b"")?).context("its answer is not a node's status")
+        self.get(node, "/status")
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, node: &Node, target: &str) -> Result<T> {
+        serde_json::from_slice(&self.send(node, "GET", target, b"")?).context("it does not answer as a node does")
     }
 
     /// Signs the request, and gives the body of a successful response.

@@ -3,9 +3,22 @@
 use becalm_ir::{Program, Type};
 use serde_json::{Value, json};
 
-/// `None` if this program has no such state, or the bytes are no key of it.
-pub fn decode(program: &Program, state: &str, hex: &str) -> Option<Value> {
-    let role = program.states.iter().find(|it| it.name == state)?.role;
+/// Whose key it is, by name.
+pub enum Of<'a> {
+    State(&'a str),
+    Role(&'a str),
+}
+
+/// The value, if the program is at hand and these bytes are such a key of it. Otherwise the bytes.
+pub fn show(program: Option<&Program>, of: Of, hex: &str) -> Value {
+    program.and_then(|program| decode(program, of, hex)).unwrap_or(format!("0x{hex}").into())
+}
+
+fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
+    let role = match of {
+        Of::State(name) => program.states.iter().find(|state| state.name == name)?.role,
+        Of::Role(name) => program.roles.iter().position(|role| role.name.eq_ignore_ascii_case(name))?,
+    };
     let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
     let mut input = bytes.collect::<Option<Vec<_>>>()?.into_iter();
     value(program, &program.roles[role].key, &mut input).filter(|_| input.next().is_none())

@@ -5,7 +5,8 @@
 
 pub mod admin;
 pub mod deploy;
-mod key;
+pub mod key;
 pub mod machine;
 pub mod place;
 pub mod status;
+pub mod workflows;

@@ -1,4 +1,4 @@
-//! The admin port: what a node says of itself, and the operator's word on a stuck call or a stopped group.
+//! The admin port: what a node says of itself, and the operator's word on a workflow or a stopped group.
 //!
 //! Probes and Prometheus need no credential, so what they are shown is numbers only: no key and no name.
 
@@ -17,6 +17,9 @@ use crate::peers::Peers;
 use crate::place::Place;
 use guard::Guard;
 
+/// The node does nothing else while it makes a page, and may read each workflow from its store.
+const WORKFLOWS_PER_PAGE: usize = 256;
+
 pub struct Admin {
     pub server: Server,
     guard: Guard,
@@ -28,6 +31,12 @@ struct Settle {
     workflow: u64,
     status: u16,
     body: String,
+}
+
+/// The body of `POST /cancel`.
+#[derive(Deserialize)]
+struct Cancel {
+    workflow: u64,
 }
 
 impl Admin {
@@ -61,6 +70,10 @@ impl Admin {
                 ("GET", "/status") => {
                     Response::json(200, serde_json::to_vec(&status(node.as_deref())).expect("plain data"))
                 }
+                ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => {
+                    workflows(now, node.as_deref_mut(), from)
+                }
+                ("POST", "/cancel") => cancel(now, node.as_deref_mut(), request.body.unwrap_or_default()),
                 ("POST", "/settle") => settle(now, node.as_deref_mut(), request.body.unwrap_or_default()),
                 ("POST", "/refound") => refound(now, node.as_deref_mut()),
                 _ => Response::problem(404, "not_found", "This node has no such command."),
@@ -69,14 +82,31 @@ impl Admin {
     }
 }
 
+fn not_the_leader() -> Response<'static> {
+    Response::problem(409, "conflict", "This node does not lead its shard. Try again.")
+}
+
+fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static> {
+    let Ok(from) = from.parse() else { return Response::problem(400, "invalid", "Send from as a number.") };
+    let page = node.and_then(|node| node.workflows(now, from, WORKFLOWS_PER_PAGE));
+    page.map_or_else(not_the_leader, |page| Response::json(200, serde_json::to_vec(&page).expect("plain data")))
+}
+
+fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
+    let Ok(Cancel { workflow }) = serde_json::from_slice(body) else {
+        return Response::problem(400, "invalid", "Send JSON with workflow as a number.");
+    };
+    let Some(node) = node.filter(|node| node.status(now).leader) else { return not_the_leader() };
+    tracing::warn!(workflow, "an operator asked to cancel a workflow");
+    node.handle(now, Input::Cancel { workflow });
+    Response::json(200, &b"{}"[..])
+}
+
 fn settle(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     let Ok(Settle { workflow, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow and status as numbers, and body as text.");
     };
-    let Some(node) = node.filter(|node| node.status(now).stuck_calls.iter().any(|call| call.workflow == workflow))
-    else {
-        return Response::problem(404, "not_found", "This node has no such stuck call. Ask its shard's leader.");
-    };
+    let Some(node) = node.filter(|node| node.status(now).leader) else { return not_the_leader() };
     tracing::warn!(workflow, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Settle { workflow, status, body: body.into_bytes() });
     Response::json(200, &b"{}"[..])
@@ -98,11 +128,10 @@ fn metrics(status: &Status) -> String {
         writeln!(text, "# TYPE becalm_{name} {kind}\nbecalm_{name} {value}").expect("writing to memory");
     };
     put("ready", "gauge", status.ready.into());
-    put("disk_failed", "gauge", status.disk_failed.into());
     put("leader", "gauge", status.leader.into());
     put("settled", "gauge", status.settled.into());
     put("lagging_peers", "gauge", status.lagging.len() as u64);
-    put("stuck_calls", "gauge", status.stuck_calls.len() as u64);
+    status.problems().into_iter().for_each(|(name, count)| put(name, "gauge", count));
     status.gauges.iter().for_each(|(name, value)| put(name, "gauge", *value));
     status.counters.iter().for_each(|(name, value)| put(&format!("{name}_total"), "counter", *value));
     text

@@ -45,7 +45,13 @@ fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
     for address in MACHINES.map(|machine| fleet.admin(machine)) {
         let status = |request, headers: &str, body| exchange(&address, request, headers, body)[9..12].to_owned();
         let host = format!("Host: {address}");
-        for (request, body) in [("POST /settle", &*forged), ("POST /refound", ""), ("GET /status", "")] {
+        for (request, body) in [
+            ("POST /settle", &*forged),
+            ("POST /refound", ""),
+            ("POST /cancel", &*forged),
+            ("GET /status", ""),
+            ("GET /workflows?from=0", ""),
+        ] {
             assert_eq!(status(request, &format!("{host}\r\nOrigin: http://evil.example"), body), "403");
             assert_eq!(status(request, &host, body), "401");
             assert_eq!(status(request, &format!("{host}\r\nAuthorization: Bearer "), body), "401");

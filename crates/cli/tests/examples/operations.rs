@@ -185,6 +185,9 @@ fn a_stuck_call_is_shown_and_settled_and_no_secret_is() {
         let receipt = scope.spawn(|| send(&fleet, "PUT /invitations/ann {}"));
         let key = wait_for(|| Some(fleet.status()["stuck_calls"][0]["idempotency_key"].as_str()?.to_owned()));
         assert!(printed(&fleet.becalm("status .")).contains(&format!("{key} at desk-")));
+        assert!(!fleet.becalm("status .").status.success());
+        let metrics = MACHINES.map(|machine| exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
+        assert!(metrics.concat().contains("becalm_stuck_calls 1\n"));
         assert_no_secret_shows(&fleet);
 
         let unfitting = fleet.becalm(&format!("settle . {key} --status 500 --body {{}}"));
@@ -194,6 +197,47 @@ fn a_stuck_call_is_shown_and_settled_and_no_secret_is() {
     });
     fleet.await_health();
     assert_no_secret_shows(&fleet);
+}
+
+#[test]
+fn workflows_are_listed_and_only_those_that_made_no_call_can_be_cancelled() {
+    // More than one page of the list.
+    const WAITING: usize = 300;
+    let fleet = Fleet::running();
+    let queue = |id: usize| format!(r#"POST /desks/front/queue {{"id": {id}}}"#);
+    std::thread::scope(|scope| {
+        for request in (0..WAITING).map(queue).chain(["PUT /invitations/ann {}".into()]) {
+            let client = fleet.client(1);
+            scope.spawn(move || client.assert_waits(&request));
+        }
+    });
+    let list = || {
+        let listed = fleet.ok("workflows . --json");
+        listed.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Value>>()
+    };
+    let listed = wait_for(|| {
+        Some(list()).filter(|all| all.len() == WAITING + 1 && all.iter().all(|it| it["waits_for"] != "shard"))
+    });
+    let (calling, waiting): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it["waits_for"] == "call");
+    assert!(calling.len() == 1 && calling[0]["key"] == "ann" && waiting.iter().all(|it| it["key"] == "front"));
+    assert!(fleet.ok("workflows .").contains("\tdata\t0\ttrue\t-\t08\t\"front\"\n"));
+
+    let first = &waiting.iter().find(|it| it["identity"] == "08").unwrap()["workflow"];
+    let refusal = fleet.becalm(&format!("cancel . desk-1 {first} {}", calling[0]["workflow"]));
+    assert!(!refusal.status.success() && printed(&refusal).contains("has made an outside call"));
+    assert_eq!(list().len(), WAITING + 1);
+    fleet.ok(&format!("cancel . desk-1 {first}"));
+
+    // The verdict outlasts its leader, and the data that would have ended the wait.
+    let leader = MACHINES.into_iter().find(|machine| listed[0]["node"] == format!("desk-{machine}")).unwrap();
+    fleet.stop(leader);
+    send(&fleet, "PUT /desks/front/open {}");
+    let (status, body) = fleet.client(leader % 3 + 1).send(&queue(0));
+    assert_eq!((status, &body["code"]), (409, &json!("cancelled")));
+    assert_eq!(send(&fleet, &queue(1)), 1);
+
+    fleet.stop(leader % 3 + 1);
+    wait_for(|| printed(&fleet.becalm("workflows .")).contains("no leader answers for desk-1").then_some(()));
 }
 
 fn assert_no_secret_shows(fleet: &Fleet) {

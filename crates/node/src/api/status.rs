@@ -43,6 +43,21 @@ pub struct Status {
     pub gauges: Vec<(String, u64)>,
 }
 
+impl Status {
+    /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of cases.
+    pub fn problems(&self) -> [(&'static str, u64); 7] {
+        [
+            ("disk_failed", self.disk_failed.into()),
+            ("disk_low", self.disk_low.into()),
+            ("awaits_data", self.awaits_data.into()),
+            ("clock_is_slow", self.clock_is_slow.into()),
+            ("shard_full", self.full.into()),
+            ("parked_workflows", self.parked.len() as u64),
+            ("stuck_calls", self.stuck_calls.len() as u64),
+        ]
+    }
+}
+
 /// An outside call that has gone unsettled for over a minute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StuckCall {

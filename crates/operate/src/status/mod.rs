@@ -1,5 +1,6 @@
 //! What the nodes' answers come to. As JSON it is `becalm status --json`.
 
+mod problems;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use serde::Serialize;
 
 use crate::admin::Answer;
 use crate::key;
+pub use problems::Problem;
 
 const HOT_KEYS_SHOWN: usize = 5;
 
@@ -19,8 +21,9 @@ type Numbers = BTreeMap<String, u64>;
 #[derive(Serialize)]
 pub struct Report {
     pub cluster: String,
-    /// Every node is ready, every shard that needs a leader has one, no replica lags and no call is stuck.
+    /// Every node is ready, every shard that needs a leader has one, no replica lags and there are no `problems`.
     pub healthy: bool,
+    pub problems: Vec<Problem>,
     /// The time that counters cover. Without it, they are since each node's start.
     pub seconds: Option<f64>,
     pub roles: Vec<Role>,
@@ -120,7 +123,7 @@ impl Report {
         let (mut hot_keys, mut stuck_calls) = (Vec::new(), Vec::new());
         for (node, status) in answered() {
             for (state, hex, takes_per_s) in status.hot_keys.iter().cloned() {
-                let key = program.and_then(|it| key::decode(it, &state, &hex)).unwrap_or(format!("0x{hex}").into());
+                let key = key::show(program, key::Of::State(&state), &hex);
                 hot_keys.push(HotKey { state, key, takes_per_s, node: node.name.clone() });
             }
             stuck_calls.extend(status.stuck_calls.iter().cloned().map(|call| Stuck { node: node.name.clone(), call }));
@@ -133,9 +136,11 @@ impl Report {
         let shards: BTreeSet<_> = answered().map(|(_, status)| &status.shard).filter(is_shard).collect();
         let shards: Vec<_> = shards.into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
         let all_ready = nodes.iter().all(|node| node.state == State::Ready);
+        let problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         Report {
             cluster: cluster.name.clone(),
-            healthy: all_ready && shards.iter().all(Shard::is_healthy) && stuck_calls.is_empty(),
+            healthy: all_ready && shards.iter().all(Shard::is_healthy) && problems.is_empty(),
+            problems,
             seconds: baseline.map(|baseline| baseline.seconds_ago),
             roles: Role::all(&nodes),
             totals: Totals::of(nodes.iter()),

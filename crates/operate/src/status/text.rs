@@ -4,7 +4,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use becalm_cluster::HUB;
 
-use super::{Node, Numbers, Report, State, Stuck};
+use super::{Node, Numbers, Problem, Report, State, Stuck};
 
 /// Of any one list.
 const LINES_SHOWN: usize = 8;
@@ -17,10 +17,14 @@ impl Display for Report {
         self.write_roles(out)?;
         self.write_traffic(out)?;
 
-        for (title, state) in
-            [("Down", State::Down), ("Disk failed", State::DiskFailed), ("Catching up", State::CatchingUp)]
-        {
+        for (title, state) in [("Down", State::Down), ("Catching up", State::CatchingUp)] {
             list(out, title, self.nodes.iter().filter(|node| node.state == state).map(describe_node))?;
+        }
+        for Problem { title, advice, nodes, .. } in &self.problems {
+            let case =
+                |(node, count): &(String, u64)| if *count > 1 { format!("{node}: {count}") } else { node.clone() };
+            list(out, title, nodes.iter().map(case))?;
+            writeln!(out, "  {advice}")?;
         }
         let shards = || self.shards.iter();
         list(
@@ -44,7 +48,7 @@ impl Display for Report {
             "Hot keys",
             hot_keys.map(|it| format!("{}[{}]: about {} takes/s at {}", it.state, it.key, it.takes_per_s, it.node)),
         )?;
-        list(out, "Stuck calls (see `becalm settle`)", self.stuck_calls.iter().map(describe_call))
+        list(out, "The calls that have been stuck longest", self.stuck_calls.iter().map(describe_call))
     }
 }
 

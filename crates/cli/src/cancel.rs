@@ -1,0 +1,27 @@
+//! `becalm cancel`: ends workflows that are waiting, and have made no outside call.
+
+use crate::cluster::Existing;
+use becalm_operate::admin::{Admin, PATIENCE};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Its holds are released, and what it has already stored stays. Its request is answered with 409 \
+                        `cancelled`, now and at every retry. This cannot be undone."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Existing,
+    /// The node that `becalm workflows` shows, or any other replica of its shard
+    node: String,
+    /// The numbers that it shows
+    #[arg(required = true)]
+    workflows: Vec<u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = args.cluster.load()?;
+    let node = &cluster.nodes[cluster.node_id(&args.node)? as usize];
+    Admin::new(&cluster, PATIENCE)?.cancel(node, &args.workflows)?;
+    println!("All have ended. Any that went on by itself just before has its usual answer.");
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! `becalm workflows`: lists the requests that are past their `once` and have no answer yet.
+
+use crate::cluster::Existing;
+use anyhow::{Result, ensure};
+use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::key;
+use serde_json::{Value, json};
+use std::io::Write;
+use std::path::PathBuf;
+
+/// For people and for `awk`. The key is last, since it can have spaces.
+const COLUMNS: [&str; 8] =
+    ["node", "workflow", "waits_for", "holds", "may_be_cancelled", "stuck_call", "identity", "key"];
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Existing,
+    /// Print everything, as one object a line
+    #[arg(long)]
+    json: bool,
+    /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
+    let (admin, mut out) = (Admin::new(&cluster, PATIENCE)?, std::io::stdout().lock());
+    let leaders = admin.leaders();
+    if !args.json {
+        writeln!(out, "{}", COLUMNS.join("\t"))?;
+    }
+    for leader in leaders.nodes {
+        for summary in admin.workflows(leader)?.into_values() {
+            let mut row = json!(summary);
+            row["node"] = json!(leader.name);
+            row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
+            writeln!(out, "{}", if args.json { row.to_string() } else { line(&row) })?;
+        }
+    }
+    let leaderless: Vec<_> = leaders.leaderless.iter().map(|node| node.name.as_str()).collect();
+    ensure!(leaderless.is_empty(), "the list may be short: no leader answers for {}", leaderless.join(", "));
+    Ok(())
+}
+
+fn line(row: &Value) -> String {
+    let cell = |column| match (column, &row[column]) {
+        ("stuck_call", call) => call["idempotency_key"].as_str().unwrap_or("-").to_owned(),
+        // A client chose the key, so it stays JSON, which has no line breaks and no escape codes for a terminal.
+        (column, Value::String(text)) if column != "key" => text.clone(),
+        (_, other) => other.to_string(),
+    };
+    COLUMNS.map(cell).join("\t")
+}

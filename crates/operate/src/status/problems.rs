@@ -1,0 +1,99 @@
+//! What a node that answers can say is wrong with the service, and what an operator should do about each.
+
+use becalm_node::Status;
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Problem {
+    /// That of its metric, without `becalm_`.
+    pub name: &'static str,
+    pub title: &'static str,
+    pub advice: &'static str,
+    /// Each node that has it, with its number of cases. A node counts calls and workflows only up to a thousand.
+    pub nodes: Vec<(String, u64)>,
+}
+
+/// The problems that any of these nodes has.
+pub fn find<'a>(statuses: impl Iterator<Item = (&'a str, &'a Status)>) -> Vec<Problem> {
+    let mut problems: Vec<Problem> = Vec::new();
+    for (node, status) in statuses {
+        for (name, count) in status.problems().into_iter().filter(|&(_, count)| count > 0) {
+            let case = (node.to_owned(), count);
+            if let Some(known) = problems.iter_mut().find(|known| known.name == name) {
+                known.nodes.push(case);
+            } else {
+                let (title, advice) = describe(name);
+                problems.push(Problem { name, title, advice, nodes: vec![case] });
+            }
+        }
+    }
+    problems
+}
+
+fn describe(name: &str) -> (&'static str, &'static str) {
+    match name {
+        "disk_failed" => ("A disk has failed", "Mend or replace the disk, and start the node again."),
+        "disk_low" => {
+            ("A disk is nearly full", "Free some space or enlarge the volume. New writes resume by themselves.")
+        }
+        "awaits_data" => (
+            "A node's data is missing",
+            "If its volume is not mounted, mount it and start the node again. If the data is lost, start both its peers.",
+        ),
+        "clock_is_slow" => {
+            ("A clock has all but stopped", "Mend that machine's clock. The node does not lead meanwhile.")
+        }
+        "shard_full" => (
+            "A shard has no room for new workflows",
+            "See with `becalm workflows` what they wait for, and mend that, or give the nodes more `memory`.",
+        ),
+        "parked_workflows" => (
+            "Workflows are parked",
+            "Go back to the program that admitted them, or end them with `becalm workflows` and `becalm cancel`.",
+        ),
+        "stuck_calls" => (
+            "Calls are stuck",
+            "Mend the outside service. For one that is no longer retried, find out its fate and use `becalm settle`.",
+        ),
+        _ => unreachable!("`{name}` has no advice"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_cluster::Cluster;
+    use becalm_node::StuckCall;
+
+    use super::*;
+    use crate::status::Report;
+
+    const ONE_NODE: &str = r#"
+        name = "test"
+        version = 1
+        machine = [{ name = "m", address = "127.0.0.1", zone = "z" }]
+        node = [{ name = "store-1", role = "store", machine = "m", peer_port = 1, admin_port = 2 }]"#;
+
+    #[test]
+    fn each_problem_alone_makes_a_cluster_unhealthy_and_says_what_to_do() {
+        let cluster = Cluster::parse(ONE_NODE).unwrap();
+        let well = || Status { ready: true, shard: vec![0], coordinated: true, leader: true, ..Status::default() };
+        let report = |status| Report::new(&cluster, &[Ok(status)], None, None);
+        assert!(report(well()).healthy);
+
+        let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false };
+        let cases = [
+            (Status { disk_failed: true, ..well() }, "replace the disk"),
+            (Status { disk_low: true, ..well() }, "Free some space"),
+            (Status { awaits_data: true, ..well() }, "mount it"),
+            (Status { clock_is_slow: true, ..well() }, "machine's clock"),
+            (Status { full: true, ..well() }, "more `memory`"),
+            (Status { parked: vec![1, 2], ..well() }, "store-1: 2"),
+            (Status { stuck_calls: vec![call; 3], ..well() }, "store-1: 3"),
+        ];
+        assert_eq!(cases.len(), well().problems().len());
+        for (status, words) in cases {
+            let report = report(status);
+            assert!(!report.healthy && report.problems.len() == 1 && report.to_string().contains(words), "{report}");
+        }
+    }
+}
