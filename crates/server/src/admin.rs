@@ -4,6 +4,7 @@
 
 mod guard;
 
+use std::cell::OnceCell;
 use std::fmt::Write;
 
 use becalm_node::{Input, Node, Status, Time};
@@ -59,10 +60,12 @@ impl Admin {
             status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));
             status
         };
+        // Anyone may ask for these, on many connections at once, and must not have a status made for each.
+        let public = OnceCell::new();
         self.server.receive(now, registry, &mut |_, request| {
             Some(match (request.method, request.target) {
-                ("GET", "/ready") => Response::readiness(status(node.as_deref()).ready),
-                ("GET", "/metrics") => Response::text(metrics(&status(node.as_deref()))),
+                ("GET", "/ready") => Response::readiness(public.get_or_init(|| status(node.as_deref())).ready),
+                ("GET", "/metrics") => Response::text(metrics(public.get_or_init(|| status(node.as_deref())))),
                 ("GET", "/challenge") => Response::text(self.guard.challenge().into()),
                 _ if !self.guard.admits(&request) => {
                     Response::problem(401, "unauthorized", "Only /metrics and /ready are open. Use `becalm status`.")
