@@ -47,7 +47,7 @@ def add_milliseconds(address):
 def main():
     with tempfile.TemporaryDirectory(prefix="quillmart-", dir="/var/tmp") as folder:
         service = Becalm(Path(folder), "http://127.0.0.1:9", argparse.Namespace(up=[]))
-        with running(service.command, sorted(os.sched_getaffinity(0))[:8]) as up:
+        with running(service.command, sorted(os.sched_getaffinity(0))[:8], service.environment) as up:
             wait_until_healthy(service.address, up)
             adds = add_milliseconds(service.address)
             print(json.dumps({"add_ms": adds, "idle_percent_of_a_core": idle_percent(service.roles(up.pid))}))

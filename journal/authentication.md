@@ -1,0 +1,38 @@
+# Who may speak to a node
+
+**The problem.** Three attacks were shown on loopback. A web page settled a payment as paid, because the admin port trusted
+whatever came from its own machine, and a browser does. A local user set a price to one cent, because without TLS a peer had
+only to repeat the hello that the node had just sent it. And `--set` put secrets where `ps` shows them. Each check was of
+*where* a caller was, and none of *what it knew*. By reasoning, a client could also aim all its keys at one shard.
+
+**One file of three secrets.** Deriving all three from one would be shorter, but the seed can never change and the keys must
+after a leak, and a balancer will need the seed without the keys. The seed has 63 bits, because the integers of TOML and of
+HAProxy are signed. Hellos and data folders carry 32 bits of its SHA-256. The seed of the store's buckets is derived from it
+and not equal to it: a partition is the hash's low bits, which would otherwise be much alike throughout a shard.
+
+**Peers.** Only the last option was built and measured.
+
+| | |
+| --- | --- |
+| TLS under `up` too | Every packet pays, against an attacker who on loopback cannot see or alter any. And `trust_network` would stay open. |
+| A MAC on each frame | The same cost, and a protocol of our own to get wrong. |
+| The key in the hello | Whoever listens at a stopped node's address is sent it. |
+| **An HMAC over both hellos, each with a nonce** | Nothing for each packet. The caller's first packet leaves no later, since the called side's hello and proof travel together. |
+
+The proof names its side, or a stranger could call two nodes and pass each one's proof to the other. On loopback it also
+covers both addresses, or a user who took a stopped node's port could pass a handshake on to that node once it was back, and
+stay in the middle. It is done under TLS as well, so that there is one path.
+
+**The admin port.** A plain bearer token has the flaw of a key in the hello: `becalm status` calls every address, also those of
+stopped nodes, in the clear. A signed time, as in AWS, would fail when a clock is wrong, which is when `status` is needed. So a
+request signs a challenge, for one more round trip. With that, "only from the node's own machine" added nothing, and is gone.
+
+`/status` names hot keys and idempotency keys, so it needs a signature too. Serving it with fields removed would have made
+each new field public by default. `/metrics` and `/ready` stay open, and are kept from web pages by `Host` and `Origin`.
+`Sec-Fetch-Site` was the first idea, but browsers do not send it over plain HTTP to another host, which is what rebinding uses.
+
+**The cost.** The machine had no instruction counters, and a load average of 90 to 180 on 32 cores. So a cluster from before
+and one from after ran side by side, each at 20,000 requests a second, and all their nodes' CPU was read over 15 s. In ten such
+pairs a request took 91.0 µs before and 91.4 after, and a pair's difference was between −1.7% and +3.6%. That includes the search
+for a bare LF and [the queue for uploads](hogs.md), and in six pairs other changes to the node. It cannot show a cost under
+about 1%.
