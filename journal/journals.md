@@ -9,14 +9,8 @@ made another call under another key, and forgot the take that the first leader h
 There were three faults, and each is mended by itself, so that none depends on the others.
 
 ## Settings travel with the event
-| Option | |
-| --- | --- |
-| Put the settings in the fingerprint | Then none could ever change. |
-| Store each set of settings in the group, and name it in the admission | It needs a table and its reclaiming. A fold runs at another role's leader, which would need it too. And the part of a flow before its `once` would still have seen other values. |
-| **The event carries the settings that the rest of its flow uses** | Chosen. It is a change to the compiler alone: a setting is captured like any variable. For Quillmart it costs the provider's address in each checkout. |
-
-Secrets are not captured. They can only follow `bearer`, so they cannot steer a flow, and they must be able to change while
-a call is under way.
+A setting is now captured at the gateway like any variable, so a workflow is a function of its logged event alone.
+[That has its own entry](settings.md).
 
 ## The journal names each effect first
 Every effect is logged before it begins, in full, and every step with a digest of what the flow asked for. The entry was

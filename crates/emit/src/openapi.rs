@@ -80,6 +80,8 @@ fn responses(program: &Program, request: &Request) -> Value {
     ];
     let mut codes: BTreeMap<u16, Vec<&str>> = always.into_iter().map(|(status, code)| (status, vec![code])).collect();
     codes.extend(request.bearer.map(|_| (401, vec!["unauthorized"])));
+    let has_once = request.flow.all_steps().iter().any(|step| matches!(step.op, becalm_ir::Op::Once { .. }));
+    codes.extend(has_once.then(|| (409, vec!["cancelled"])));
     let mut bodies: BTreeMap<u16, Vec<Value>> = BTreeMap::new();
     for line in Rest::of(&request.flow).lines() {
         match line.end {

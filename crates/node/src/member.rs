@@ -395,6 +395,7 @@ impl Member {
         status.gauges.push(("index_bytes".into(), self.disk.cache.store().index_bytes() as u64));
         status.ready = self.life.is_serving() && group.is_none_or(Group::is_member);
         status.shard = env.place_of(env.config.node).map_or(Vec::new(), |(shard, _)| env.replicas(shard).to_vec());
+        status.rules_stopped = env.counts.rules_over_budget > 0;
         status.disk_low = self.disk.is_low;
         status.clock_is_slow = env.clocks.is_slow(now);
         status.coordinated = group.is_some();

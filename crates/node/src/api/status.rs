@@ -16,6 +16,8 @@ pub struct Status {
     pub awaits_data: bool,
     /// Two peers agree that its clock has all but stopped. It does not lead meanwhile.
     pub clock_is_slow: bool,
+    /// Since it started, a rule has gone over its budget on some key, so what follows from that key is incomplete.
+    pub rules_stopped: bool,
     /// It leads, and has no room for new workflows.
     pub full: bool,
     /// The replicas of this node's shard, itself included; none for a gateway.
@@ -45,7 +47,7 @@ pub struct Status {
 
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of cases.
-    pub fn problems(&self) -> [(&'static str, u64); 7] {
+    pub fn problems(&self) -> [(&'static str, u64); 8] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_low", self.disk_low.into()),
@@ -53,6 +55,7 @@ impl Status {
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),
             ("parked_workflows", self.parked.len() as u64),
+            ("rules_stopped", self.rules_stopped.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
         ]
     }

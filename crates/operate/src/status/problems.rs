@@ -38,7 +38,7 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         }
         "awaits_data" => (
             "A node's data is missing",
-            "If its volume is not mounted, mount it and start the node again. If the data is lost, start both its peers.",
+            "If its volume is not mounted, mount it and start the node again. If the data is lost, see the manual.",
         ),
         "clock_is_slow" => {
             ("A clock has all but stopped", "Mend that machine's clock. The node does not lead meanwhile.")
@@ -49,7 +49,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "parked_workflows" => (
             "Workflows are parked",
-            "Go back to the program that admitted them, or end them with `becalm workflows` and `becalm cancel`.",
+            "Build with `--keep` and the version that admitted them, or end them with `becalm workflows` and `cancel`.",
+        ),
+        "rules_stopped" => (
+            "A rule has gone over its budget",
+            "The node's log names the state. Make the rule cheaper or its keys smaller; a restart clears this notice.",
         ),
         "stuck_calls" => (
             "Calls are stuck",
@@ -87,6 +91,7 @@ mod tests {
             (Status { awaits_data: true, ..well() }, "mount it"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
+            (Status { rules_stopped: true, ..well() }, "rule cheaper"),
             (Status { parked: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { stuck_calls: vec![call; 3], ..well() }, "store-1: 3"),
         ];
