@@ -39,7 +39,8 @@ macro_rules! twins {
 impl Twins {
     pub fn new(source: &str, gateway: &'static Program, roles: &'static [&'static Program]) -> Twins {
         let program = Box::leak(Box::new(becalm_resolve::resolve(source).unwrap()));
-        let given = program.settings.iter().map(|it| (it.name.clone(), it.default.clone().unwrap_or("set".into())));
+        let given =
+            program.settings.iter().map(|it| (it.name.clone(), it.default.clone().unwrap_or("open sesame".into())));
         let given: Vec<_> = given.collect();
         let context = Context { program, settings: becalm_interpret::settings(program, &given).unwrap().leak() };
         let settings = given.into_iter().map(|(_, value)| value).collect();
