@@ -8,7 +8,7 @@ use crate::group::Name;
 use crate::group::journal::Note;
 use crate::leader::Context;
 use crate::probe::mark;
-use crate::{Next, Reply, Time, WaitsFor, WorkflowSummary};
+use crate::{Next, Reply, SECOND, Time, WaitsFor, WorkflowSummary};
 
 /// The time since a workflow last got anywhere.
 #[derive(Clone, Copy)]
@@ -20,6 +20,8 @@ pub struct Wait {
 
 /// Enough to take any backoff to its limit.
 const MANY_FAILURES: u32 = 16;
+/// A read that takes longer than this is waiting for a shard that is down.
+const TIME_TO_READ: Time = 3 * SECOND;
 
 impl Wait {
     pub(super) fn new(now: Time, is_long: bool) -> Wait {
@@ -37,10 +39,16 @@ impl Wait {
 impl Workflow {
     /// Whether it could be dropped from memory and replayed later, with nothing lost or left undone. A response to a
     /// call that is in flight finds it on the shelf.
-    pub fn may_be_shelved(&self) -> bool {
-        let only_waits = match self.state {
-            State::Resting(_) | State::Calling(..) | State::Parked => true,
-            State::Working(..) => self.ledger.pending.is_none() && self.wake_at == Time::MAX,
+    ///
+    /// A read or a round of the clocks is begun again at each visit, so it is given time. Otherwise one that takes
+    /// longer than a visit would never end.
+    pub fn may_be_shelved(&self, now: Time) -> bool {
+        let only_waits = match &self.state {
+            State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing(_)),
+            State::Resting(_) | State::Parked => true,
+            State::Working(..) => {
+                self.ledger.pending.is_none() && self.wake_at == Time::MAX && now >= self.wait.since + TIME_TO_READ
+            }
             _ => false,
         };
         only_waits && self.owes_nothing()
@@ -57,7 +65,7 @@ impl Workflow {
 
     /// It is about to be dropped. `journal` is needed unless it is on the shelf already.
     pub fn go_to_shelf(&self, cx: &mut Context, shared: &mut Shared, journal: Option<&[u8]>) {
-        assert!(self.may_be_shelved() && self.journal.shelved == journal.is_none());
+        assert!(self.may_be_shelved(cx.env.now) && self.journal.shelved == journal.is_none());
         self.stop_work(cx);
         self.ledger.frozen().for_each(|fence| _ = shared.locks.remove(&fence.place()));
         if let Some(journal) = journal {

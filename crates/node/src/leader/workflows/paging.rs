@@ -84,7 +84,7 @@ impl Workflows {
             self.paging.queue.pop_front();
             let journal = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
             let journal = journal.filter(|_| !workflow.journal.shelved).map(|journal| &journal[..]);
-            if workflow.may_be_shelved()
+            if workflow.may_be_shelved(now)
                 && (journal.is_some() || workflow.journal.shelved)
                 && (pressed || now >= workflow.wait.since + patience)
             {
@@ -97,9 +97,10 @@ impl Workflows {
     }
 
     fn sweep(&mut self, cx: &mut Context) {
-        let mut bytes = 0;
+        // Visitors stay until their attempts end, so they must leave room for new workflows.
+        let (mut bytes, most_visiting) = (0, MAX_VISITING.min(cx.env.config.tuning.max_workflows.div_ceil(2)));
         for _ in 0..SWEEP_SLOTS {
-            let has_room = self.paging.visiting < MAX_VISITING && !cx.proposer.is_full();
+            let has_room = self.paging.visiting < most_visiting && !cx.proposer.is_full();
             if bytes >= SWEEP_BYTES || !has_room || self.shared.shelf.next_visit() > cx.env.now {
                 return;
             }
