@@ -53,6 +53,8 @@ enum Standing {
 struct Seen {
     heard_at: Time,
     boot: u32,
+    /// The latest reading from that process.
+    clock: Time,
     serving: bool,
     lost_data: bool,
     /// It is awaiting its data, and this would be its next life.
@@ -196,11 +198,16 @@ impl Life {
     }
 
     pub fn hear_beat(&mut self, env: &mut Env, slot: usize, header: &Header, beat: &Beat) {
-        env.clocks.hear(env.now, slot, beat.clock);
         let before = self.seen[slot];
+        // A process's clock never goes back, so a lower reading is a late one. The next would look like a leap.
+        let clock = if before.boot == header.progress.boot { before.clock.max(beat.clock) } else { beat.clock };
+        if clock == beat.clock {
+            env.clocks.hear(env.now, slot, clock);
+        }
         self.seen[slot] = Seen {
             heard_at: env.now,
             boot: header.progress.boot,
+            clock,
             serving: header.serving,
             lost_data: header.lost_data,
             next_life: None,

@@ -1,6 +1,6 @@
 //! Whatever the clocks do, a call is retried for about as long as the program says, and no longer.
 
-use becalm_node::{NodeId, SECOND, Time};
+use becalm_node::{Input, NodeId, SECOND, Time};
 
 use crate::cluster::{Cluster, FLOWS};
 use crate::stocked;
@@ -181,4 +181,18 @@ fn a_busy_leader_whose_clock_has_all_but_stopped_gives_way() {
     run_slow(&mut cluster, FLOWS[0], 1, 10 * SECOND, |cluster| _ = cluster.send(&format!("pay j {}", cluster.now)));
     assert!(cluster.status(FLOWS[0]).clock_is_slow);
     assert_ne!(cluster.leader(FLOWS), FLOWS[0]);
+}
+
+#[test]
+fn late_beats_do_not_make_a_leader_think_that_its_clock_is_slow() {
+    let mut cluster = stocked(1);
+    cluster.history.clear();
+    cluster.wait(SECOND);
+    let late = cluster.history.iter().filter(|(_, to, _)| *to == FLOWS[0]).cloned().collect::<Vec<_>>();
+    cluster.wait(5 * SECOND);
+    late.into_iter().for_each(|(from, to, bytes)| cluster.input(to, Input::Packet { from, bytes: &bytes }));
+    for _ in 0..10 {
+        cluster.wait(SECOND / 10);
+        assert!(cluster.status(FLOWS[0]).leader);
+    }
 }
