@@ -34,7 +34,7 @@ pub struct Step {
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Intent {
     Merge {
         table: TableId,

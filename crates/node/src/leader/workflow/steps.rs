@@ -33,7 +33,10 @@ impl Workflow {
                 self.trace_began(cx.env, shared, step, &op);
                 Some(op)
             }
-            _ => None,
+            _ => {
+                self.trace_pending(cx.env, shared);
+                None
+            }
         };
         self.state = State::Logging(self.plan_pending(cx.env, shared, op, false));
         self.committed(cx, shared);
@@ -227,6 +230,21 @@ impl Workflow {
 
     fn run(&self, shared: &Shared) -> Run {
         Run::Workflow { shard: shared.shard, number: self.id.0 }
+    }
+
+    /// A workflow whose script is lost still finishes the effect that it had begun, unless that is a call.
+    fn trace_pending(&self, env: &mut Env, shared: &Shared) {
+        let Some((step, intent)) = &self.ledger.pending else { return };
+        let op = match intent.clone() {
+            Intent::Merge { table, writes } => Op::Merge { table, writes },
+            Intent::Deliver { table, deliveries } => Op::Deliver { table, deliveries },
+            Intent::Seal(Fence { table, key, .. }) => Op::Seal { table, key },
+            Intent::Take { table, amounts, .. } => Op::Take { table, amounts },
+            Intent::Fold { table, key, event, .. } => Op::Fold { table, key, event },
+            Intent::Settle(holds) => Op::Settle { holds },
+            Intent::Call { .. } => return,
+        };
+        self.trace_began(env, shared, step.id, &op);
     }
 
     fn trace_began(&self, env: &mut Env, shared: &Shared, step: StepId, op: &Op) {
