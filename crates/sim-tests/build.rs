@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::Source;
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 10] = [
+const PROGRAMS: [(&str, &str); 11] = [
     ("quillmart", "../../examples/quillmart/quillmart.calm"),
     ("poll", "../../examples/poll/poll.calm"),
     ("seats", "../../examples/seats/seats.calm"),
@@ -19,6 +19,17 @@ const PROGRAMS: [(&str, &str); 10] = [
     ("oddments", "oddments.calm"),
     ("corners", "corners.calm"),
     ("several_keys", "several_keys.calm"),
+    ("shop", "shop.calm"),
+];
+
+/// What makes the second version of the shop: other branches, another amount, another key and another reply.
+const SHOP_EDITS: [(&str, &str); 6] = [
+    ("qty > most + 1", "qty > most"),
+    ("take qty from", "take (if qty == 2 then 1 else qty) from"),
+    ("if qty == 3", "if qty == 2"),
+    ("then gift else sku", "then sku else gift"),
+    ("Thank you.", "Come again."),
+    ("amount > review_above", "amount >= review_above"),
 ];
 
 enum Mistake {
@@ -47,22 +58,37 @@ fn main() {
         let path = PROGRAMS.iter().find(|program| program.0 == name).expect("it is listed").1;
         println!("cargo::rerun-if-changed={path}");
         let text = &fs::read_to_string(path).expect("the program can be read");
-        let mut program = becalm_resolve::resolve(text).expect("the program resolves");
-        becalm_check::check(&program).expect("the program passes");
-        if let Mistake::Planned(make) = mistake {
-            make(&mut program);
+        let mut subject = emit(&mut code, module, name, text, &mistake);
+        if module == "shop" {
+            let edited = SHOP_EDITS.iter().fold(text.clone(), |text, (old, new)| replace(&text, old, new));
+            subject += &format!(".with_edit({})", emit(&mut code, "edited_shop", name, &edited, &mistake));
         }
-        let mut emitted = becalm_emit::library(Source { name, text, program: &program });
-        if let Mistake::Emitted(right, wrong) = mistake {
-            assert!(emitted.contains(right), "the emitted code of {name} no longer has `{right}`");
-            emitted = emitted.replacen(right, wrong, 1);
-        }
-        code += &format!("mod {module} {{ {emitted} }}\n");
-        code +=
-            &format!("pub fn {module}() -> Subject {{ Subject::new({text:?}, {module}::GATEWAY, {module}::ROLES) }}\n");
+        code += &format!("pub fn {module}() -> Subject {{ {subject} }}\n");
     }
+    let all = PROGRAMS.map(|(name, _)| format!("({name:?}, {name})")).join(", ");
+    code += &format!("pub const ALL: [(&str, Make); {}] = [{all}];\n", PROGRAMS.len());
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
+}
+
+/// Adds the module to `code`, and gives an expression for its `Subject`.
+fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mistake) -> String {
+    let mut program = becalm_resolve::resolve(text).expect("the program resolves");
+    becalm_check::check(&program).expect("the program passes");
+    if let Mistake::Planned(make) = mistake {
+        make(&mut program);
+    }
+    let mut emitted = becalm_emit::library(Source { name, text, program: &program });
+    if let Mistake::Emitted(right, wrong) = mistake {
+        emitted = replace(&emitted, right, wrong);
+    }
+    *code += &format!("mod {module} {{ {emitted} }}\n");
+    format!("Subject::new({text:?}, {module}::GATEWAY, {module}::ROLES)")
+}
+
+fn replace(text: &str, old: &str, new: &str) -> String {
+    assert!(text.contains(old), "there is no longer any `{old}` to replace");
+    text.replacen(old, new, 1)
 }
 
 fn main_lines(program: &mut Program) -> impl Iterator<Item = &mut Step> {

@@ -51,6 +51,9 @@ bugs! {
     ShortCountsHolds,
     BusyWithoutAHold,
     ReleaseSkipsAShard,
+    EndedLifeKeepsItsVote,
+    PeekJoinsRoundInFlight,
+    StaleSnapshotPiece,
 }
 
 #[cfg(feature = "sim")]

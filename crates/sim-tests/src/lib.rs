@@ -2,4 +2,11 @@
 
 use becalm_sim::Subject;
 
+type Make = fn() -> Subject;
+
 include!(concat!(env!("OUT_DIR"), "/programs.rs"));
+
+/// Seeds are independent of each other, so a search can use every core.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

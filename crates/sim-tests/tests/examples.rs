@@ -1,4 +1,5 @@
-//! A slice of the seeds that `bench/simulate` runs. To look into a failure: `becalm sim PATH --from SEED --seeds 1`.
+//! A slice of the seeds that `bench/simulate` runs. To look into a failure:
+//! `cargo run -p becalm-sim-tests --example simulate -- NAME --from SEED --seeds 1`.
 
 use becalm_sim::{Options, Subject, run, survey};
 use becalm_sim_tests as programs;
@@ -6,7 +7,7 @@ use becalm_sim_tests as programs;
 /// Every seed must pass, and between them they must have taken each of these paths.
 #[track_caller]
 fn check(subject: Subject, seeds: u64, paths: &[&str]) {
-    let summary = survey(&subject, 0..seeds, &Options::default(), 4);
+    let summary = survey(&subject, 0..seeds, &Options::default(), programs::cores());
     assert_eq!(summary.failures, []);
     let missed: Vec<_> = paths.iter().filter(|path| !summary.counts.keys().any(|name| name.ends_with(*path))).collect();
     assert!(missed.is_empty(), "no seed took the paths {missed:?}:\n{summary}");
@@ -30,8 +31,17 @@ fn quillmart() {
         "a peer remembered a later position",
         "unsynced batches lost",
         "power cut, after which some stay off",
+        "slow starts",
+        "restart with a release",
+        "one volume not mounted",
+        "some of a shard's volumes not mounted",
+        "all of a shard's volumes not mounted",
+        "machine rolled back",
+        "machine rolled back with its memory",
+        "a new member caught up under load",
+        "snapshot caught up with a write",
     ];
-    check(programs::quillmart(), 1000, &[&outcomes[..], &paths].concat());
+    check(programs::quillmart(), 20_000, &[&outcomes[..], &paths].concat());
 }
 
 #[test]
@@ -76,6 +86,25 @@ fn corners() {
 }
 
 #[test]
+fn shop() {
+    let paths = [
+        "restart with edited code",
+        "workflow parked",
+        "brought back the code of a parked workflow",
+        "stopped clock",
+        "slow clock",
+        "fast clock",
+        "clock set ahead",
+        "clock set back",
+        "suspended with its clock",
+        "leader with a slow clock stepped down",
+        "call expired",
+        "settled by hand",
+    ];
+    check(programs::shop(), 4000, &paths);
+}
+
+#[test]
 fn several_keys() {
     let paths = [
         "across shards: merge done",
@@ -98,7 +127,7 @@ fn several_keys() {
 #[test]
 fn a_seed_gives_the_same_run_every_time() {
     let options = Options { trace: true, ..Options::default() };
-    for subject in [programs::quillmart(), programs::reach(), programs::oddments()] {
+    for subject in [programs::quillmart(), programs::reach(), programs::oddments(), programs::shop()] {
         for seed in 0..20 {
             let first = run(&subject, seed, &options);
             let second = std::thread::scope(|scope| scope.spawn(|| run(&subject, seed, &options)).join().unwrap());

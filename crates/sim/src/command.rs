@@ -49,7 +49,12 @@ struct Args {
 
 /// The `main` of a program's simulator.
 pub fn main(source: &str, gateway: &Program, roles: &[&Program]) -> ExitCode {
-    let (args, subject) = (Args::parse(), Subject::new(source, gateway, roles));
+    command(Subject::new(source, gateway, roles))
+}
+
+/// Does what the process's arguments say, with this program.
+pub fn command(subject: Subject) -> ExitCode {
+    let args = Args::parse();
     let Args { plant, nodes, requests, calm, keep, keep_going, .. } = args;
     let options = Options { plant, nodes, requests, calm, keep, keep_going, trace: false };
     let passed = match args.seed {

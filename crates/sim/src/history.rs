@@ -3,6 +3,7 @@
 use becalm_node::{Call, NodeId, Reply, RequestId, Time, Trace};
 
 use crate::scenario::Http;
+use crate::subject::Release;
 
 /// An index into the history. Unlike times, no two are equal, so "before" is never in doubt.
 pub type Moment = usize;
@@ -12,6 +13,8 @@ pub type Moment = usize;
 pub struct Process {
     pub node: NodeId,
     pub starts: u32,
+    /// Whether it runs the edited version of the program.
+    pub edited: bool,
 }
 
 pub type History<'s> = Vec<(Time, Entry<'s>)>;
@@ -23,6 +26,7 @@ pub enum Entry<'s> {
         attempt: RequestId,
         number: usize,
         gateway: NodeId,
+        release: Release,
         http: &'s Http,
     },
     Replied {
@@ -39,8 +43,9 @@ pub enum Entry<'s> {
     },
     /// Every node says that nothing is under way, so no finished workflow still holds anything.
     Settled,
-    /// From here on a majority of every shard is in good health.
+    /// From here until any sequel, a majority of every shard is in good health.
     Encore,
+    Sequel,
     /// A fault, or something else that helps to read a trace.
     Remark(String),
 }

@@ -31,7 +31,7 @@ use std::sync::{Mutex, Once};
 
 use becalm_node::probe::{self, Bug};
 
-pub use command::main;
+pub use command::{command, main};
 pub use report::{Counts, Report, Summary, Traffic, Violation};
 pub use shrink::shrink;
 pub use subject::Subject;

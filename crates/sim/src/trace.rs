@@ -18,7 +18,8 @@ pub fn name(run: Run) -> String {
 pub fn render(subject: &Subject, scenario: &Scenario, history: &History) -> String {
     let roles = scenario.variant.program.roles.iter().zip(&scenario.layout.roles);
     let mut lines: Vec<_> = roles.map(|(role, shards)| format!("{}: {shards:?}", role.name)).collect();
-    lines.push(format!("gateways: {:?}\n{:?}\n{:?}\n", scenario.gateways, scenario.tuning, scenario.climate));
+    lines.push(format!("gateways: {:?}\n{:?}\n{:?}\n", scenario.gateways, scenario.tuning, scenario.storm.climate));
+    lines.extend(scenario.sequel.iter().map(|sequel| format!("in the sequel: {:?}\n", sequel.climate)));
     for (moment, (time, entry)) in history.iter().enumerate() {
         let line = format!("@{moment:<4} {:3}.{:06}  {}", time / SECOND, time % SECOND, describe(subject, entry));
         lines.push(line.chars().take(LONGEST_LINE).collect());
@@ -29,7 +30,7 @@ pub fn render(subject: &Subject, scenario: &Scenario, history: &History) -> Stri
 fn describe(subject: &Subject, entry: &Entry) -> String {
     let said = |reply: &Reply| format!("{} {}", reply.status, String::from_utf8_lossy(&reply.body));
     match entry {
-        Entry::Asked { attempt, number, gateway, http } => {
+        Entry::Asked { attempt, number, gateway, http, .. } => {
             format!(
                 "attempt {attempt} (#{number}) at node {gateway}: {} {} {}",
                 http.method,
@@ -58,6 +59,7 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
         }
         Entry::Settled => "all is settled".to_owned(),
         Entry::Encore => "the encore begins".to_owned(),
+        Entry::Sequel => "the sequel begins".to_owned(),
         Entry::Remark(remark) => remark.clone(),
     }
 }

@@ -198,7 +198,7 @@ impl Quorum {
         for (slot, (known, &life)) in self.lives.iter_mut().zip(&from.header.lives).enumerate() {
             if life > *known {
                 *known = life;
-                self.votes &= !(1 << slot);
+                self.votes &= if planted(Bug::EndedLifeKeepsItsVote) { u8::MAX } else { !(1 << slot) };
                 self.noted &= !(1 << slot);
             }
         }

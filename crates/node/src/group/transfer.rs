@@ -136,6 +136,7 @@ impl Group {
         let applied = self.applied();
         let Some(transfer) = &mut self.transfer else { return };
         let is_awaited = (transfer.request, transfer.applied) == (request, applied) && piece.term >= transfer.term;
+        let is_awaited = is_awaited || planted(Bug::StaleSnapshotPiece);
         let follows = [0, transfer.copied.end].contains(&piece.first) && piece.copied.index >= applied;
         if !(is_awaited && follows && piece.is_well_formed(env, disk)) {
             return;

@@ -49,6 +49,7 @@ impl Rounds {
         if self.bytes < MAX_WAITING {
             self.bytes += peek.size();
             let round = self.request();
+            let round = if planted(Bug::PeekJoinsRoundInFlight) { self.confirmed + 1 } else { round };
             self.waiting.push_back((round, peek));
         }
     }

@@ -6,6 +6,7 @@ mod cluster;
 mod damage;
 mod edits;
 mod gateway;
+mod late;
 mod program;
 mod quorums;
 mod refound;

@@ -28,6 +28,7 @@ use becalm_node::{Bytes, Layout, Outcome, TableId};
 
 use crate::history::History;
 use crate::scenario::Scenario;
+use crate::subject::{Release, Variant};
 use crate::{Counts, Subject, Violation};
 use ledger::{Cell, Ledger};
 use replay::Replayed;
@@ -46,6 +47,7 @@ use require;
 /// What every check needs to know of the program.
 struct Judge<'s> {
     subject: &'s Subject,
+    variant: &'s Variant,
     context: Context<'s>,
     wire: Wire<'s>,
     layout: Arc<Layout>,
@@ -65,8 +67,9 @@ impl<'s> Case<'s> {
         history: &History,
         counts: &mut Counts,
     ) -> Result<Case<'s>, Violation> {
-        let context = subject.context(scenario.variant);
-        let judge = Judge { subject, context, wire: Wire(context.program), layout: scenario.layout.clone() };
+        let (variant, layout) = (scenario.variant, scenario.layout.clone());
+        let context = subject.context(variant, Release::FIRST);
+        let judge = Judge { subject, variant, context, wire: Wire(context.program), layout };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history)?, counts)?;
         calls::check(&replayed.ledger, history)?;
         let derivable = rules::derivable(&judge, &replayed.ledger, |_, _, _| true)?;

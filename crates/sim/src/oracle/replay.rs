@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_interpret::{self as reference, Action, Answer, Event, Fault, HttpRequest, Next, Resumed};
+use becalm_interpret::{self as reference, Action, Answer, Context, Event, Fault, HttpRequest, Next, Resumed};
 use becalm_ir as ir;
 use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
 
@@ -12,6 +12,7 @@ use super::tally::Tally;
 use super::translate::is_same_answer;
 use super::{Judge, require};
 use crate::history::{Moment, is_definite, is_refusal};
+use crate::subject::Release;
 use crate::trace::name;
 use crate::{Counts, Violation};
 
@@ -36,11 +37,9 @@ struct Replay<'r, 's, 'h> {
 }
 
 pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result<Replayed<'s>, Violation> {
-    let replayed = Replayed { ledger: Ledger::default(), waiting: Vec::new(), end: runs.end };
-    let (offered, told, told_at) = Default::default();
-    let mut replay = Replay { judge, runs, counts, replayed, offered, told, told_at };
-    for (id, attempt) in &runs.attempts {
-        replay.attempt(*id, attempt).map_err(|violation| violation.at(name(Run::Request(*id))))?;
+    let mut replay = Replay::of_attempts(judge, runs, counts, false)?;
+    if judge.variant.edited.is_some() {
+        replay.choose_versions()?;
     }
     let mut answers = BTreeMap::new();
     for (run, workflow) in &runs.workflows {
@@ -62,13 +61,44 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
     Ok(replay.replayed)
 }
 
-impl<'s, 'h> Replay<'_, 's, 'h> {
-    fn attempt(&mut self, id: RequestId, attempt: &Attempt<'h>) -> Result<(), Violation> {
+impl<'r, 's, 'h> Replay<'r, 's, 'h> {
+    /// An edit leaves what gateways do as it is, so every attempt is a run of both versions.
+    fn of_attempts(
+        judge: &'r Judge<'s>,
+        runs: &'r Runs<'h>,
+        counts: &'r mut Counts,
+        edited: bool,
+    ) -> Result<Self, Violation> {
+        let replayed = Replayed { ledger: Ledger::default(), waiting: Vec::new(), end: runs.end };
+        let (offered, told, told_at) = Default::default();
+        let mut replay = Replay { judge, runs, counts, replayed, offered, told, told_at };
+        for (id, attempt) in &runs.attempts {
+            let context = judge.subject.context(judge.variant, Release { edited, ..attempt.release });
+            replay.attempt(*id, attempt, context).map_err(|violation| violation.at(name(Run::Request(*id))))?;
+        }
+        Ok(replay)
+    }
+
+    /// A workflow must be a run of one version from its start to its answer, with the settings that its gateway had.
+    /// Those that are runs of the edited version are judged as such, and all others as runs of the first.
+    fn choose_versions(&mut self) -> Result<(), Violation> {
+        let counts = &mut Counts::default();
+        let mut edited = Replay::of_attempts(self.judge, self.runs, counts, true)?;
+        for (run, workflow) in &self.runs.workflows {
+            let Ok(Some(answer)) = edited.workflow(*run, workflow) else { continue };
+            let mut told = self.told.iter().filter(|(_, to, _)| to.identity() == workflow.admission.identity());
+            if told.all(|(.., reply)| same_answer(Some(&answer), reply).is_ok()) {
+                self.offered.extend(edited.offered.remove_entry(&workflow.admission));
+            }
+        }
+        Ok(())
+    }
+
+    fn attempt(&mut self, id: RequestId, attempt: &Attempt<'h>, context: Context<'s>) -> Result<(), Violation> {
         let (http, reply) = (attempt.http, attempt.reply);
         let (authorization, body) = (http.authorization.as_deref(), http.body.as_bytes());
         let refused = reply.is_some_and(is_refusal);
-        let routed =
-            self.judge.context.route(HttpRequest { method: http.method, target: &http.target, authorization, body });
+        let routed = context.route(HttpRequest { method: http.method, target: &http.target, authorization, body });
         let routed = match routed {
             Ok(routed) => routed,
             Err(answer) => {
@@ -84,7 +114,7 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
 
         let stored = attempt.steps.iter().find(|it| refused && it.wrote());
         require!(stored.is_none(), "a refused attempt leaves nothing", "it had done {stored:?}");
-        let mut event = Event::start(self.judge.context, routed);
+        let mut event = Event::start(context, routed);
         self.follow(Run::Request(id), &mut event, &attempt.steps, refused)?;
         self.enter(Run::Request(id), &attempt.steps, refused, NEVER);
         match reply {
@@ -203,7 +233,7 @@ impl<'s, 'h> Replay<'_, 's, 'h> {
         };
         let resumed = translated.map_or(Resumed::Impossible, |outcome| event.resume(outcome));
         require!(resumed != Resumed::Impossible, "an outcome is one that its step can have", "{performed:?}");
-        let calm = *outcome != Outcome::Unavailable || performed.began < self.runs.encore;
+        let calm = *outcome != Outcome::Unavailable || !self.runs.encore.contains(&performed.began);
         require!(calm, "a majority is enough", "{performed:?}");
         let label = if resumed == Resumed::NotYet { "not yet" } else { &label };
         self.counts.add(format!("step: line {:3} {label}", self.judge.subject.line_of(performed.step)), 1);

@@ -4,6 +4,7 @@
 //! it reached the log. Its steps here are those that did, each spanning every leader's go at it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use becalm_node::{Bytes, Op, Outcome, PARTING, Reply, RequestId, Run, StepId, Trace};
 
@@ -12,18 +13,20 @@ use super::require;
 use crate::Violation;
 use crate::history::{Entry, History, Moment, Process};
 use crate::scenario::Http;
+use crate::subject::Release;
 use crate::trace::name;
 
 pub struct Runs<'h> {
     pub attempts: BTreeMap<RequestId, Attempt<'h>>,
     pub workflows: BTreeMap<Run, Workflow<'h>>,
     pub settled: Vec<Moment>,
-    pub encore: Moment,
+    pub encore: Range<Moment>,
     pub end: Moment,
 }
 
 pub struct Attempt<'h> {
     pub http: &'h Http,
+    pub release: Release,
     pub steps: Vec<Performed<'h>>,
     pub reply: Option<&'h Reply>,
 }
@@ -85,12 +88,12 @@ impl Performed<'_> {
 impl<'h> Runs<'h> {
     pub fn of(history: &'h History) -> Result<Runs<'h>, Violation> {
         let (attempts, workflows, settled) = Default::default();
-        let mut runs = Runs { attempts, workflows, settled, encore: NEVER, end: history.len() };
+        let mut runs = Runs { attempts, workflows, settled, encore: NEVER..NEVER, end: history.len() };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
-                Entry::Asked { attempt, http, .. } => {
-                    runs.attempts.insert(*attempt, Attempt { http, steps: Vec::new(), reply: None });
+                Entry::Asked { attempt, http, release, .. } => {
+                    runs.attempts.insert(*attempt, Attempt { http, release: *release, steps: Vec::new(), reply: None });
                 }
                 Entry::Replied { attempt, reply } => {
                     _ = runs.attempts.entry(*attempt).and_modify(|it| it.reply = Some(reply))
@@ -119,7 +122,8 @@ impl<'h> Runs<'h> {
                     _ = runs.workflows.entry(*run).and_modify(|it| it.finished = moment)
                 }
                 Entry::Settled => runs.settled.push(moment),
-                Entry::Encore => runs.encore = moment,
+                Entry::Encore => runs.encore.start = moment,
+                Entry::Sequel => runs.encore.end = moment,
                 Entry::Served { .. } | Entry::Remark(_) => {}
             }
         }
@@ -150,7 +154,8 @@ impl<'h> Workflow<'h> {
     }
 
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had
-    /// another is on a path that was lost with its term, and what it plans there is never begun.
+    /// another is on a path that was lost with its term, and what it plans there is never begun. So is one whose
+    /// step another version had to take again, even to the same outcome.
     fn note_tries(&mut self, tries: &[(Process, Performed<'h>)]) {
         self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
         let mut left_the_log_at = BTreeMap::new();
@@ -160,7 +165,9 @@ impl<'h> Workflow<'h> {
             }
             let logged = self.steps.iter().find(|it| it.step == tried.step && is_same(it.op, tried.op));
             self.strays.extend(logged.is_none().then_some(tried));
-            match tried.outcome.is_some() && tried.outcome != logged.and_then(|it| it.outcome) {
+            let logger = tries.iter().find(|(_, it)| logged.is_some_and(|logged| logged.ended == it.ended));
+            let redone_by_other_code = logger.is_some_and(|(logger, _)| logger.edited != process.edited);
+            match tried.outcome.is_some() && (tried.outcome != logged.and_then(|it| it.outcome) || redone_by_other_code) {
                 true => left_the_log_at.insert(process, tried.step),
                 false => left_the_log_at.remove(&process),
             };
@@ -203,7 +210,7 @@ mod tests {
         let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
         let second = [take(1, 1), ended(1, Outcome::Done), Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done }];
         let traces = [admitted].into_iter().chain(first).map(|it| (0, it)).chain(second.map(|it| (1, it)));
-        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
+        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0, edited: false }, it))).collect();
         Runs::of(&history).unwrap().workflows[&RUN].strays.iter().map(|it| it.step).collect()
     }
 

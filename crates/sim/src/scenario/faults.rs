@@ -4,6 +4,7 @@ use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Shard, Time};
 
 use super::{Request, Scenario};
 use crate::random::Random;
+use crate::subject::Release;
 
 #[derive(Clone, Debug)]
 pub struct Fault {
@@ -50,6 +51,32 @@ pub enum FaultKind {
     DiskFails(Victim),
     DiskStalls(Victim),
     ServiceOutage,
+    /// The node is stopped, and started with other code or other settings.
+    Deploy(NodeId, Release),
+    /// It strikes the replica whose clock is wrong already, if the victim's shard has one.
+    WrongClock(Victim, ClockError),
+    /// These replicas of one shard restart with their anchors and empty data folders, and later with their data.
+    Unmount(Vec<NodeId>),
+    /// The whole machine goes back to a snapshot that was made this long before, anchor and all.
+    RollBack {
+        node: NodeId,
+        age: Time,
+        with_memory: bool,
+    },
+    /// The node starts with an empty disk, and must catch up however busy its leader is.
+    Replace(NodeId),
+}
+
+/// It lasts until the fault is over, and through any restart before then.
+#[derive(Clone, Copy, Debug)]
+pub enum ClockError {
+    /// The clock runs at this many thousandths of the right rate.
+    Rate(u64),
+    Ahead(Time),
+    /// A node's time never goes back while it runs, so this comes with a restart.
+    Behind(Time),
+    /// The machine is suspended, and its clock goes on from where it stopped.
+    Suspended,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,19 +119,24 @@ pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], stor
     }
     let (longest, mut faults) = (random.pick(&[300 * MILLISECOND, 5 * SECOND, 5 * SECOND]), Vec::<Fault>::new());
     for _ in 0..random.pick(&[0, 2, 4, 8, 8, 16, 16, 30]) {
-        // Most faults strike while some request is under way, or while something is getting over the last fault.
-        let at = match (random.below(10), faults.last()) {
-            (0..3, Some(last)) => (last.at + last.lasts + random.span(MILLISECOND, SECOND)) % storm,
-            (..9, _) if !requests.is_empty() => {
-                (requests[random.below(requests.len())].at + random.span(100, 100 * MILLISECOND)).saturating_sub(300)
-            }
-            _ => random.between(0, storm),
-        };
+        let at = moment(random, requests, faults.last(), storm);
         let (lasts, choice) = (random.span(10 * MILLISECOND, longest), random.weighted(&weights));
-        faults.push(Fault { number: 0, at: at.min(storm - 1), lasts, kind: kind(random, choice, layout, &shards) });
+        faults.push(Fault { number: 0, at, lasts, kind: kind(random, choice, layout, &shards) });
     }
     faults.sort_by_key(|fault| fault.at);
     faults
+}
+
+/// Most faults strike while some request is under way, or while something is getting over the last fault.
+pub fn moment(random: &mut Random, requests: &[Request], last: Option<&Fault>, storm: Time) -> Time {
+    let at = match (random.below(10), last) {
+        (0..3, Some(last)) => (last.at + last.lasts + random.span(MILLISECOND, SECOND)) % storm,
+        (..9, _) if !requests.is_empty() => {
+            (requests[random.below(requests.len())].at + random.span(100, 100 * MILLISECOND)).saturating_sub(300)
+        }
+        _ => random.between(0, storm),
+    };
+    at.min(storm - 1)
 }
 
 /// A shard's usual leader is cut off with one gateway, and sleeps through the election of another. Every read is made again
@@ -112,21 +144,22 @@ pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], stor
 /// has lost its place. Chance alone almost never brings these together.
 pub fn oversleep(random: &mut Random, scenario: &mut Scenario) {
     let shards: Vec<Shard> = scenario.layout.shards().collect();
-    if shards.is_empty() || scenario.storm < 3 * SECOND {
+    let storm = &mut scenario.storm;
+    if shards.is_empty() || storm.lasts < 3 * SECOND {
         return;
     }
-    let (at, wakes) = (random.between(0, scenario.storm / 4), scenario.storm - SECOND);
+    let (at, wakes) = (random.between(0, storm.lasts / 4), storm.lasts - SECOND);
     let leader = scenario.layout.replicas(random.pick(&shards))[0];
     let side = vec![leader, random.pick(&scenario.gateways)];
     let faults = [
-        (scenario.storm, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
+        (storm.lasts, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
         (wakes, FaultKind::Pause(Victim::Node(leader))),
     ];
-    scenario.faults.extend(faults.map(|(until, kind)| Fault { number: 0, at, lasts: until - at, kind }));
-    let reads: Vec<_> = scenario.requests.iter().filter(|request| request.http.method == "GET").cloned().collect();
+    storm.faults.extend(faults.map(|(until, kind)| Fault { number: 0, at, lasts: until - at, kind }));
+    let reads: Vec<_> = storm.requests.iter().filter(|request| request.http.method == "GET").cloned().collect();
     for from in [at, wakes] {
         let again = |read: &Request| Request { at: from + random.between(0, 100 * MILLISECOND), ..read.clone() };
-        scenario.requests.extend(reads.iter().map(again));
+        storm.requests.extend(reads.iter().map(again));
     }
 }
 

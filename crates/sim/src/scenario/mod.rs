@@ -1,6 +1,7 @@
 //! Everything that a seed decides before the run begins: the cluster, the climate, the requests and the faults.
 
 mod faults;
+mod sequel;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -8,12 +9,13 @@ use std::sync::Arc;
 
 use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Time, Tuning};
 
-pub use faults::{Damage, Fault, FaultKind, Treatment, Victim};
+pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim};
 pub use traffic::{Http, Request};
 
 use crate::random::Random;
 use crate::subject::Variant;
 use crate::{Options, Subject};
+use traffic::Names;
 
 #[derive(Clone)]
 pub struct Scenario<'s> {
@@ -22,17 +24,24 @@ pub struct Scenario<'s> {
     pub layout: Arc<Layout>,
     pub gateways: Vec<NodeId>,
     pub tuning: Tuning,
-    pub climate: Climate,
     /// Whether the storm begins before the new cluster has formed.
     pub rushed: bool,
-    /// How long the storm lasts. Requests and faults fall within it.
-    pub storm: Time,
-    pub requests: Vec<Request>,
-    pub faults: Vec<Fault>,
+    pub storm: Storm,
     /// Sent once the storm is over, when they must succeed.
     pub encore: Vec<Request>,
     /// A node whose data and anchor both go back to how they were at the start, when the storm is over.
     pub rewound: Option<NodeId>,
+    /// A second storm, with one theme, once all is well again after the first.
+    pub sequel: Option<Storm>,
+}
+
+#[derive(Clone)]
+pub struct Storm {
+    pub climate: Climate,
+    /// Requests and faults fall within this time.
+    pub lasts: Time,
+    pub requests: Vec<Request>,
+    pub faults: Vec<Fault>,
 }
 
 /// The background against which faults strike. The rates hold only while the storm lasts.
@@ -47,6 +56,8 @@ pub struct Climate {
     pub disk_latency: Time,
     /// How long a node lets inputs build up before it flushes.
     pub batching: Time,
+    /// The longest that a node takes to start, from when it is told the time until its first input.
+    pub start_latency: Time,
     /// The most by which a clock is wrong when its node starts.
     pub skew: Time,
     pub service_latency: Time,
@@ -62,28 +73,20 @@ impl<'s> Scenario<'s> {
         let (layout, gateways) = layout(random, variant, options);
         let (tuning, climate) =
             if options.calm { (Tuning::default(), Climate::CALM) } else { (tuning(random), climate(random)) };
-        let storm = if options.calm { 2 * SECOND } else { random.span(400 * MILLISECOND, 12 * SECOND) };
-        let (requests, encore) = traffic::generate(random, subject, storm, options.requests);
-        let faults = if options.calm { Vec::new() } else { faults::generate(random, &layout, &requests, storm) };
+        let lasts = if options.calm { 2 * SECOND } else { random.span(400 * MILLISECOND, 12 * SECOND) };
+        let (requests, encore) = traffic::generate(random, subject, lasts, options.requests, Names::First);
+        let faults = if options.calm { Vec::new() } else { faults::generate(random, &layout, &requests, lasts) };
         let rushed = !options.calm && random.chance(0.05);
         let rewound = Some(random.below(layout.nodes) as NodeId).filter(|_| !options.calm && random.chance(0.2));
         let layout = Arc::new(layout);
-        let mut scenario = Scenario {
-            seed,
-            variant,
-            layout,
-            gateways,
-            tuning,
-            climate,
-            rushed,
-            storm,
-            requests,
-            faults,
-            encore,
-            rewound,
-        };
+        let storm = Storm { climate, lasts, requests, faults };
+        let mut scenario =
+            Scenario { seed, variant, layout, gateways, tuning, rushed, storm, encore, rewound, sequel: None };
         if !options.calm && random.chance(0.2) {
             faults::oversleep(random, &mut scenario);
+        }
+        if !options.calm {
+            scenario.sequel = sequel::generate(subject, &scenario);
         }
         for (number, item) in scenario.numbers_mut().enumerate() {
             *item = number;
@@ -100,16 +103,25 @@ impl<'s> Scenario<'s> {
     }
 
     fn numbers_mut(&mut self) -> impl Iterator<Item = &mut usize> {
-        let requests = self.requests.iter_mut().chain(&mut self.encore).map(|request| &mut request.number);
-        requests.chain(self.faults.iter_mut().map(|fault| &mut fault.number))
+        let sequel = self.sequel.iter_mut().flat_map(|sequel| sequel.numbers_mut(&mut []));
+        self.storm.numbers_mut(&mut self.encore).chain(sequel)
     }
 
     pub fn keeping(&self, numbers: &BTreeSet<usize>) -> Scenario<'s> {
         let mut part = self.clone();
-        part.requests.retain(|request| numbers.contains(&request.number));
         part.encore.retain(|request| numbers.contains(&request.number));
-        part.faults.retain(|fault| numbers.contains(&fault.number));
+        for storm in std::iter::once(&mut part.storm).chain(&mut part.sequel) {
+            storm.requests.retain(|request| numbers.contains(&request.number));
+            storm.faults.retain(|fault| numbers.contains(&fault.number));
+        }
         part
+    }
+}
+
+impl Storm {
+    fn numbers_mut<'a>(&'a mut self, encore: &'a mut [Request]) -> impl Iterator<Item = &'a mut usize> {
+        let requests = self.requests.iter_mut().chain(encore).map(|request| &mut request.number);
+        requests.chain(self.faults.iter_mut().map(|fault| &mut fault.number))
     }
 }
 
@@ -121,11 +133,17 @@ impl Climate {
         straggler_rate: 0.0,
         disk_latency: 500,
         batching: 50,
+        start_latency: 0,
         skew: 0,
         service_latency: 20 * MILLISECOND,
         service_failure_rate: 0.0,
         resend_rate: 0.0,
     };
+
+    /// Whether nothing is lost or held up, except by a fault.
+    pub fn is_fair(&self) -> bool {
+        self.drop_rate == 0.0 && self.straggler_rate == 0.0 && self.service_failure_rate == 0.0
+    }
 }
 
 fn climate(random: &mut Random) -> Climate {
@@ -136,6 +154,7 @@ fn climate(random: &mut Random) -> Climate {
         straggler_rate: random.pick(&[0.0, 0.01, 0.05, 0.15]),
         disk_latency: random.span(100, 10 * MILLISECOND),
         batching: random.pick(&[0, 50, MILLISECOND]),
+        start_latency: 0,
         skew: random.pick(&[0, 50 * MILLISECOND, 10 * SECOND, 3600 * SECOND]),
         service_latency: random.span(MILLISECOND, 400 * MILLISECOND),
         service_failure_rate: random.pick(&[0.0, 0.2, 0.5]),

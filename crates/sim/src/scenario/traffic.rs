@@ -13,6 +13,7 @@ use serde_json::{Value as Json, json};
 
 use crate::Subject;
 use crate::random::Random;
+use crate::subject::Release;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 #[derive(Clone, Debug)]
@@ -44,9 +45,19 @@ enum Use {
     PerishableKey,
 }
 
+/// Which values are given to the names that wear out: identities, and keys that can be sealed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Names {
+    First,
+    /// Others than those, and new identities all the time, so that most requests have something to write.
+    Fresh,
+}
+
 struct Domains<'s> {
     /// For each name: its use, how many values it has at one time, and how far they move in the whole run.
     names: BTreeMap<&'s str, (Use, usize, usize)>,
+    /// The index of the first value of a name that wears out.
+    origin: usize,
     /// How many values other names have.
     width: usize,
     literals: &'s Literals,
@@ -62,13 +73,14 @@ pub fn generate(
     subject: &Subject,
     storm: Time,
     count: Option<usize>,
+    names: Names,
 ) -> (Vec<Request>, Vec<Request>) {
     let program = &subject.variants[0].program;
     if program.requests.is_empty() {
         return (Vec::new(), Vec::new());
     }
     let count = count.unwrap_or_else(|| random.span(12, 100) as usize);
-    let mut domains = Domains::new(random, subject, count);
+    let mut domains = Domains::new(random, subject, count, names);
     let weigh = |request| random.pick(&[1, 2, 4]) * if merges(program, request, true) { 2 } else { 1 };
     let weights: Vec<_> = program.requests.iter().map(weigh).collect();
     let persistence = random.pick(&[0.3, 0.8, 1.0]);
@@ -160,27 +172,31 @@ fn uses<'p>(program: &'p Program, op: &'p Op) -> Vec<(&'p str, Use)> {
 }
 
 impl<'s> Domains<'s> {
-    fn new(random: &mut Random, subject: &'s Subject, requests: usize) -> Domains<'s> {
+    fn new(random: &mut Random, subject: &'s Subject, requests: usize, names: Names) -> Domains<'s> {
+        let (origin, identity_drift) = if names == Names::Fresh { (200, requests) } else { (0, 0) };
         let scale = requests.div_ceil(100);
         let program = &subject.variants[0].program;
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         let mut all: Vec<_> = steps.flat_map(|step| uses(program, &step.op)).collect();
         all.sort_unstable();
         let shape = |(name, used)| match used {
-            Use::Identity => (name, (used, random.pick(&[3, 8, 20, 20]), 0)),
+            Use::Identity => (name, (used, random.pick(&[3, 8, 20, 20]), identity_drift)),
             Use::Key => (name, (used, scale * random.pick(&[1, 2, 2, 3, 4]), 0)),
             Use::PerishableKey => {
                 (name, (used, scale * random.pick(&[1, 2, 3]), requests / random.pick(&[5, 10, 20, 100])))
             }
         };
         let names = BTreeMap::from_iter(all).into_iter().map(shape).collect();
-        Domains { names, width: random.pick(&[2, 3, 5]), literals: &subject.literals, progress: 0.0, key: None }
+        Domains { names, origin, width: random.pick(&[2, 3, 5]), literals: &subject.literals, progress: 0.0, key: None }
     }
 
     fn index(&self, random: &mut Random, name: &str) -> usize {
         match (self.names.get(name), self.key) {
             (Some((Use::Key, width, _)), Some(key)) => key % width,
-            (Some((_, width, drift)), _) => (*drift as f64 * self.progress) as usize + random.below(*width),
+            (Some((Use::Key, width, _)), None) => random.below(*width),
+            (Some((_, width, drift)), _) => {
+                self.origin + (*drift as f64 * self.progress) as usize + random.below(*width)
+            }
             (None, _) => random.below(self.width),
         }
     }
@@ -235,7 +251,7 @@ fn http(random: &mut Random, domains: &Domains, subject: &Subject, request: &ir:
         }
         target = format!("{target}?{}", query.finish());
     }
-    let authorization = request.bearer.map(|secret| format!("Bearer {}", subject.settings[secret]));
+    let authorization = request.bearer.map(|secret| format!("Bearer {}", subject.settings(Release::FIRST)[secret]));
     Http { method: request.method.name(), target, authorization, body }
 }
 

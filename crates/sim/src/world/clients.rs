@@ -38,7 +38,7 @@ impl<'s> World<'s> {
         for request in requests {
             let (client, random) = (self.clients.all.len(), &mut self.random(Purpose::Client, request.number as u64));
             let mut times = vec![self.now + request.at];
-            if random.chance(self.scenario.climate.resend_rate) {
+            if random.chance(self.storm.climate.resend_rate) {
                 times.push(times[0] + random.span(10, SECOND));
             }
             self.clients.all.push(Client { request, under_way: times.len(), done: false });
@@ -59,7 +59,8 @@ impl<'s> World<'s> {
 
     pub(super) fn ask(&mut self, gateway: NodeId, attempt: RequestId) {
         let Request { number, http, .. } = self.clients.all[self.clients.open[&attempt].0].request;
-        self.record(Entry::Asked { attempt, number: *number, gateway, http });
+        let release = self.machines[gateway as usize].release;
+        self.record(Entry::Asked { attempt, number: *number, gateway, release, http });
         let request = becalm_node::Request {
             method: http.method,
             target: &http.target,

@@ -23,7 +23,7 @@ pub struct Disk {
 }
 
 /// A copy of the data folder. The anchor is not in it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Backup {
     store: Map,
     checkpoint: Position,
@@ -63,6 +63,10 @@ impl Disk {
     pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint) {
         assert!(checkpoint.position <= self.synced(), "a checkpoint must not be ahead of the synced log");
         assert!(self.unfinished.replace(checkpoint).is_none(), "checkpoints must come one at a time");
+    }
+
+    pub fn is_checkpointing(&self) -> bool {
+        self.unfinished.is_some()
     }
 
     pub fn finish_checkpoint(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Call, NodeId, Op, Outcome, RequestId, Run, Shard, StepId, Trace};
+use becalm_node::{Call, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Time, Trace};
 
 use super::limits::Limits;
 use crate::scenario::Scenario;
@@ -19,15 +19,27 @@ pub struct Flows {
     pub progress: u64,
     limits: Limits,
     /// Calls that workflows have begun. They tell which service a call is for.
-    pub calls: Vec<(Run, StepId, Call)>,
+    pub calls: Vec<BegunCall>,
+}
+
+/// A call, as it was first begun.
+pub struct BegunCall {
+    pub run: Run,
+    pub step: StepId,
+    pub call: Call,
+    pub at: Time,
+    pub retry_for: Time,
 }
 
 impl Flows {
     /// Says whether the trace is news: every replica reports what it finds in the log, and again after a restart.
-    pub fn follow(&mut self, trace: &Trace) -> bool {
-        self.limits.follow(trace);
+    pub fn follow(&mut self, now: Time, trace: &Trace, is_stranded: bool) -> bool {
+        // A leader that is cut off runs its workflows for a while longer, but its successor decides where they stand.
+        if !is_stranded {
+            self.limits.follow(trace);
+        }
         match trace {
-            Trace::Began { run, step, op } => self.began(*run, *step, op),
+            Trace::Began { run, step, op } => self.began(now, *run, *step, op),
             Trace::Ended { .. } | Trace::Finished { .. } => {}
             Trace::Admitted { run, .. } if self.logged.contains_key(run) => return false,
             Trace::Admitted { run, .. } => {
@@ -45,7 +57,7 @@ impl Flows {
         true
     }
 
-    fn began(&mut self, run: Run, step: StepId, op: &Op) {
+    fn began(&mut self, now: Time, run: Run, step: StepId, op: &Op) {
         if matches!(run, Run::Request(_)) && self.waiting.get(&run) != Some(&step) {
             self.waiting.remove(&run);
         }
@@ -54,7 +66,12 @@ impl Flows {
             (Run::Request(attempt), Op::Once { .. }) => _ = self.handed_on.insert(attempt),
             (Run::Request(_), Op::Again) => _ = self.waiting.insert(run, step),
             (_, Op::Again) if self.logged.get(&run).is_some_and(is_at_step) => _ = self.waiting.insert(run, step),
-            (_, Op::Call { call, .. }) => self.calls.push((run, step, (**call).clone())),
+            (_, Op::Call { call, .. })
+                if self.calls.iter().any(|it| (it.run, it.step) == (run, step) && it.call == **call) => {}
+            (_, Op::Call { call, retry_seconds, .. }) => {
+                let (call, retry_for) = ((**call).clone(), retry_seconds.saturating_mul(SECOND));
+                self.calls.push(BegunCall { run, step, call, at: now, retry_for });
+            }
             _ => {}
         }
     }

@@ -31,8 +31,7 @@ impl World<'_> {
         let (gateway, inspector) = (self.scenario.gateways[0], self.scenario.variant.inspector);
         let before = self.history.len();
         self.crash(&mut self.random(Purpose::Start, gateway.into()), gateway);
-        self.machines[gateway as usize].program = inspector;
-        self.start(gateway);
+        self.start_with(gateway, inspector);
         self.wait("a new gateway becomes ready", 10 * SECOND, |world| world.unready([gateway]))?;
         let mut outcomes = Vec::new();
         for some in keys.chunks(self.scenario.tuning.max_requests) {

@@ -1,26 +1,38 @@
 //! The host of one node: it does for the node what the server does, with a simulated disk and clock.
 
-use becalm_node::{CallId, Config, Effect, Input, Node, NodeId, Position, Program, RequestId, SECOND, Status, Time};
+use becalm_node::{CallId, Config, Effect, Input, Node, NodeId, Position, Program, RequestId, Status, Time};
 
+use super::clock::Clock;
 use super::disk::Disk;
+use super::rollback::{Recording, Step};
 use super::{Happening, Purpose, World};
 use crate::history::{Entry, Process};
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::FaultKind;
+use crate::subject::Release;
 
 pub struct Machine {
-    pub program: &'static Program,
+    /// What it runs, or will run when it is started.
+    pub release: Release,
     /// `None` while it is down.
-    node: Option<Node>,
+    pub node: Option<Node>,
     pub process: Process,
     pub disk: Disk,
     pub clock: Clock,
+    /// The clock that a new process would find, while a fault keeps it wrong.
+    pub wrong_clock: Option<Clock>,
+    /// `Time::MAX` if its process's clock is wrong now.
+    pub clock_wrong_until: Time,
+    /// Packets wait for a node that is paused, and are lost on one that is deaf.
     pub paused_until: Time,
+    pub deaf_until: Time,
     pub stalled_until: Time,
     pub disk_fails: bool,
     syncing: bool,
     /// When it is next flushed. A `Wake` for any other time is stale.
     wakes: Time,
+    /// Kept only if some fault will need the process's memory as it once was.
+    pub recording: Option<Recording>,
 }
 
 /// Something that happens to one process.
@@ -35,42 +47,23 @@ pub enum Local {
     Called(CallId, Option<(u16, Vec<u8>)>),
 }
 
-/// Wrong by an offset, and running at a rate of its own.
-pub struct Clock {
-    pub offset: Time,
-    per_mille: u64,
-}
-
-/// What a clock that is right shows when the run begins.
-const EPOCH: Time = 1_700_000_000 * SECOND;
-
-impl Clock {
-    fn read(&self, now: Time) -> Time {
-        self.offset + now * self.per_mille / 1000
-    }
-
-    fn when_it_shows(&self, time: Time) -> Time {
-        time.saturating_sub(self.offset).saturating_mul(1000).div_ceil(self.per_mille)
-    }
-}
-
 impl Machine {
-    pub fn new(scenario: &Scenario, node: NodeId) -> Machine {
-        let variant = scenario.variant;
+    pub fn new(node: NodeId) -> Machine {
         Machine {
-            program: scenario
-                .layout
-                .place_of(node)
-                .map_or(variant.gateway, |(shard, _)| variant.roles[usize::from(shard.role)]),
+            release: Release::FIRST,
             node: None,
-            process: Process { node, starts: 0 },
+            process: Process { node, starts: 0, edited: false },
             disk: Disk::default(),
-            clock: Clock { offset: EPOCH, per_mille: 1000 },
+            clock: Clock::RIGHT,
+            wrong_clock: None,
+            clock_wrong_until: 0,
             paused_until: 0,
+            deaf_until: 0,
             stalled_until: 0,
             disk_fails: false,
             syncing: false,
             wakes: Time::MAX,
+            recording: None,
         }
     }
 
@@ -81,27 +74,49 @@ impl Machine {
     pub fn status(&self, now: Time) -> Option<Status> {
         Some(self.node.as_ref()?.status(self.clock.read(now)))
     }
+
+    fn record(&mut self, now: Time, step: impl FnOnce() -> Step) {
+        if let Some(recording) = &mut self.recording {
+            recording.steps.push((self.clock.read(now), step()));
+        }
+    }
 }
 
 impl World<'_> {
     pub(super) fn start(&mut self, id: NodeId) {
+        let code = self.scenario.variant.version(self.machines[id as usize].release);
+        let role = self.scenario.layout.place_of(id).map(|(shard, _)| code.roles[usize::from(shard.role)]);
+        self.start_with(id, role.unwrap_or(code.gateway));
+    }
+
+    pub(super) fn start_with(&mut self, id: NodeId, program: &'static Program) {
         let (scenario, random) = (self.scenario, &mut self.random(Purpose::Start, id.into()));
         let config = Config {
             near: Vec::new(),
             node: id,
             layout: scenario.layout.clone(),
             cluster: "sim".to_owned(),
-            settings: self.subject.settings.clone(),
+            settings: self.subject.settings(self.machines[id as usize].release).to_vec(),
             seed: random.seed(),
             tuning: scenario.tuning.clone(),
             trace: true,
         };
         let machine = &mut self.machines[id as usize];
-        let skew = scenario.climate.skew;
-        let per_mille = if skew == 0 { 1000 } else { random.between(900, 1100) };
-        machine.clock = Clock { offset: EPOCH - skew + random.between(0, 2 * skew), per_mille };
+        machine.process.edited = machine.release.edited;
+        let climate = &self.storm.climate;
+        machine.set_clock(self.now, Clock::roughly_right(random, climate.skew));
+        if self.stormy && climate.start_latency > 0 {
+            machine.paused_until = self.now + random.between(0, climate.start_latency);
+            machine.deaf_until = if random.chance(0.5) { machine.paused_until } else { 0 };
+            self.counts.add("world: slow starts", 1);
+        }
+        let now = machine.clock.read(self.now);
+        let mut faults = scenario.sequel.iter().flat_map(|sequel| &sequel.faults);
+        machine.recording = faults
+            .any(|fault| matches!(fault.kind, FaultKind::RollBack { node, with_memory: true, .. } if node == id))
+            .then(|| Recording::begin(now, program, config.clone(), &machine.disk));
         let disk = (!scenario.gateways.contains(&id)).then(|| machine.disk.recover());
-        machine.node = Some(Node::start(machine.clock.read(self.now), machine.program, config, disk));
+        machine.node = Some(Node::start(now, program, config, disk));
         self.perform_effects(id);
         self.wake(id, self.now);
     }
@@ -111,6 +126,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
         machine.process.starts += 1;
+        (machine.deaf_until, machine.recording) = (0, None);
         (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Time::MAX);
         let (process, lost) = (machine.process, machine.disk.crash(random));
         self.counts.add("world: unsynced batches lost", lost as u64);
@@ -131,10 +147,22 @@ impl World<'_> {
 
     pub(super) fn handle(&mut self, id: NodeId, input: Input) {
         let machine = &mut self.machines[id as usize];
+        machine.record(self.now, || Step::of(&input));
         let Some(node) = &mut machine.node else { return };
         node.handle(machine.clock.read(self.now), input);
         self.perform_effects(id);
-        self.wake(id, self.now + self.scenario.climate.batching);
+        self.wake(id, self.now + self.storm.climate.batching);
+    }
+
+    pub(super) fn flush(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id as usize];
+        machine.record(self.now, || Step::Flush);
+        let Some(node) = &mut machine.node else { return };
+        node.flush(machine.clock.read(self.now));
+        let next = machine.clock.when_it_shows(node.next_timer());
+        machine.wakes = Time::MAX;
+        self.perform_effects(id);
+        self.wake(id, next.max(self.now));
     }
 
     /// Has the node flushed by then, at the latest.
@@ -153,16 +181,12 @@ impl World<'_> {
     pub(super) fn happen_to(&mut self, process: Process, local: Local) {
         let id = process.node;
         let machine = &mut self.machines[id as usize];
-        let Some(node) = machine.node.as_mut().filter(|_| machine.process == process) else { return };
+        if !machine.is_up() || machine.process != process {
+            return;
+        }
         match local {
             Local::Wake if machine.wakes > self.now => {}
-            Local::Wake => {
-                node.flush(machine.clock.read(self.now));
-                let next = machine.clock.when_it_shows(node.next_timer());
-                machine.wakes = Time::MAX;
-                self.perform_effects(id);
-                self.wake(id, next.max(self.now));
-            }
+            Local::Wake => self.flush(id),
             Local::Request(attempt) => self.ask(id, attempt),
             Local::Synced(_) | Local::CheckpointWritten if machine.disk_fails => {
                 self.later(id, self.now, Local::DiskFailed);
@@ -173,9 +197,10 @@ impl World<'_> {
                 self.handle(id, Input::Synced(position));
             }
             Local::CheckpointWritten => {
+                machine.record(self.now, || Step::CheckpointWritten);
                 machine.disk.finish_checkpoint();
                 self.counts.add("world: checkpoints", 1);
-                self.later(id, self.now + self.scenario.climate.disk_latency, Local::Checkpointed);
+                self.later(id, self.now + self.storm.climate.disk_latency, Local::Checkpointed);
             }
             Local::Checkpointed => self.handle(id, Input::Checkpointed),
             Local::Fetched(from, packet) => {
@@ -189,7 +214,7 @@ impl World<'_> {
 
     fn perform_effects(&mut self, id: NodeId) {
         let random = &mut self.random(Purpose::Effects, id.into());
-        let latency = self.scenario.climate.disk_latency;
+        let latency = self.storm.climate.disk_latency;
         while let Some(effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
             let machine = &mut self.machines[id as usize];
             let (process, disk_is_free) = (machine.process, self.now.max(machine.stalled_until));
@@ -206,7 +231,9 @@ impl World<'_> {
                 }
                 Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
-                Effect::Trace(trace) if self.flows.follow(&trace) => self.record(Entry::Traced(process, trace)),
+                Effect::Trace(trace) if self.flows.follow(self.now, &trace, self.stranded.contains(&id)) => {
+                    self.record(Entry::Traced(process, trace))
+                }
                 Effect::Trace(_) => {}
             }
         }

@@ -1,13 +1,18 @@
 //! The simulated world: a queue of happenings in time, and the machines, clients and service that they happen to.
 
 mod clients;
+mod clock;
 mod disk;
+mod expiry;
 mod flows;
 mod inspect;
 mod limits;
 mod machine;
 mod network;
+mod operator;
 mod phases;
+mod replacement;
+mod rollback;
 mod service;
 mod strike;
 
@@ -20,19 +25,23 @@ pub use inspect::inspection_route;
 
 use crate::history::{Entry, History, Process};
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Storm};
 use crate::{Counts, Subject, Traffic, Violation};
 use clients::Clients;
 use disk::Backup;
 use flows::Flows;
 use machine::{Local, Machine};
 use network::Barrier;
+use replacement::Replacement;
+use rollback::Snapshot;
 use service::{Delivery, Service};
 use strike::Mending;
 
 pub struct World<'s> {
     subject: &'s Subject,
     scenario: &'s Scenario<'s>,
+    /// The one that rages, or that last did.
+    storm: &'s Storm,
     now: Time,
     /// By time, then by the order of scheduling; with a slot of `happenings`.
     queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
@@ -45,6 +54,10 @@ pub struct World<'s> {
     /// Whether the climate's rates apply.
     stormy: bool,
     storm_ends: Time,
+    /// From this time on nothing is amiss, as far as is known, but for clocks.
+    fair_from: Time,
+    /// When the operator last gave a shard other code.
+    deployed_at: Time,
     barriers: Vec<Barrier>,
     /// Cut off from everyone, beyond the end of the storm.
     stranded: BTreeSet<NodeId>,
@@ -52,6 +65,10 @@ pub struct World<'s> {
     mending: BTreeMap<Shard, Mending>,
     /// By the index of the fault that will restore each.
     backups: BTreeMap<usize, BTreeMap<NodeId, Backup>>,
+    snapshot: Option<Snapshot>,
+    /// The data that is on each volume which is not mounted.
+    unmounted: BTreeMap<NodeId, Backup>,
+    replacement: Option<Replacement>,
     violation: Option<Violation>,
     pub history: History<'s>,
     pub counts: Counts,
@@ -71,6 +88,8 @@ enum Happening {
     /// By index, a fault of the scenario.
     Strike(usize),
     BackUp(usize),
+    /// The end of a fault that does not end by itself.
+    Lift(usize, NodeId),
     /// By index, a client.
     Attempt(usize),
     Call(Box<Delivery>),
@@ -84,20 +103,26 @@ impl<'s> World<'s> {
         World {
             subject,
             scenario,
+            storm: &scenario.storm,
             now: 0,
             queue: BinaryHeap::new(),
             happenings: slab::Slab::new(),
             scheduled: 0,
-            machines: (0..scenario.layout.nodes as NodeId).map(|node| Machine::new(scenario, node)).collect(),
+            machines: (0..scenario.layout.nodes as NodeId).map(Machine::new).collect(),
             clients: Clients::default(),
             flows: Flows::default(),
             service: Service::default(),
             stormy: false,
             storm_ends: 0,
+            fair_from: 0,
+            deployed_at: 0,
             barriers: Vec::new(),
             stranded: BTreeSet::new(),
             mending: scenario.layout.shards().map(|shard| (shard, Mending::Forming)).collect(),
             backups: BTreeMap::new(),
+            snapshot: None,
+            unmounted: BTreeMap::new(),
+            replacement: None,
             violation: None,
             history: History::new(),
             counts: Counts::default(),
@@ -128,6 +153,9 @@ impl<'s> World<'s> {
     }
 
     fn happen(&mut self, happening: Happening) {
+        if matches!(happening, Happening::Packet { to, .. } if self.machines[to as usize].deaf_until > self.now) {
+            return;
+        }
         if let Happening::Packet { to: node, .. } | Happening::Local(Process { node, .. }, _) = happening {
             let resumes = self.machines[node as usize].paused_until;
             if resumes > self.now {
@@ -142,6 +170,7 @@ impl<'s> World<'s> {
             Happening::Restart(process) => self.restart(process),
             Happening::Strike(index) => self.strike(index),
             Happening::BackUp(index) => self.back_up(index),
+            Happening::Lift(index, node) => self.lift(index, node),
             Happening::Attempt(client) => self.attempt(client),
             Happening::Call(delivery) => self.deliver(*delivery),
         }

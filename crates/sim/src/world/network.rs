@@ -23,7 +23,7 @@ impl World<'_> {
         if self.stranded.contains(&from) || self.stranded.contains(&to) {
             return;
         }
-        let climate = &self.scenario.climate;
+        let climate = &self.storm.climate;
         let mut leaves = self.now;
         if self.stormy {
             let applies = |it: &&Barrier| it.until > self.now && it.from.contains(&from) && it.to.contains(&to);

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Shard, Status, Time};
+use becalm_node::{MILLISECOND, Node, NodeId, SECOND, Shard, Status, Time};
 
 use super::{Happening, Purpose, World};
 use crate::Violation;
@@ -24,7 +24,10 @@ impl World<'_> {
         }
         let disk = |node: NodeId| &self.machines[node as usize].disk;
         let copy = scenario.rewound.map(|node| (node, disk(node).backup(), disk(node).anchor));
+        let (began, packets) = (self.now, self.traffic.packets);
         self.weather_storm()?;
+        (self.traffic.requests, self.traffic.busy) =
+            (self.clients.attempts, (self.traffic.packets - packets, self.now - began));
         if self.stranded.is_empty() {
             self.converge("replicas converge")?;
             if let Some((node, backup, anchor)) = copy {
@@ -50,6 +53,14 @@ impl World<'_> {
         // By now whatever can be reclaimed has been, which is the worst time for an old packet to turn up.
         self.hurry_stragglers()?;
         self.converge("replicas converge")?;
+        if let Some(sequel) = &scenario.sequel {
+            self.storm = sequel;
+            self.record(Entry::Sequel);
+            self.weather_storm()?;
+            self.converge("replicas converge")?;
+            self.hurry_stragglers()?;
+            self.converge("replicas converge")?;
+        }
         if measure_idling {
             self.glance(LULL)?;
             let before = self.traffic.packets;
@@ -60,23 +71,21 @@ impl World<'_> {
     }
 
     fn weather_storm(&mut self) -> Result<(), Violation> {
-        let (began, packets) = (self.now, self.traffic.packets);
-        (self.stormy, self.storm_ends) = (true, began + self.scenario.storm);
+        (self.stormy, self.storm_ends) = (true, self.now + self.storm.lasts);
+        self.fair_from = if self.storm.climate.is_fair() { self.now } else { self.storm_ends };
         self.remark("the storm begins".to_owned());
-        self.schedule_requests(&self.scenario.requests);
+        self.schedule_requests(&self.storm.requests);
         self.schedule_faults();
         while self.now < self.storm_ends {
             self.glance(GLANCE.min(self.storm_ends - self.now))?;
+            self.watch_replacement()?;
         }
         self.stormy = false;
         self.remark("the storm is over".to_owned());
-        self.finish_requests()?;
-        (self.traffic.requests, self.traffic.busy) =
-            (self.clients.attempts, (self.traffic.packets - packets, self.now - began));
-        Ok(())
+        self.finish_requests()
     }
 
-    fn nodes(&self) -> std::ops::Range<NodeId> {
+    pub(super) fn nodes(&self) -> std::ops::Range<NodeId> {
         0..self.machines.len() as NodeId
     }
 
@@ -106,9 +115,8 @@ impl World<'_> {
                 return Err(Violation::new(promise, format!("after {} s, {what}", limit / SECOND)));
             }
             self.glance((waited / 4).clamp(10 * MILLISECOND, SECOND))?;
-            for node in self.nodes().filter(|_| waited > 2 * SECOND) {
-                let stuck = self.status(node).into_iter().flat_map(|status| status.stuck_calls);
-                stuck.filter(|call| call.expired).for_each(|call| self.settle_by_hand(node, call));
+            if waited > 2 * SECOND {
+                self.operate()?;
             }
         }
         Ok(())
@@ -157,8 +165,10 @@ impl World<'_> {
         };
         let excusable = !self.stormy && self.stranded.is_empty() && self.flows.some_workflow_waits();
         let excused = |status: &Status| excusable && status.gauges.iter().all(only_waits);
-        let mut digest = None;
-        self.scenario.layout.replicas(shard).iter().find_map(|&node| match self.status(node) {
+        let (mut digest, mut group_digest) = (None, None);
+        let replicas = self.scenario.layout.replicas(shard);
+        let lacking = replicas.iter().find_map(|&node| match self.status(node) {
+            _ if self.unmounted.contains_key(&node) => Some(format!("node {node} lacks its volume")),
             None => Some(format!("node {node} is down")),
             Some(status) if !status.ready || !(status.settled || excused(&status)) => {
                 Some(format!("node {node} has not settled: {}", brief(&status)))
@@ -167,7 +177,12 @@ impl World<'_> {
                 Some(format!("node {node} differs from its peers"))
             }
             Some(_) => None,
-        })
+        });
+        let differs = |&&node: &&NodeId| {
+            let own = self.machines[node as usize].node.as_ref().and_then(Node::group_digest);
+            *group_digest.get_or_insert(own) != own
+        };
+        lacking.or_else(|| Some(format!("node {}'s consensus state differs", replicas.iter().find(differs)?)))
     }
 
     fn hurry_stragglers(&mut self) -> Result<(), Violation> {

@@ -1,24 +1,28 @@
-//! The outside services. They honour idempotency keys, and fail before and after they act.
+//! The outside services. They honour idempotency keys for a time, and fail before and after they act.
 
 use std::collections::BTreeMap;
 
 use becalm_interpret::{Outcome, OutsideCall};
 use becalm_ir::{self as ir, TextRule};
-use becalm_node::{Call, CallId, Input, MILLISECOND, NodeId, Run, SECOND, StuckCall, Time};
+use becalm_node::{Call, CallId, MILLISECOND, SECOND, Time};
 
 use super::machine::Local;
 use super::{Happening, Purpose, World};
 use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
+use crate::subject::Release;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 type Response = (u16, Vec<u8>);
 
+/// The longest that a call takes to arrive.
+pub const LATEST_ARRIVAL: Time = 4 * SECOND;
+
 #[derive(Default)]
 pub struct Service {
-    /// By idempotency key.
-    served: BTreeMap<String, (Call, Response)>,
+    /// By idempotency key: the call, its response, and when it first arrived.
+    served: BTreeMap<String, (Call, Response, Time)>,
     pub down_until: Time,
 }
 
@@ -31,7 +35,7 @@ pub struct Delivery {
 
 impl World<'_> {
     pub(super) fn call(&mut self, random: &mut Random, process: Process, id: CallId, key: String, call: Call) {
-        let climate = &self.scenario.climate;
+        let climate = &self.storm.climate;
         let latency = if self.stormy { random.span(100, climate.service_latency) } else { 10 * MILLISECOND };
         let fails = self.stormy && random.chance(climate.service_failure_rate);
         if self.now >= self.service.down_until && !fails {
@@ -42,7 +46,7 @@ impl World<'_> {
             // It takes effect all the same, and perhaps only after its caller has given up on it.
             self.counts.add("service: failures of a call that arrived", 1);
             let delivery = Delivery { key, call, caller: None };
-            self.schedule(self.now + random.span(100, 4 * SECOND), Happening::Call(Box::new(delivery)));
+            self.schedule(self.now + random.span(100, LATEST_ARRIVAL), Happening::Call(Box::new(delivery)));
         } else {
             self.counts.add("service: failures of a call that did not arrive", 1);
         }
@@ -53,45 +57,39 @@ impl World<'_> {
     }
 
     pub(super) fn deliver(&mut self, Delivery { key, call, caller }: Delivery) {
+        if self.service.served.get(&key).is_some_and(|(first, _, at)| self.is_forgotten(first, *at)) {
+            self.remark(format!("the service has forgotten {key}"));
+            self.service.served.remove(&key);
+        }
         let response = self.serve(key, call);
         if let Some((process, id)) = caller {
-            let most = if self.stormy { self.scenario.climate.service_latency } else { 10 * MILLISECOND };
+            let most = if self.stormy { self.storm.climate.service_latency } else { 10 * MILLISECOND };
             let heard = self.now + self.random(Purpose::Service, id).span(100, most);
             self.schedule(heard, Happening::Local(process, Local::Called(id, response)));
         }
     }
 
-    /// Does what the manual tells an operator to do about a call that is no longer retried: asks the service.
-    pub(super) fn settle_by_hand(&mut self, node: NodeId, stuck: StuckCall) {
-        let Some((shard, _)) = self.scenario.layout.place_of(node) else { return };
-        let run = Run::Workflow { shard, number: stuck.workflow };
-        let Some((.., call)) = self.flows.calls.iter().rfind(|(caller, ..)| *caller == run) else { return };
-        if let Some((status, body)) = self.serve(stuck.idempotency_key, call.clone()) {
-            self.counts.add("service: expired calls settled by hand", 1);
-            self.handle(node, Input::Settle { workflow: stuck.workflow, status, body });
-        }
-    }
-
-    fn serve(&mut self, key: String, call: Call) -> Option<Response> {
+    /// The service's books go back further than its keys, so an operator who asks it directly is always told.
+    pub(super) fn serve(&mut self, key: String, call: Call) -> Option<Response> {
         let fresh = match self.service.served.get(&key) {
-            Some((first, response)) if *first == call => {
+            Some((first, response, _)) if *first == call => {
                 self.counts.add("service: keys seen again", 1);
                 return Some(response.clone());
             }
-            Some((first, _)) => Err(Violation::new("one body per key", format!("{key}: {first:?}, then {call:?}"))),
+            Some((first, ..)) => Err(Violation::new("one body per key", format!("{key}: {first:?}, then {call:?}"))),
             None => self.respond(&call),
         };
         let (status, body) = fresh.map_err(|violation| self.violation = Some(violation)).ok()?;
-        self.service.served.insert(key.clone(), (call.clone(), (status, body.clone())));
+        self.service.served.insert(key.clone(), (call.clone(), (status, body.clone()), self.now));
         self.record(Entry::Served { key, call, status, body: body.clone() });
         Some((status, body))
     }
 
     /// Draws bodies of the declared types until the reference says that one settles the call.
     fn respond(&self, call: &Call) -> Result<Response, Violation> {
-        let context = self.subject.context(self.scenario.variant);
+        let context = self.subject.context(self.scenario.variant, Release::FIRST);
         let program = context.program;
-        let step = self.flows.calls.iter().rfind(|(.., expected)| expected == call).map(|(_, step, _)| *step);
+        let step = self.flows.calls.iter().rfind(|begun| begun.call == *call).map(|begun| begun.step);
         let Some(&ir::Op::Call { service, .. }) = step.map(|step| &self.subject.step(step).op) else {
             return Err(Violation::new("every call is a workflow's", format!("no workflow began {call:?}")));
         };

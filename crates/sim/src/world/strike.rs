@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Anchor, NodeId, SECOND, Shard, Time};
+use becalm_node::{Anchor, MILLISECOND, NodeId, SECOND, Shard, Time};
 
 use super::disk::Backup;
 use super::network::Barrier;
+use super::replacement::Replacement;
 use super::{Happening, Purpose, World};
 use crate::Violation;
 use crate::random::Random;
@@ -20,12 +21,14 @@ pub enum Mending {
     /// The shard is new, so every disk is empty.
     Forming,
     BadDisk(NodeId),
+    /// Any of the replicas that lack their volumes may begin anew, and then its volume is an old disk.
+    Unmounted,
 }
 
 impl World<'_> {
     pub(super) fn schedule_faults(&mut self) {
-        for (index, fault) in self.scenario.faults.iter().enumerate() {
-            if let FaultKind::BadDisk { damage: Damage::Old(age), .. } = fault.kind {
+        for (index, fault) in self.storm.faults.iter().enumerate() {
+            if let FaultKind::BadDisk { damage: Damage::Old(age), .. } | FaultKind::RollBack { age, .. } = fault.kind {
                 self.schedule(self.now + fault.at.saturating_sub(age), Happening::BackUp(index));
             }
             self.schedule(self.now + fault.at, Happening::Strike(index));
@@ -33,9 +36,10 @@ impl World<'_> {
     }
 
     pub(super) fn back_up(&mut self, index: usize) {
-        let candidates = match &self.scenario.faults[index].kind {
+        let candidates = match &self.storm.faults[index].kind {
             FaultKind::BadDisk { victim: Victim::Leader(shard), .. } => self.scenario.layout.replicas(*shard),
             FaultKind::BadDisk { victim: Victim::Node(node), .. } => std::slice::from_ref(node),
+            FaultKind::RollBack { node, .. } => return self.take_snapshot(*node),
             _ => &[],
         };
         let copies = candidates.iter().map(|&node| (node, self.machines[node as usize].disk.backup()));
@@ -43,7 +47,7 @@ impl World<'_> {
     }
 
     pub(super) fn strike(&mut self, index: usize) {
-        let fault = &self.scenario.faults[index];
+        let fault = &self.storm.faults[index];
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
         let until = self.storm_ends.min(self.now + fault.lasts);
         let node = match fault.kind {
@@ -54,20 +58,35 @@ impl World<'_> {
             | FaultKind::ClockJump(victim, _)
             | FaultKind::DiskFails(victim)
             | FaultKind::DiskStalls(victim) => Some(self.find(random, victim)),
+            FaultKind::WrongClock(victim, _) => Some(self.clock_that_may_be_wrong(self.find(random, victim))),
+            FaultKind::Deploy(node, _) | FaultKind::RollBack { node, .. } | FaultKind::Replace(node) => Some(node),
             _ => None,
         };
+        if !matches!(fault.kind, FaultKind::WrongClock(..)) {
+            self.fair_from = self.fair_from.max(until + self.storm.climate.start_latency);
+        }
         let whom = node.map_or(String::new(), |node| format!(" on node {node}"));
         self.remark(format!("FAULT #{}{whom} for {} ms: {:?}", fault.number, (until - self.now) / 1000, fault.kind));
         let name = match node {
             Some(node) => self.strike_node(random, index, node, until),
-            None => self.strike_all(random, &fault.kind, until),
+            None => self.strike_all(random, index, until),
         };
         self.counts.add(name, 1);
     }
 
+    pub(super) fn lift(&mut self, index: usize, node: NodeId) {
+        let fault = &self.storm.faults[index];
+        let random = &mut self.random(Purpose::Fault, fault.number as u64);
+        match &fault.kind {
+            FaultKind::Unmount(nodes) => self.mount(random, nodes),
+            FaultKind::RollBack { .. } => self.roll_back(random, node),
+            _ => self.mend_clock(random, node),
+        }
+    }
+
     fn strike_node(&mut self, random: &mut Random, index: usize, node: NodeId, until: Time) -> &'static str {
         let machine = &mut self.machines[node as usize];
-        match &self.scenario.faults[index].kind {
+        match &self.storm.faults[index].kind {
             FaultKind::BadDisk { damage, restored, .. } => {
                 self.crash_until(random, node, until);
                 self.damage(index, node, *damage, *restored)
@@ -82,9 +101,26 @@ impl World<'_> {
                 self.divide(from, to, *outward != *inward, *treatment, until)
             }
             FaultKind::ClockJump(_, by) => {
-                machine.clock.offset += by;
+                machine.clock = machine.clock.ahead(*by);
+                machine.clock_wrong_until = Time::MAX;
                 self.wake(node, self.now);
                 "fault: clock jump"
+            }
+            FaultKind::WrongClock(_, error) => {
+                self.schedule(until, Happening::Lift(index, node));
+                self.upset_clock(random, node, *error, until)
+            }
+            FaultKind::Deploy(_, release) => {
+                machine.release = *release;
+                self.crash_until(random, node, until);
+                if release.edited { "fault: restart with edited code" } else { "fault: restart with a release" }
+            }
+            FaultKind::RollBack { .. } => self.begin_rollback(index, node, until),
+            FaultKind::Replace(_) => {
+                self.crash_until(random, node, until);
+                self.damage(index, node, Damage::Empty, true);
+                self.replacement = Some(Replacement::of(node));
+                "fault: replica replaced under load"
             }
             FaultKind::DiskFails(_) if machine.is_up() => {
                 machine.disk_fails = true;
@@ -103,9 +139,10 @@ impl World<'_> {
         }
     }
 
-    fn strike_all(&mut self, random: &mut Random, kind: &FaultKind, until: Time) -> &'static str {
+    fn strike_all(&mut self, random: &mut Random, index: usize, until: Time) -> &'static str {
         let everyone = 0..self.machines.len() as NodeId;
-        match kind {
+        match &self.storm.faults[index].kind {
+            FaultKind::Unmount(nodes) => self.unmount(random, index, nodes, until),
             FaultKind::PowerCut { strands } => {
                 if *strands {
                     self.strand(random);
@@ -144,7 +181,7 @@ impl World<'_> {
         }
     }
 
-    fn crash_until(&mut self, random: &mut Random, node: NodeId, until: Time) {
+    pub(super) fn crash_until(&mut self, random: &mut Random, node: NodeId, until: Time) {
         let process = self.crash(random, node);
         self.schedule(until, Happening::Restart(process));
     }
@@ -177,6 +214,38 @@ impl World<'_> {
                 disk.truncate(batches);
                 "fault: truncated log"
             }
+        }
+    }
+
+    fn unmount(&mut self, random: &mut Random, index: usize, nodes: &[NodeId], until: Time) -> &'static str {
+        let (shard, _) = self.scenario.layout.place_of(nodes[0]).expect("a replica has a shard");
+        if self.mending.contains_key(&shard) {
+            return "fault: none, since the shard cannot afford it";
+        }
+        self.mending.insert(shard, Mending::Unmounted);
+        for &node in nodes {
+            let back = random.between(self.now, self.now.midpoint(until));
+            self.crash_until(random, node, back);
+            let disk = &mut self.machines[node as usize].disk;
+            self.unmounted.insert(node, disk.backup());
+            disk.restore(Backup::default());
+        }
+        self.schedule(until, Happening::Lift(index, nodes[0]));
+        match self.scenario.layout.replicas(shard).len() - nodes.len() {
+            0 => "fault: all of a shard's volumes not mounted",
+            _ if nodes.len() == 1 => "fault: one volume not mounted",
+            _ => "fault: some of a shard's volumes not mounted",
+        }
+    }
+
+    /// Whatever the nodes wrote to their empty folders is hidden by the volumes. What they wrote to their anchors is not.
+    fn mount(&mut self, random: &mut Random, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.remark(format!("the volume of node {node} is mounted"));
+            let back = self.storm_ends.min(self.now + random.span(MILLISECOND, SECOND));
+            self.crash_until(random, node, back);
+            let volume = self.unmounted.remove(&node).expect("it was unmounted");
+            self.machines[node as usize].disk.restore(volume);
         }
     }
 
@@ -217,7 +286,7 @@ impl World<'_> {
             return;
         }
         let victim = |shard: Shard| match self.mending.get(&shard) {
-            Some(Mending::Forming) => None,
+            Some(Mending::Forming | Mending::Unmounted) => None,
             Some(Mending::BadDisk(node)) => Some(*node),
             None => Some(random.pick(self.scenario.layout.replicas(shard))),
         };

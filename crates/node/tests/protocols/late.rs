@@ -1,0 +1,79 @@
+//! An answer that comes late is not taken for the answer to a later question.
+
+use becalm_node::{MILLISECOND, NodeId, SECOND};
+
+use crate::cluster::{Cluster, Data, GATE, UNITS};
+use crate::stocked;
+
+#[test]
+fn a_read_does_not_join_a_round_that_was_asked_before_it_came() {
+    let mut cluster = stocked(0);
+    let [old, peers @ ..] = UNITS;
+    cluster.cut_links.extend(peers.map(|peer| (peer, old)));
+    cluster.send("count u");
+    cluster.wait(10 * MILLISECOND);
+    let confirmations = std::mem::take(&mut cluster.lost);
+    cluster.cut_links.clear();
+    cluster.pause(old, |cluster| {
+        cluster.wait(3 * SECOND);
+        assert_eq!(cluster.ask("deliver u a"), "Done");
+    });
+    peers.into_iter().for_each(|peer| cluster.kill(peer));
+    cluster.start(GATE);
+    let read = cluster.send("count u");
+    cluster.wait(10 * MILLISECOND);
+    cluster.deliver_again(confirmations);
+    assert_eq!(cluster.answer(read), "503");
+}
+
+#[test]
+fn a_piece_of_an_earlier_snapshot_is_not_taken_into_a_later_one() {
+    assert_eq!(count_after_a_stale_piece(), ["Units([100])"; 2]);
+}
+
+/// The simulator's schedules show this bug in too few seeds to rely on.
+#[cfg(feature = "sim")]
+#[test]
+fn a_stale_piece_does_harm_if_it_is_accepted() {
+    use becalm_node::probe::{Bug, plant};
+    plant(Some(Bug::StaleSnapshotPiece));
+    let counts = count_after_a_stale_piece();
+    plant(None);
+    assert_ne!(counts, ["Units([100])"; 2]);
+}
+
+/// A member fetches a snapshot in two pieces, and between them comes the first piece of an earlier one. It then leads.
+/// Gives its count of 100 deliveries, before and after they are all sent again.
+fn count_after_a_stale_piece() -> [String; 2] {
+    let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = 1);
+    let [leader, new, _] = UNITS;
+    let deliver = |cluster: &mut Cluster, count| (0..count).for_each(|n| _ = cluster.ask(&format!("deliver u {n}")));
+    deliver(&mut cluster, 50);
+    let stale = replace_up_to_the_first_piece(&mut cluster, leader, new);
+    cluster.settle();
+    deliver(&mut cluster, 100);
+
+    replace_up_to_the_first_piece(&mut cluster, leader, new);
+    cluster.cut_links.insert((leader, new));
+    cluster.wait(10 * MILLISECOND);
+    cluster.cut_links.clear();
+    let second = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again([stale].into_iter().chain(second).collect());
+
+    cluster.kill(leader);
+    cluster.wait(3 * SECOND);
+    assert_eq!(cluster.leader(UNITS), new);
+    let before = cluster.ask("count u");
+    deliver(&mut cluster, 100);
+    [before, cluster.ask("count u")]
+}
+
+/// Gives that piece, which is known by its size.
+fn replace_up_to_the_first_piece(cluster: &mut Cluster, leader: NodeId, new: NodeId) -> (NodeId, NodeId, Vec<u8>) {
+    cluster.wait(SECOND);
+    cluster.restart_with(new, Data::default());
+    cluster.history.clear();
+    let is_piece = |(from, to, packet): &(_, _, Vec<u8>)| (*from, *to) == (leader, new) && packet.len() > 300;
+    cluster.run_until(|cluster| cluster.history.last().is_some_and(is_piece));
+    cluster.history.pop().unwrap()
+}

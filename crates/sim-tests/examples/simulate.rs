@@ -1,0 +1,13 @@
+//! `becalm sim` for the programs as the tests have them, which for the shop is in two versions:
+//! `cargo run -p becalm-sim-tests --example simulate -- shop --seed 7`.
+
+use std::process::ExitCode;
+
+fn main() -> ExitCode {
+    let name = std::env::args().nth(1).unwrap_or_default();
+    let Some((_, subject)) = becalm_sim_tests::ALL.iter().find(|(known, _)| *known == name) else {
+        eprintln!("name one of {:?}", becalm_sim_tests::ALL.map(|(name, _)| name));
+        return ExitCode::FAILURE;
+    };
+    becalm_sim::command(subject())
+}

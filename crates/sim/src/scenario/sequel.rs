@@ -1,0 +1,274 @@
+//! A second storm, for what operators and clocks do. Such faults show a bug only in a particular setting, which chance
+//! seldom brings about, so each sequel has one theme and arranges it.
+//!
+//! A sequel is drawn from a stream of its own, and comes after everything else. It changes nothing of the first storm.
+
+use std::collections::BTreeMap;
+
+use becalm_node::{MILLISECOND, NodeId, SECOND, Shard, Time};
+
+use super::traffic::{self, Names};
+use super::{Climate, ClockError, Damage, Fault, FaultKind, Request, Scenario, Storm, Treatment, Victim, faults};
+use crate::Subject;
+use crate::random::Random;
+use crate::subject::Release;
+
+const STREAM: u64 = 2;
+/// A run is too short to outlast a longer `retry for`.
+const LONGEST_RETRY: Time = 30 * SECOND;
+
+struct Plot<'p> {
+    random: Random,
+    subject: &'p Subject,
+    scenario: &'p Scenario<'p>,
+    shards: Vec<Shard>,
+    storm: Storm,
+}
+
+pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
+    let mut random = Random::of(&[scenario.seed, STREAM]);
+    let shards: Vec<Shard> = scenario.layout.shards().collect();
+    if shards.is_empty() || random.chance(0.4) {
+        return None;
+    }
+    let (start_latency, skew) = (random.pick(&[0, 50 * MILLISECOND, SECOND]), scenario.storm.climate.skew);
+    let climate = Climate { start_latency, skew, ..super::climate(&mut random) };
+    let storm = Storm { climate, lasts: 0, requests: Vec::new(), faults: Vec::new() };
+    let mut plot = Plot { random, subject, scenario, shards, storm };
+    // Where every clock is out by seconds, there is no one wrong clock.
+    let clocks = match skew {
+        0 => 12,
+        1..SECOND => 4,
+        _ => 0,
+    };
+    let themes: [(usize, fn(&mut _)); _] = [
+        (4, Plot::upgrade),
+        (clocks, Plot::wrong_clocks),
+        (2, Plot::unmount),
+        (3, Plot::roll_back),
+        (1, Plot::replace),
+        (1, Plot::lose_the_first_copy),
+        (1, Plot::confirm_late),
+        (1, Plot::interrupt_a_snapshot),
+    ];
+    let (_, theme) = themes[plot.random.weighted(&themes.map(|(weight, _)| weight))];
+    theme(&mut plot);
+    Some(plot.storm)
+}
+
+impl Plot<'_> {
+    /// A rolling restart with other settings, other code or both, which may be rolled back again.
+    fn upgrade(&mut self) {
+        self.requests(SECOND, 6 * SECOND, None);
+        self.background();
+        let edited = self.scenario.variant.edited.is_some() && self.random.chance(0.6);
+        let release = Release { edited, changed_settings: !edited || self.random.chance(0.3) };
+        for node in 0..self.scenario.layout.nodes as NodeId {
+            let mut times = [self.moment(), self.moment()];
+            times.sort_unstable();
+            let restarts = self.random.pick(&[1, 1, 2]);
+            for (at, release) in times.into_iter().zip([release, Release::FIRST]).take(restarts) {
+                let lasts = self.random.span(10 * MILLISECOND, SECOND);
+                self.add(at, lasts, FaultKind::Deploy(node, release));
+            }
+        }
+    }
+
+    /// Clocks go wrong while calls are failing, and stay so for long enough that the service forgets their keys.
+    fn wrong_clocks(&mut self) {
+        self.requests(SECOND, 3 * SECOND, None);
+        let busy = self.storm.lasts;
+        if self.random.chance(0.3) {
+            self.background();
+            self.storm.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockJump(..)));
+        } else {
+            self.fair_weather();
+        }
+        let retries = self.scenario.variant.program.services.iter().map(|it| it.retry_seconds.saturating_mul(SECOND));
+        let retry_for = retries.filter(|&time| time <= LONGEST_RETRY).max();
+        let long = retry_for.map_or(3 * SECOND, |time| 2 * time + 8 * SECOND);
+        let outage = self.random.pick(&[busy / 2, busy, busy + long / 4, busy + long]);
+        self.add(0, outage, FaultKind::ServiceOutage);
+        if outage > busy + long / 2 {
+            // A call can take effect twice only if it has arrived once.
+            self.storm.climate.service_failure_rate = 0.9;
+        }
+        for shard in self.shards.clone() {
+            for _ in 0..self.random.pick(&[1, 1, 2, 3]) {
+                let anyone = Victim::Node(self.random.pick(self.scenario.layout.replicas(shard)));
+                let victim = if self.random.chance(0.7) { Victim::Leader(shard) } else { anyone };
+                let (at, error) = (self.moment(), self.clock_error());
+                let lasts = if self.random.chance(0.6) { long } else { self.random.span(100 * MILLISECOND, long) };
+                self.add(at, lasts, FaultKind::WrongClock(victim, error));
+            }
+        }
+        self.storm.lasts = busy + long + 3 * SECOND;
+    }
+
+    fn clock_error(&mut self) -> ClockError {
+        let step = self.random.pick(&[SECOND, 60 * SECOND, 30 * 3600 * SECOND]);
+        let rate = self.random.pick(&[0, 0, 100, 500, 700, 2000, 5000]);
+        let errors = [ClockError::Rate(rate), ClockError::Suspended, ClockError::Ahead(step), ClockError::Behind(step)];
+        errors[self.random.weighted(&[3, 2, 2, 1])]
+    }
+
+    /// One, some or all of a shard's replicas start without their volumes.
+    fn unmount(&mut self) {
+        self.requests(2 * SECOND, 8 * SECOND, None);
+        self.background();
+        for _ in 0..self.random.between(1, 2) {
+            let mut nodes = self.some_replicas();
+            nodes.truncate(1 + self.random.below(nodes.len()));
+            let (at, lasts) = (self.moment(), self.random.span(100 * MILLISECOND, 4 * SECOND));
+            self.add(at, lasts, FaultKind::Unmount(nodes));
+        }
+    }
+
+    /// A bare majority takes writes, and then one of it is rolled back. The rest of that majority know better and are in
+    /// its reach, but not in the gateways'. Those can only ask it and the replicas that missed the writes, and do so at once.
+    fn roll_back(&mut self) {
+        self.requests(SECOND, 3 * SECOND, None);
+        self.fair_weather();
+        let (replicas, gateways) = (self.some_replicas(), &self.scenario.gateways);
+        let (node, (missing, witnesses)) = (replicas[0], replicas[1..].split_at(replicas.len() / 2));
+        let (age, notice) = (self.random.between(self.storm.lasts / 2, self.storm.lasts), SECOND);
+        let (strikes, back) = (self.storm.lasts, self.storm.lasts + notice);
+        self.storm.lasts = back + 2 * SECOND;
+        let with_memory = self.random.chance(0.3);
+        self.add(strikes, notice, FaultKind::RollBack { node, age, with_memory });
+        if with_memory {
+            // It has no way to know that anything has happened, so nothing is promised until a witness is next heard.
+            let others: Vec<_> =
+                (0..self.scenario.layout.nodes as NodeId).filter(|it| !witnesses.contains(it)).collect();
+            self.isolate(back - 50 * MILLISECOND, back + 400 * MILLISECOND, node, &others);
+        }
+        for &one in missing {
+            self.isolate(0, back, one, gateways);
+            self.isolate(0, self.storm.lasts, one, &replicas);
+        }
+        witnesses.iter().for_each(|&one| self.isolate(back, self.storm.lasts, one, gateways));
+        self.read_again(back, self.storm.climate.start_latency + 500 * MILLISECOND);
+    }
+
+    /// A replica is replaced under a steady load. The network is slow, so a snapshot outlasts a small retained log.
+    fn replace(&mut self) {
+        self.requests(6 * SECOND, 6 * SECOND, Some(200));
+        self.fair_weather();
+        self.storm.climate.latency = self.random.span(2 * MILLISECOND, 10 * MILLISECOND);
+        // Late copies of a snapshot's pieces then arrive among the later pieces.
+        self.storm.climate.duplicate_rate = self.random.pick(&[0.0, 1.0, 1.0]);
+        let gap = self.storm.lasts / self.storm.requests.len().max(1) as Time;
+        self.storm.requests.iter_mut().zip(0..).for_each(|(request, index)| request.at = index * gap);
+        let node = self.some_replicas()[0];
+        self.add(0, 10 * MILLISECOND, FaultKind::Replace(node));
+    }
+
+    /// Writes reach one replica, which loses its disk and catches up without them. They then reach just enough of the
+    /// others to make a majority with the copy that is gone. At last only the replicas that lack them can be read.
+    fn lose_the_first_copy(&mut self) {
+        self.requests(300 * MILLISECOND, 600 * MILLISECOND, None);
+        self.fair_weather();
+        self.storm.climate.start_latency = 0;
+        let (replicas, gateways) = (self.some_replicas(), &self.scenario.gateways);
+        let (first, (later, never)) = (replicas[0], replicas[1..].split_at(replicas.len() / 2));
+        let (alone, lost) = (self.storm.lasts / 2, self.storm.lasts);
+        let (caught_up, read) = (lost + self.random.between(200 * MILLISECOND, SECOND), lost + 2 * SECOND);
+        self.storm.lasts = read + SECOND;
+        self.isolate(alone, lost, first, &replicas);
+        let damage = FaultKind::BadDisk { victim: Victim::Node(first), damage: Damage::Empty, restored: false };
+        self.add(lost, MILLISECOND, damage);
+        self.isolate(lost, read, first, gateways);
+        never.iter().for_each(|&one| self.isolate(alone, read, one, gateways));
+        for &one in later {
+            self.isolate(alone, caught_up, one, gateways);
+            self.isolate(caught_up, self.storm.lasts, one, &replicas);
+            self.isolate(read, self.storm.lasts, one, gateways);
+        }
+        self.read_again(read, 100 * MILLISECOND);
+    }
+
+    /// A leader asks its peers whether it still leads, and their answers are held up while it sleeps and is replaced.
+    /// They arrive just after it has woken to new reads, from a gateway that has been cut off with it.
+    fn confirm_late(&mut self) {
+        self.requests(3 * SECOND, 5 * SECOND, None);
+        self.fair_weather();
+        let shard = self.random.pick(&self.shards);
+        let (replicas, gateway) = (self.scenario.layout.replicas(shard), self.random.pick(&self.scenario.gateways));
+        let (leader, sleeps, wakes) = (Victim::Node(replicas[0]), 100 * MILLISECOND, self.storm.lasts);
+        self.storm.lasts = wakes + SECOND;
+        let (from, treatment) = (replicas.to_vec(), Treatment::Hold);
+        let held = FaultKind::Isolate { victim: leader, from, outward: false, inward: true, treatment };
+        self.add(0, wakes + 100 * MILLISECOND, held);
+        self.add(sleeps, wakes - sleeps, FaultKind::Pause(leader));
+        let split = FaultKind::Split { side: vec![replicas[0], gateway], one_way: false, treatment: Treatment::Drop };
+        self.add(sleeps, self.storm.lasts, split);
+        self.read_again(0, sleeps);
+        self.read_again(wakes, 100 * MILLISECOND);
+    }
+
+    /// A follower misses some writes, and comes back. While it may be fetching a snapshot its leader restarts, and so
+    /// forgets that the last of them were committed. Its rivals are held up, so that it is elected again.
+    fn interrupt_a_snapshot(&mut self) {
+        self.requests(SECOND, SECOND, Some(20));
+        self.fair_weather();
+        let latency = self.random.between(20 * MILLISECOND, 40 * MILLISECOND);
+        (self.storm.climate.latency, self.storm.climate.start_latency) = (latency, 0);
+        let back = self.storm.lasts + SECOND;
+        self.storm.lasts = back + 4 * SECOND;
+        for shard in self.shards.clone() {
+            let replicas = self.scenario.layout.replicas(shard);
+            let strikes = back + self.random.between(4 * latency, 20 * latency);
+            self.isolate(0, back, replicas[replicas.len() - 1], replicas);
+            self.add(strikes, MILLISECOND, FaultKind::Crash(Victim::Leader(shard)));
+            for &one in &replicas[1..=replicas.len() / 2] {
+                self.add(strikes, 700 * MILLISECOND, FaultKind::Pause(Victim::Node(one)));
+            }
+        }
+    }
+
+    fn read_again(&mut self, from: Time, within: Time) {
+        let reads = self.storm.requests.iter().filter(|request| request.http.method == "GET");
+        let reads: BTreeMap<_, _> = reads.map(|read| (read.http.target.clone(), read.clone())).collect();
+        let again = |read| Request { at: from + self.random.between(0, within), ..read };
+        self.storm.requests.extend(reads.into_values().map(again));
+    }
+
+    /// Also decides how long the storm lasts.
+    fn requests(&mut self, shortest: Time, longest: Time, count: Option<usize>) {
+        self.storm.lasts = self.random.span(shortest, longest);
+        (self.storm.requests, _) =
+            traffic::generate(&mut self.random, self.subject, self.storm.lasts, count, Names::Fresh);
+    }
+
+    /// The usual faults, but for those that outlast a storm.
+    fn background(&mut self) {
+        let Storm { requests, lasts, faults, .. } = &mut self.storm;
+        *faults = faults::generate(&mut self.random, &self.scenario.layout, requests, *lasts);
+        faults.retain(|fault| !matches!(fault.kind, FaultKind::Strand | FaultKind::PowerCut { strands: true }));
+    }
+
+    fn fair_weather(&mut self) {
+        let climate = &mut self.storm.climate;
+        (climate.drop_rate, climate.straggler_rate, climate.service_failure_rate) = (0.0, 0.0, 0.0);
+    }
+
+    /// The replicas of some shard, in any order.
+    fn some_replicas(&mut self) -> Vec<NodeId> {
+        let mut replicas = self.scenario.layout.replicas(self.random.pick(&self.shards)).to_vec();
+        replicas.sort_by_cached_key(|_| self.random.seed());
+        replicas
+    }
+
+    fn moment(&mut self) -> Time {
+        faults::moment(&mut self.random, &self.storm.requests, None, self.storm.lasts)
+    }
+
+    fn isolate(&mut self, at: Time, until: Time, node: NodeId, from: &[NodeId]) {
+        let (victim, from, treatment) = (Victim::Node(node), from.to_vec(), Treatment::Drop);
+        self.add(at, until - at, FaultKind::Isolate { victim, from, outward: true, inward: true, treatment });
+    }
+
+    fn add(&mut self, at: Time, lasts: Time, kind: FaultKind) {
+        self.storm.faults.push(Fault { number: 0, at, lasts, kind });
+    }
+}

@@ -1,0 +1,125 @@
+//! Machines' clocks, and the ways in which they go wrong. A process's time never goes back.
+
+use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+
+use super::World;
+use super::machine::Machine;
+use crate::random::Random;
+use crate::scenario::ClockError;
+
+/// What a clock that is right shows when the run begins.
+const EPOCH: Time = 1_700_000_000 * SECOND;
+/// The most by which a sound clock runs fast or slow, in thousandths.
+pub const DRIFT: u64 = 100;
+
+/// It showed `reading` at the time `since`, and has run at a rate of its own from then on.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    since: Time,
+    reading: Time,
+    per_mille: u64,
+}
+
+impl Clock {
+    pub const RIGHT: Clock = Clock { since: 0, reading: EPOCH, per_mille: 1000 };
+
+    pub fn roughly_right(random: &mut Random, skew: Time) -> Clock {
+        let per_mille = if skew == 0 { 1000 } else { random.between(1000 - DRIFT, 1000 + DRIFT) };
+        Clock { since: 0, reading: EPOCH - skew + random.between(0, 2 * skew), per_mille }
+    }
+
+    pub fn read(&self, now: Time) -> Time {
+        self.reading + (now - self.since) * self.per_mille / 1000
+    }
+
+    pub fn when_it_shows(&self, time: Time) -> Time {
+        match time.saturating_sub(self.reading) {
+            0 => self.since,
+            _ if self.per_mille == 0 => Time::MAX,
+            left => self.since.saturating_add(left.saturating_mul(1000).div_ceil(self.per_mille)),
+        }
+    }
+
+    pub fn ahead(self, by: Time) -> Clock {
+        Clock { reading: self.reading + by, ..self }
+    }
+
+    fn behind(self, by: Time) -> Clock {
+        Clock { reading: self.reading - by, ..self }
+    }
+
+    fn at_rate(self, now: Time, per_mille: u64) -> Clock {
+        Clock { since: now, reading: self.read(now), per_mille }
+    }
+}
+
+impl Machine {
+    /// Gives a new process its clock: this one, unless a fault keeps the machine's wrong.
+    pub fn set_clock(&mut self, now: Time, sound: Clock) {
+        self.clock = self.wrong_clock.unwrap_or(sound);
+        if self.wrong_clock.is_none() {
+            self.clock_wrong_until = self.clock_wrong_until.min(now);
+        }
+    }
+}
+
+impl World<'_> {
+    /// The runtime allows for one wrong clock in a shard, so the fault goes to that one if there is one.
+    pub(super) fn clock_that_may_be_wrong(&self, victim: NodeId) -> NodeId {
+        let layout = &self.scenario.layout;
+        let replicas = layout.place_of(victim).map_or(&[][..], |(shard, _)| layout.replicas(shard));
+        let is_wrong = |&node: &NodeId| self.machines[node as usize].clock_wrong_until > self.now;
+        replicas.iter().copied().find(is_wrong).unwrap_or(victim)
+    }
+
+    pub(super) fn upset_clock(
+        &mut self,
+        random: &mut Random,
+        node: NodeId,
+        error: ClockError,
+        until: Time,
+    ) -> &'static str {
+        let (now, clock) = (self.now, self.machines[node as usize].clock);
+        let (wrong, name) = match error {
+            ClockError::Rate(0) => (clock.at_rate(now, 0), "fault: stopped clock"),
+            ClockError::Rate(rate @ ..1000) => (clock.at_rate(now, rate), "fault: slow clock"),
+            ClockError::Rate(rate) => (clock.at_rate(now, rate), "fault: fast clock"),
+            ClockError::Ahead(by) => (clock.ahead(by), "fault: clock set ahead"),
+            ClockError::Behind(by) => {
+                let back = until.min(now + random.span(MILLISECOND, SECOND));
+                self.crash_until(random, node, back);
+                (clock.behind(by), "fault: clock set back")
+            }
+            ClockError::Suspended => {
+                self.suspend(random, node, until);
+                (clock.at_rate(now, 0), "fault: suspended with its clock")
+            }
+        };
+        let machine = &mut self.machines[node as usize];
+        (machine.clock, machine.wrong_clock, machine.clock_wrong_until) = (wrong, Some(wrong), Time::MAX);
+        self.wake(node, now);
+        name
+    }
+
+    /// No protocol can help a process that is stopped between its decision to call and the call, so the node first
+    /// acts on what it has heard. Its connections do not outlast the suspension, and take a moment to come back.
+    fn suspend(&mut self, random: &mut Random, node: NodeId, until: Time) {
+        if self.machines[node as usize].paused_until <= self.now {
+            self.flush(node);
+        }
+        let machine = &mut self.machines[node as usize];
+        machine.paused_until = machine.paused_until.max(until);
+        machine.deaf_until = machine.deaf_until.max(until + random.span(MILLISECOND, SECOND));
+    }
+
+    /// The clock runs at the right rate again. If it is behind, the process may be brought up to the right time; if it
+    /// is ahead, only a restart can mend it.
+    pub(super) fn mend_clock(&mut self, random: &mut Random, node: NodeId) {
+        let (now, machine) = (self.now, &mut self.machines[node as usize]);
+        (machine.clock, machine.wrong_clock) = (machine.clock.at_rate(now, 1000), None);
+        if machine.clock.read(now) <= Clock::RIGHT.read(now) && random.chance(0.5) {
+            machine.set_clock(now, Clock::RIGHT);
+        }
+        self.wake(node, now);
+    }
+}

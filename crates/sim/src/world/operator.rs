@@ -1,0 +1,55 @@
+//! The operator, who reads each node's status and does what the manual says.
+
+use becalm_node::{Input, NodeId, Run, SECOND, StuckCall, Time};
+
+use super::World;
+use crate::Violation;
+
+/// Enough for the workflows that one version can finish to do so.
+const BETWEEN_DEPLOYMENTS: Time = 8 * SECOND;
+
+impl World<'_> {
+    pub(super) fn operate(&mut self) -> Result<(), Violation> {
+        for node in self.nodes() {
+            let Some(status) = self.status(node) else { continue };
+            for call in status.stuck_calls.into_iter().filter(|call| call.expired) {
+                self.settle_by_hand(node, call)?;
+            }
+            if !status.parked.is_empty() && self.scenario.variant.edited.is_none() {
+                return Err(Violation::new(
+                    "only an edit parks a workflow",
+                    format!("node {node}: {:?}", status.parked),
+                ));
+            }
+            if !status.parked.is_empty() && self.now > self.deployed_at + BETWEEN_DEPLOYMENTS {
+                self.deploy_the_other_version(node, &status.shard);
+            }
+        }
+        Ok(())
+    }
+
+    /// A parked workflow goes on when the code that began it is back.
+    fn deploy_the_other_version(&mut self, leader: NodeId, replicas: &[NodeId]) {
+        let edited = !self.machines[leader as usize].release.edited;
+        self.remark(format!("node {leader} has parked workflows, so its shard gets the other version"));
+        self.counts.add("operator: brought back the code of a parked workflow", 1);
+        (self.deployed_at, self.fair_from) = (self.now, self.now);
+        for &node in replicas {
+            self.machines[node as usize].release.edited = edited;
+            self.restart(self.machines[node as usize].process);
+        }
+    }
+
+    /// Asks the service what became of a call that is no longer retried.
+    fn settle_by_hand(&mut self, node: NodeId, stuck: StuckCall) -> Result<(), Violation> {
+        let Some((shard, _)) = self.scenario.layout.place_of(node) else { return Ok(()) };
+        let run = Run::Workflow { shard, number: stuck.workflow };
+        let Some(last) = self.flows.calls.iter().rfind(|begun| begun.run == run) else { return Ok(()) };
+        self.check_expiry(last)?;
+        if let Some((status, body)) = self.serve(stuck.idempotency_key, last.call.clone()) {
+            self.counts.add("service: expired calls settled by hand", 1);
+            self.handle(node, Input::Settle { workflow: stuck.workflow, status, body });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! A whole machine goes back to a snapshot of itself: its data, its anchor, and perhaps its memory.
+//!
+//! A node cannot be copied, but it is deterministic. So its memory is got back by giving a new one the same inputs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::{Anchor, CallId, Config, Effect, Input, Node, NodeId, Position, Program, Run, Time, Trace};
+
+use super::disk::{Backup, Disk};
+use super::machine::Local;
+use super::{Happening, World};
+use crate::history::Entry;
+use crate::random::Random;
+
+pub struct Snapshot {
+    data: Backup,
+    anchor: Option<Anchor>,
+    memory: Option<Recording>,
+}
+
+/// All that has gone into one process, with the time that it was told.
+#[derive(Clone)]
+pub struct Recording {
+    began: Time,
+    program: &'static Program,
+    config: Config,
+    data: Backup,
+    anchor: Option<Anchor>,
+    pub steps: Vec<(Time, Step)>,
+}
+
+#[derive(Clone)]
+pub enum Step {
+    Flush,
+    CheckpointWritten,
+    Packet(NodeId, Vec<u8>),
+    Fetched(NodeId, Vec<u8>),
+    Synced(Position),
+    Checkpointed,
+    DiskFailed,
+    Called(CallId, Option<(u16, Vec<u8>)>),
+    Settle(u64, u16, Vec<u8>),
+}
+
+/// A process as it was after the last step of its recording.
+struct Revived {
+    node: Node,
+    disk: Disk,
+    /// What the host had yet to tell it.
+    owed: Vec<Local>,
+    /// The steps that its workflows were in. To the history it is a new process, which begins them again.
+    doing: BTreeMap<Run, Trace>,
+}
+
+impl Step {
+    pub fn of(input: &Input) -> Step {
+        match input {
+            Input::Packet { from, bytes } => Step::Packet(*from, bytes.to_vec()),
+            Input::Fetched { from, bytes } => Step::Fetched(*from, bytes.to_vec()),
+            Input::Synced(position) => Step::Synced(*position),
+            Input::Checkpointed => Step::Checkpointed,
+            Input::DiskFailed => Step::DiskFailed,
+            Input::Called { id, response } => Step::Called(*id, response.clone()),
+            Input::Settle { workflow, status, body } => Step::Settle(*workflow, *status, body.clone()),
+            _ => unreachable!("the world gives a replica no other input"),
+        }
+    }
+
+    fn repeat(self, now: Time, node: &mut Node, disk: &mut Disk) {
+        match self {
+            Step::Flush => node.flush(now),
+            Step::CheckpointWritten => disk.finish_checkpoint(),
+            Step::Packet(from, bytes) => node.handle(now, Input::Packet { from, bytes: &bytes }),
+            Step::Fetched(from, bytes) => node.handle(now, Input::Fetched { from, bytes: &bytes }),
+            Step::Synced(position) => {
+                disk.sync(position);
+                node.handle(now, Input::Synced(position));
+            }
+            Step::Checkpointed => node.handle(now, Input::Checkpointed),
+            Step::DiskFailed => node.handle(now, Input::DiskFailed),
+            Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
+            Step::Settle(workflow, status, body) => node.handle(now, Input::Settle { workflow, status, body }),
+        }
+    }
+}
+
+impl Recording {
+    pub fn begin(began: Time, program: &'static Program, config: Config, disk: &Disk) -> Recording {
+        Recording { began, program, config, data: disk.backup(), anchor: disk.anchor, steps: Vec::new() }
+    }
+
+    fn replay(self) -> Revived {
+        let mut doing = BTreeMap::new();
+        let (mut disk, mut calls, mut checkpointing) = (Disk::default(), BTreeSet::new(), false);
+        disk.restore(self.data);
+        disk.anchor = self.anchor;
+        let mut node = Node::start(self.began, self.program, self.config, Some(disk.recover()));
+        for (now, step) in self.steps {
+            match step {
+                Step::Called(id, _) => _ = calls.remove(&id),
+                Step::Checkpointed => checkpointing = false,
+                _ => {}
+            }
+            step.repeat(now, &mut node, &mut disk);
+            while let Some(effect) = node.poll_effect() {
+                match effect {
+                    Effect::Append { anchor, batch } => disk.append(anchor, batch),
+                    Effect::Checkpoint(checkpoint) => {
+                        disk.begin_checkpoint(checkpoint);
+                        checkpointing = true;
+                    }
+                    Effect::Call { id, .. } => _ = calls.insert(id),
+                    Effect::Trace(trace @ Trace::Began { run, .. }) => _ = doing.insert(run, trace),
+                    Effect::Trace(Trace::Ended { run, .. }) => _ = doing.remove(&run),
+                    _ => {}
+                }
+            }
+        }
+        let checkpoint = if disk.is_checkpointing() { Local::CheckpointWritten } else { Local::Checkpointed };
+        let owed = calls.into_iter().map(|id| Local::Called(id, None)).chain(checkpointing.then_some(checkpoint));
+        Revived { node, disk, owed: owed.collect(), doing }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn take_snapshot(&mut self, node: NodeId) {
+        let machine = &self.machines[node as usize];
+        let (data, anchor, memory) = (machine.disk.backup(), machine.disk.anchor, machine.recording.clone());
+        self.snapshot = Some(Snapshot { data, anchor, memory });
+    }
+
+    /// The runtime promises nothing unless a peer knows better. So the node must have written something since the
+    /// snapshot by now, and it goes back only when the fault is over, by when it has had time to tell its peers.
+    pub(super) fn begin_rollback(&mut self, index: usize, node: NodeId, until: Time) -> &'static str {
+        let anchor = self.machines[node as usize].disk.anchor;
+        let Some(snapshot) = self.snapshot.as_ref().filter(|snapshot| snapshot.anchor != anchor) else {
+            return "fault: none, since no peer would know of it";
+        };
+        let with_memory = snapshot.memory.is_some();
+        self.schedule(until, Happening::Lift(index, node));
+        if with_memory { "fault: machine rolled back with its memory" } else { "fault: machine rolled back" }
+    }
+
+    pub(super) fn roll_back(&mut self, random: &mut Random, id: NodeId) {
+        let Snapshot { data, anchor, memory } = self.snapshot.take().expect("the snapshot was taken");
+        self.remark(format!("node {id} goes back to {anchor:?}"));
+        self.crash(random, id);
+        let machine = &mut self.machines[id as usize];
+        let Some(memory) = memory else {
+            machine.disk.restore(data);
+            machine.disk.anchor = anchor;
+            return self.start(id);
+        };
+        let Revived { node, disk, owed, doing } = memory.replay();
+        assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
+        (machine.node, machine.disk) = (Some(node), disk);
+        let process = machine.process;
+        doing.into_values().for_each(|began| self.record(Entry::Traced(process, began)));
+        owed.into_iter().for_each(|local| self.later(id, self.now, local));
+        self.wake(id, self.now);
+    }
+}
