@@ -41,6 +41,8 @@ left to say. Now each replica traces what it applies. That made the runtime shor
 `crates/sim-tests/oddments.calm` has what the examples lack (five replicas, faults under a hold, workflows at a
 threshold, calls that expire). Its first 3,000 seeds found three bugs, two of which Quillmart cannot reach.
 
+Upgrades, wrong clocks, missing volumes and rollbacks came later, as [a second storm](sequels.md).
+
 ## Where the simulator was wrong
 
 - It expected every request to finish with one replica cut off for good. But only all replicas together can say `full`,
@@ -107,4 +109,4 @@ release, and a merge not awaited. The tests' build script makes them, so the com
 - It runs `becalm-node` and the emitted code, not the server: real sockets, files and threads have their own tests.
 - It checks that things finish, not how soon.
 - Until a workflow is over, a count may or may not allow for what it [has given back](several-keys.md).
-- The service never forgets a key, and a shard never has two bad disks at once, even with five replicas.
+- A shard never has two bad disks at once, even with five replicas, unless their volumes were not mounted.

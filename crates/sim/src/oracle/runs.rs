@@ -167,7 +167,8 @@ impl<'h> Workflow<'h> {
             self.strays.extend(logged.is_none().then_some(tried));
             let logger = tries.iter().find(|(_, it)| logged.is_some_and(|logged| logged.ended == it.ended));
             let redone_by_other_code = logger.is_some_and(|(logger, _)| logger.edited != process.edited);
-            match tried.outcome.is_some() && (tried.outcome != logged.and_then(|it| it.outcome) || redone_by_other_code) {
+            match tried.outcome.is_some() && (tried.outcome != logged.and_then(|it| it.outcome) || redone_by_other_code)
+            {
                 true => left_the_log_at.insert(process, tried.step),
                 false => left_the_log_at.remove(&process),
             };
@@ -210,7 +211,8 @@ mod tests {
         let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
         let second = [take(1, 1), ended(1, Outcome::Done), Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done }];
         let traces = [admitted].into_iter().chain(first).map(|it| (0, it)).chain(second.map(|it| (1, it)));
-        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0, edited: false }, it))).collect();
+        let history =
+            traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0, edited: false }, it))).collect();
         Runs::of(&history).unwrap().workflows[&RUN].strays.iter().map(|it| it.step).collect()
     }
 

@@ -124,8 +124,8 @@ impl Plot<'_> {
         }
     }
 
-    /// A bare majority takes writes, and then one of it is rolled back. The rest of that majority know better and are in
-    /// its reach, but not in the gateways'. Those can only ask it and the replicas that missed the writes, and do so at once.
+    /// A bare majority takes writes, and then one of it is rolled back. The rest of that majority know better, and are
+    /// in its reach. The gateways can ask only it and the replicas that missed the writes, and do so at once.
     fn roll_back(&mut self) {
         self.requests(SECOND, 3 * SECOND, None);
         self.fair_weather();

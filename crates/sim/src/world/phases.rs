@@ -1,4 +1,5 @@
-//! The course of a run: the cluster forms, a storm rages, and then everything must come right.
+//! The course of a run: the cluster forms, a storm rages, and then everything must come right. In most runs
+//! another storm follows.
 
 use std::cmp::Reverse;
 

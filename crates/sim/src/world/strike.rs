@@ -1,7 +1,7 @@
 //! Faults, as they strike.
 //!
 //! The runtime promises to survive one bad disk in a shard, and a node with a bad disk needs both of its peers to
-//! catch up. Those are the only two things that hold a fault back.
+//! catch up. It allows for one wrong clock in a shard. Only those things hold a fault back.
 
 use std::collections::BTreeSet;
 
