@@ -72,6 +72,7 @@ seven minutes of CPU, spread over every core. Full optimisation made that 17 ms,
 - It took a step that a leader had only planned for one that it had begun. That was harmless until another version could
   take the step before it again, get the same outcome, and go another way.
 - It let a leader that had been cut off say where a workflow stood, and so missed that the workflow was at a limit.
+- It counted a read that a restored machine had in hand as begun at the restoring, and so called its old value stale.
 
 ## What it does not show
 An edit here changes only expressions after a `once`, and not the update of a `fold`. Secrets do not change, and nor does

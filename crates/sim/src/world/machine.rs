@@ -1,6 +1,8 @@
 //! The host of one node: it does for the node what the server does, with a simulated disk and clock.
 
-use becalm_node::{CallId, Config, Effect, Input, Node, NodeId, Position, Program, RequestId, Status, Time};
+use std::collections::BTreeSet;
+
+use becalm_node::{CallId, Config, Effect, Input, Node, NodeId, Position, Program, RequestId, Run, Status, Time};
 
 use super::clock::Clock;
 use super::disk::Disk;
@@ -33,6 +35,7 @@ pub struct Machine {
     wakes: Time,
     /// Kept only if some fault will need the process's memory as it once was.
     pub recording: Option<Recording>,
+    pub revived_in_a_step: BTreeSet<Run>,
 }
 
 /// Something that happens to one process.
@@ -64,6 +67,7 @@ impl Machine {
             syncing: false,
             wakes: Time::MAX,
             recording: None,
+            revived_in_a_step: BTreeSet::new(),
         }
     }
 
@@ -126,7 +130,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
         machine.process.starts += 1;
-        (machine.deaf_until, machine.recording) = (0, None);
+        (machine.deaf_until, machine.recording, machine.revived_in_a_step) = Default::default();
         (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Time::MAX);
         let (process, lost) = (machine.process, machine.disk.crash(random));
         self.counts.add("world: unsynced batches lost", lost as u64);
@@ -231,6 +235,7 @@ impl World<'_> {
                 }
                 Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
+                Effect::Trace(trace) if machine.ends_a_step_again(&trace) => {}
                 Effect::Trace(trace) if self.flows.follow(self.now, &trace, self.stranded.contains(&id)) => {
                     self.record(Entry::Traced(process, trace))
                 }

@@ -2,14 +2,13 @@
 //!
 //! A node cannot be copied, but it is deterministic. So its memory is got back by giving a new one the same inputs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use becalm_node::{Anchor, CallId, Config, Effect, Input, Node, NodeId, Position, Program, Run, Time, Trace};
 
 use super::disk::{Backup, Disk};
-use super::machine::Local;
+use super::machine::{Local, Machine};
 use super::{Happening, World};
-use crate::history::Entry;
 use crate::random::Random;
 
 pub struct Snapshot {
@@ -48,8 +47,8 @@ struct Revived {
     disk: Disk,
     /// What the host had yet to tell it.
     owed: Vec<Local>,
-    /// The steps that its workflows were in. To the history it is a new process, which begins them again.
-    doing: BTreeMap<Run, Trace>,
+    /// The workflows that were in the middle of a step.
+    doing: BTreeSet<Run>,
 }
 
 impl Step {
@@ -90,7 +89,7 @@ impl Recording {
     }
 
     fn replay(self) -> Revived {
-        let mut doing = BTreeMap::new();
+        let mut doing = BTreeSet::new();
         let (mut disk, mut calls, mut checkpointing) = (Disk::default(), BTreeSet::new(), false);
         disk.restore(self.data);
         disk.anchor = self.anchor;
@@ -110,7 +109,7 @@ impl Recording {
                         checkpointing = true;
                     }
                     Effect::Call { id, .. } => _ = calls.insert(id),
-                    Effect::Trace(trace @ Trace::Began { run, .. }) => _ = doing.insert(run, trace),
+                    Effect::Trace(Trace::Began { run, .. }) => _ = doing.insert(run),
                     Effect::Trace(Trace::Ended { run, .. }) => _ = doing.remove(&run),
                     _ => {}
                 }
@@ -119,6 +118,15 @@ impl Recording {
         let checkpoint = if disk.is_checkpointing() { Local::CheckpointWritten } else { Local::Checkpointed };
         let owed = calls.into_iter().map(|id| Local::Called(id, None)).chain(checkpointing.then_some(checkpoint));
         Revived { node, disk, owed: owed.collect(), doing }
+    }
+}
+
+impl Machine {
+    /// Whether this is the second end of a step that began before the snapshot. The history has its first. Should the
+    /// log take this one instead, the oracle finds an outcome that no leader had.
+    pub fn ends_a_step_again(&mut self, trace: &Trace) -> bool {
+        let (Trace::Began { run, .. } | Trace::Ended { run, .. }) = trace else { return false };
+        self.revived_in_a_step.remove(run) && matches!(trace, Trace::Ended { .. })
     }
 }
 
@@ -153,9 +161,7 @@ impl World<'_> {
         };
         let Revived { node, disk, owed, doing } = memory.replay();
         assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
-        (machine.node, machine.disk) = (Some(node), disk);
-        let process = machine.process;
-        doing.into_values().for_each(|began| self.record(Entry::Traced(process, began)));
+        (machine.node, machine.disk, machine.revived_in_a_step) = (Some(node), disk, doing);
         owed.into_iter().for_each(|local| self.later(id, self.now, local));
         self.wake(id, self.now);
     }
