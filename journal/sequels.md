@@ -42,12 +42,16 @@ The first 1,500 seeds, with the first five themes, on fbb993e:
 | Replacement under load | shop | 12 | 127 | snapshot after snapshot |
 
 ## On the fixes
-The same themes found two new bugs in them.
+The same themes found two new bugs in them, which are mended.
 
 - **A workflow could go back to the shelf before its read, or its round of the clocks, was over.** With a round trip
   longer than a visit, a call was never retried. It now stays until the attempt has had its time.
 - **Late beats made a sound leader step down.** An old reading and then a new one looked like a peer's clock leaping
   ahead, so the leader took its own for slow. One shard had no leader for 15 s.
+
+One more is **still open**, and shows in one of 30,000 seeds of the shop (22,132). A leader that is suspended for longer
+than `retry for`, and keeps its lead because a second replica is out, may begin a call before it has heard its peers'
+clocks again. The call then looks old at once, and is left to the operator. It is never made twice.
 
 They also showed two limits that no fix removes. With one replica away and one clock wrong, a call can be neither retried nor
 known to be too old, so it is shown to the operator. And a machine that is restored with its memory answers from its old
