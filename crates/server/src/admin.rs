@@ -11,6 +11,7 @@ use becalm_node::{Input, Node, Status, Time};
 use mio::Registry;
 use serde::Deserialize;
 
+use crate::disk::Disk;
 use crate::http::{Limits, Response, Server};
 use crate::net::Source;
 use crate::os;
@@ -49,7 +50,15 @@ impl Admin {
     }
 
     /// A hub has no node, and is ready as soon as it listens.
-    pub fn serve(&mut self, now: Time, registry: &Registry, mut node: Option<&mut Node>, peers: &Peers, shed: u64) {
+    pub fn serve(
+        &mut self,
+        now: Time,
+        registry: &Registry,
+        mut node: Option<&mut Node>,
+        peers: &Peers,
+        shed: u64,
+        disk: Option<&Disk>,
+    ) {
         let status = |node: Option<&Node>| {
             let of_hub = || Status { ready: true, settled: true, ..Status::default() };
             let mut status = node.map_or_else(of_hub, |node| node.status(now));
@@ -58,6 +67,7 @@ impl Admin {
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);
             status.gauges.push(("peak_memory_bytes".into(), peak_memory));
             status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));
+            disk.inspect(|disk| disk.add_metrics(&mut status));
             status
         };
         // Anyone may ask for these, on many connections at once, and must not have a status made for each.

@@ -128,16 +128,11 @@ impl Driver {
     fn take_inputs(&mut self, now: Time) -> usize {
         while let Ok(report) = self.reports.try_recv() {
             let input = match report {
-                Report::Synced(position) => Input::Synced(position),
-                Report::Checkpointed(position) => {
-                    self.disk().release_log(position);
-                    Input::Checkpointed
-                }
+                Report::Disk(news) => self.disk().hear(news),
                 Report::Fetched(from, packet) => {
                     self.node.handle(now, Input::Fetched { from, bytes: &packet });
                     continue;
                 }
-                Report::DiskFailed => Input::DiskFailed,
                 Report::Called(id, response) => Input::Called { id, response },
             };
             self.node.handle(now, input);
@@ -152,7 +147,7 @@ impl Driver {
             bytes += gateway.receive(now, registry, &mut self.node);
         }
         let shed = self.gateway.as_ref().map_or(0, |gateway| gateway.shed);
-        self.admin.serve(now, registry, Some(&mut self.node), &self.peers, shed);
+        self.admin.serve(now, registry, Some(&mut self.node), &self.peers, shed, self.disk.as_ref());
         bytes
     }
 

@@ -30,7 +30,7 @@ pub fn run(place: &Place) -> Result<Infallible> {
         let (began, before) = (clock.now(), peers.counts().packets_forwarded);
         peers.receive(began, poll.registry(), &mut |_, _| {});
         peers.flush(began, poll.registry());
-        admin.serve(began, poll.registry(), None, &peers, 0);
+        admin.serve(began, poll.registry(), None, &peers, 0, None);
 
         let mut now = clock.now();
         let earliest = began + pace.period(now, (peers.counts().packets_forwarded - before) as usize * PACKET_BYTES);

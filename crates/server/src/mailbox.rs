@@ -3,22 +3,20 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use becalm_node::{CallId, NodeId, Position};
+use becalm_node::{CallId, NodeId};
 use mio::{Registry, Waker};
 
+use crate::disk::News;
 use crate::net::Source;
 
 #[derive(Debug, PartialEq)]
 pub enum Report {
-    Synced(Position),
-    /// The store now reaches this position.
-    Checkpointed(Position),
-    DiskFailed,
+    Disk(News),
     Fetched(NodeId, Vec<u8>),
     Called(CallId, Option<(u16, Vec<u8>)>),
 }
 
-/// Each report answers an effect of the node, which bounds how many can wait.
+/// Each report answers an effect of the node, or tells of a change in the disk, which bounds how many can wait.
 #[derive(Clone)]
 pub struct Mailbox {
     sender: mpsc::Sender<Report>,

@@ -1,8 +1,10 @@
 //! What the standard library lacks: signals, limits and priorities. All of this crate's `unsafe` is here.
 
 use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::process::Command;
 
 pub fn exit_on_signals() {
@@ -156,6 +158,46 @@ pub fn start_writeback(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub fn start_writeback(_: &File) {}
 
+/// Drops a file's clean pages from the page cache, so that it is next read from the disk.
+pub fn evict(file: &File) {
+    // SAFETY: the file is open, and the call takes no pointers.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::POSIX_FADV_DONTNEED)
+    };
+    #[cfg(not(target_os = "linux"))]
+    let _ = file;
+}
+
+/// Opens a file for reads that bypass the page cache, where that can be done. They must be aligned to blocks.
+pub fn open_uncached(path: &Path) -> std::io::Result<File> {
+    let file = File::open(path)?;
+    // SAFETY: the file is open, and the call takes no pointers.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&file), libc::F_SETFL, libc::O_DIRECT)
+    };
+    Ok(file)
+}
+
+/// The bytes that an ordinary user may still write to the file system that holds `path`, and its size, if it says.
+#[allow(clippy::unnecessary_cast, reason = "the widths differ between systems")]
+pub fn free_space(path: &Path) -> Option<(u64, u64)> {
+    let path = std::ffi::CString::new(path.as_os_str().as_bytes()).ok()?;
+    // SAFETY: zeros are a valid `statvfs`, and the path ends in a zero.
+    let system = unsafe {
+        let mut system: libc::statvfs = std::mem::zeroed();
+        (libc::statvfs(path.as_ptr(), &mut system) == 0).then_some(system)?
+    };
+    Some((system.f_bavail as u64 * system.f_frsize as u64, system.f_blocks as u64 * system.f_frsize as u64))
+}
+
+/// From now on, only their owner can use the files and folders that this process or its libraries create.
+pub fn create_private_files() {
+    // SAFETY: it takes no pointers.
+    unsafe { libc::umask(0o077) };
+}
+
 /// Starts a thread that the node cannot do without: if it panics, the process ends. It may run on any core.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
     let guarded = || {
@@ -165,8 +207,17 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> std::io::Resul
     std::thread::Builder::new().name(name.into()).spawn(guarded).map(drop)
 }
 
-/// Runs this program again from the start, as the same process, so that no supervisor is needed.
-pub fn restart() -> ! {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ending {
+    Fail,
+    /// Run this program again from the start, as the same process, so that no supervisor is needed.
+    Restart,
+}
+
+pub fn end(ending: Ending) -> ! {
+    if ending == Ending::Fail {
+        std::process::exit(1);
+    }
     keep_to(None);
     let mut args = std::env::args_os();
     let name = args.next().unwrap_or_default();

@@ -12,8 +12,8 @@ use becalm_node::Anchor;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::BlockFile;
+use super::files::{create_folder, make_private, sync, unless_missing};
 use super::log::{Log, Patch, Segment};
-use super::{create_folder, is_shortage, sync_folder};
 
 const SLOT: usize = 128 << 10;
 /// A checksum, and then seven numbers.
@@ -39,24 +39,23 @@ impl AnchorFile {
         let path = std::path::absolute(path)?;
         let parent = path.parent().unwrap_or(&path);
         create_folder(parent)?;
-        let mut bytes = match fs::read(&path) {
-            Err(error) if is_shortage(&error) => return Err(error),
-            other => other.ok().filter(|_| !restored).unwrap_or_default(),
-        };
+        let mut bytes = if restored { Vec::new() } else { unless_missing(fs::read(&path))?.unwrap_or_default() };
         bytes.truncate(2 * SLOT);
         let found = bytes.chunks(SLOT).filter_map(|slot| decode(slot, owner)).max_by_key(|found| found.writes);
         // Writing it all back leaves no holes, whose filling would need a sync of this file's own.
         let mut file = BlockFile::open(&path)?;
+        make_private(&path)?;
         file.write(0, &[if found.is_some() { &bytes } else { &[] }], 2 * SLOT as u64)?;
         file.sync()?;
-        sync_folder(parent)?;
+        sync(parent)?;
         Ok((AnchorFile { file, owner, writes: found.as_ref().map_or(0, |found| found.writes) }, found))
     }
 
-    /// Makes durable what has been appended to `log`, and with it `anchor`.
+    /// Makes durable what has been appended to `log`, and with it `anchor`. If the disk is full, it may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
         let patch = log.write()?;
-        if self.file.is_synced_by(log.file()) && HEADER + patch.bytes.len() <= SLOT {
+        // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.
+        if self.file.is_synced_by(log.file()) && (1..=SLOT - HEADER).contains(&patch.bytes.len()) {
             self.write(anchor, &patch)?;
             log.file().sync()
         } else {
@@ -67,12 +66,14 @@ impl AnchorFile {
     }
 
     pub(super) fn write(&mut self, anchor: Anchor, Patch { segment, offset, bytes }: &Patch) -> io::Result<()> {
-        self.writes += 1;
-        let numbers =
-            [self.writes, anchor.life, anchor.position, segment.first, segment.salt, *offset, bytes.len() as u64];
+        let writes = self.writes + 1;
+        let numbers = [writes, anchor.life, anchor.position, segment.first, segment.salt, *offset, bytes.len() as u64];
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
-        self.file.write(self.writes % 2 * SLOT as u64, &[&checksum, numbers.as_flattened(), bytes], 0)
+        self.file.write(writes % 2 * SLOT as u64, &[&checksum, numbers.as_flattened(), bytes], 0)?;
+        // Only now, since another attempt must not turn to the slot that is still good.
+        self.writes = writes;
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
+use super::errors::failed_sync;
 use crate::os;
 
 pub const BLOCK: u64 = 4096;
@@ -38,8 +39,12 @@ impl BlockFile {
         self.file.write_all_at(&self.buffer[start..], offset)
     }
 
+    pub fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data().map_err(failed_sync)
     }
 
     /// Whether syncing `other` also makes this file's overwritten blocks durable: they are already with the device,

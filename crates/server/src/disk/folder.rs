@@ -1,18 +1,16 @@
 //! The data folder as a whole: its lock, whose it is, and starting it afresh.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{create_folder, damage, is_shortage, sync_folder};
-use crate::os;
+use super::errors::{damage, is_damage};
+use super::files::{create_folder, make_private, read_durably, sync, unless_missing};
 use crate::place::Charter;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -47,16 +45,20 @@ pub struct Folder {
 
 impl Folder {
     /// Locks the folder, and refuses it if it is someone else's.
-    pub fn open(path: &Path, identity: &Identity) -> Result<Arc<Folder>> {
+    pub fn open(path: &Path, identity: &Identity) -> Result<Folder> {
         let name = path.display();
-        let lock = create_folder(path).and_then(|()| File::create(path.join("lock")));
+        let lock = create_folder(path).and_then(|()| make_private(path)).and_then(|()| File::create(path.join("lock")));
         let lock = lock.with_context(|| format!("cannot use the data folder {name}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("the data folder {name} is in use by another process"),
             other => other.with_context(|| format!("cannot lock the data folder {name}"))?,
         }
         let folder = Folder { path: path.into(), identity: identity.clone(), _lock: lock };
-        if let Ok(owner) = folder.owner() {
+        let owner = match folder.owner() {
+            Err(error) if is_damage(&error) => None,
+            owner => Some(owner.with_context(|| format!("cannot tell whose the data folder {name} is"))?),
+        };
+        if let Some(owner) = owner {
             if let Some(objection) = identity.charter.objection_to(&owner.charter) {
                 bail!("the data folder {name} {objection}");
             } else if owner != *identity {
@@ -68,63 +70,49 @@ impl Folder {
                 );
             }
         }
-        Ok(Arc::new(folder))
+        Ok(folder)
     }
 
     /// Opens what is in the folder; or, if that is missing or damaged, empties the folder and opens that.
     pub fn recover<T>(&self, open: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
-        // The store's library takes some kinds of damage for bugs of its own.
-        let guarded =
-            |_| catch_unwind(AssertUnwindSafe(|| open(&self.path))).unwrap_or(Err(damage("a file is malformed")));
-        let opened = match self.owner().and_then(guarded) {
-            Err(error) if !is_shortage(&error) => self.empty(&error).and_then(|()| open(&self.path)),
+        // The sync is for the identity's name, which a killed process may have left unsynced.
+        let open = || self.owner().and_then(|_| sync(&self.path)).and_then(|()| open(&self.path));
+        let opened = match open() {
+            Err(error) if is_damage(&error) => self.empty(&error).and_then(|()| open()),
             other => other,
         };
         opened.with_context(|| format!("cannot open the data folder {}", self.path.display()))
     }
 
-    /// For a read that fails while the node runs. Without its identity, the folder is set aside at the next start.
-    pub fn start_over(&self, error: &io::Error) -> ! {
-        tracing::error!(%error, folder = %self.path.display(), "cannot read the data folder");
-        if is_shortage(error) || self.disown().is_err() {
-            std::process::exit(1);
-        }
-        os::restart()
+    pub fn has_set_data_aside(&self) -> bool {
+        self.path.join("damaged").exists()
     }
 
     fn owner(&self) -> io::Result<Identity> {
-        match fs::read(self.path.join("identity")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(damage("its identity is gone")),
-            bytes => Identity::decode(&bytes?).ok_or_else(|| damage("its identity is damaged")),
-        }
+        let bytes = unless_missing(read_durably(&self.path.join("identity")))?;
+        Identity::decode(&bytes.ok_or_else(|| damage("its identity is gone"))?)
+            .ok_or_else(|| damage("its identity is damaged"))
     }
 
-    fn disown(&self) -> io::Result<()> {
-        ignore_missing(fs::remove_file(self.path.join("identity")))?;
-        sync_folder(&self.path)
+    /// Without its identity, what the folder holds is set aside at the next start.
+    pub fn disown(&self) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.path.join("identity")))?;
+        sync(&self.path)
     }
 
     /// The identity goes first and comes back last, so a crash in between only repeats this.
     fn empty(&self, reason: &io::Error) -> io::Result<()> {
         self.disown()?;
-        let parts = ["log", "store"];
-        if parts.iter().any(|part| self.path.join(part).exists()) {
+        if self.path.join("log").try_exists()? || self.path.join("store").try_exists()? {
             let aside = self.path.join("damaged");
             tracing::error!(%reason, aside = %aside.display(), "setting damaged data aside, and starting empty");
-            ignore_missing(fs::remove_dir_all(&aside))?;
-            fs::create_dir(&aside)?;
-            for part in parts {
-                ignore_missing(fs::rename(self.path.join(part), aside.join(part)))?;
+            unless_missing(fs::remove_dir_all(&aside))?;
+            create_folder(&aside)?;
+            for part in ["log", "store"] {
+                unless_missing(fs::rename(self.path.join(part), aside.join(part)))?;
             }
-            sync_folder(&self.path)?;
+            sync(&self.path)?;
         }
-        let mut file = File::create(self.path.join("identity"))?;
-        file.write_all(self.identity.encode().as_bytes())?;
-        file.sync_all()?;
-        sync_folder(&self.path)
+        fs::write(self.path.join("identity"), self.identity.encode())
     }
-}
-
-fn ignore_missing(outcome: io::Result<()>) -> io::Result<()> {
-    outcome.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

@@ -4,6 +4,8 @@
 //! segments are filled with zeros ahead of the records, and are used again once the store covers them. What they held
 //! before cannot come back, because each checksum is seeded with the record's position and the segment's salt, and one
 //! rename changes both. Each run of the node starts a new segment, so a name only ever has one history.
+//!
+//! A call that fails because the disk is full changes nothing in memory, and may be made again.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -15,7 +17,8 @@ use becalm_node::Position;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::{BLOCK, BlockFile};
-use super::{create_folder, damage, is_shortage, sync_folder};
+use super::errors::{damage, failed_sync};
+use super::files::{create_folder, read_durably, sync, unless_missing};
 use crate::os;
 
 const HEADER: usize = 12;
@@ -83,13 +86,13 @@ impl Log {
         if let Some(segment) = found.last() {
             let file = segment.open(folder)?;
             file.set_len(offset)?;
-            file.sync_all()?;
+            file.sync_all().map_err(failed_sync)?;
         }
         // The old ones must be gone before one with the same position appears.
-        sync_folder(folder)?;
+        sync(folder)?;
         let next = Segment { first: last + 1, salt: os::random() };
         let file = BlockFile::open(&next.path(folder))?;
-        sync_folder(folder)?;
+        sync(folder)?;
         Ok(Log {
             folder: folder.into(),
             segment_bytes,
@@ -147,15 +150,15 @@ impl Log {
     }
 
     pub fn write(&mut self) -> io::Result<Patch> {
-        let (offset, bytes) = (self.offset, std::mem::take(&mut self.unwritten));
-        self.offset += bytes.len() as u64;
-        let mut end = self.offset;
+        let offset = self.offset;
+        let mut end = offset + self.unwritten.len() as u64;
         if end > self.size {
             end = (end + end.clamp(LEAST_FILL, MOST_FILL)).min(self.segment_bytes).max(end).next_multiple_of(BLOCK);
-            self.size = end;
         }
         // The earlier records in the block are written again unchanged, which not even a torn write can harm.
-        self.file.write(offset - offset % BLOCK, &[&self.block, &bytes], end)?;
+        self.file.write(offset - offset % BLOCK, &[&self.block, &self.unwritten], end)?;
+        let bytes = std::mem::take(&mut self.unwritten);
+        (self.offset, self.size) = (offset + bytes.len() as u64, self.size.max(end));
         let kept = (self.offset % BLOCK) as usize;
         self.block.extend_from_slice(&bytes[bytes.len().saturating_sub(kept)..]);
         self.block.drain(..self.block.len() - kept);
@@ -178,25 +181,25 @@ impl Log {
 
     fn roll(&mut self) -> io::Result<()> {
         let next = Segment { first: self.last + 1, salt: os::random() };
-        if self.spare() > 0 {
-            fs::rename(self.segments[0].path(&self.folder), next.path(&self.folder))?;
+        let (path, spare) = (next.path(&self.folder), (self.spare() > 0).then(|| self.segments[0].path(&self.folder)));
+        let file = BlockFile::open(spare.as_ref().unwrap_or(&path))?;
+        let size = file.size()?;
+        if let Some(spare) = spare {
+            fs::rename(spare, path)?;
             self.segments.pop_front();
         }
-        self.file = BlockFile::open(&next.path(&self.folder))?;
-        (self.offset, self.size) = (0, fs::metadata(next.path(&self.folder))?.len());
+        (self.file, self.offset, self.size) = (file, 0, size);
         self.block.clear();
         self.segments.push_back(next);
-        sync_folder(&self.folder)
+        sync(&self.folder)
     }
 }
 
 impl Patch {
     /// Does the write again, if its segment is in `folder`. It counts only if the records before it are there too.
     pub fn apply(&self, folder: &Path) -> io::Result<()> {
-        match self.segment.open(folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            file => file?.write_all_at(&self.bytes, self.offset),
-        }
+        let file = unless_missing(self.segment.open(folder))?;
+        file.map_or(Ok(()), |file| file.write_all_at(&self.bytes, self.offset))
     }
 }
 
@@ -216,11 +219,7 @@ impl Segment {
 
     /// Syncs the segment, and returns how many good records it starts with, and where they end.
     fn survey(&self, folder: &Path) -> io::Result<(u64, u64)> {
-        let bytes = match fs::read(self.path(folder)) {
-            Err(error) if !is_shortage(&error) => return Ok((0, 0)),
-            other => other?,
-        };
-        self.open(folder)?.sync_data()?;
+        let bytes = read_durably(&self.path(folder))?;
         Ok(self.records(&bytes).fold((0, 0), |(count, end), batch| (count + 1, end + (HEADER + batch.len()) as u64)))
     }
 

@@ -1,4 +1,4 @@
-//! A stateful node's disk: the log, the anchor and the store, and the threads that write them.
+//! A stateful node's disk: the write-ahead log, the anchor and the store, and the threads that look after them.
 //!
 //! ```text
 //! DIR/lock        held while the node runs
@@ -8,157 +8,275 @@
 //! DIR/damaged/    what was last set aside, for a post-mortem; it can be deleted
 //! ```
 //!
-//! Damage never needs an operator. What cannot be trusted is dropped, the anchor shows the node that it has lost
-//! something, and it catches up from its peers.
+//! | Trouble | What happens |
+//! | --- | --- |
+//! | Proven damage | What cannot be trusted is dropped, the anchor shows the node its loss, and it catches up from its peers |
+//! | A full disk | Writers wait for room |
+//! | Any other failed write | The node acknowledges nothing more. The data stays |
+//! | Any other failed read | The process ends. The data stays |
 
 pub(crate) mod anchor;
 mod blocks;
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod crashes;
+mod errors;
 mod fetch;
+mod files;
 mod folder;
 pub(crate) mod log;
 mod long_keys;
+mod manifest;
+mod metrics;
 mod reaper;
+mod scrub;
+mod space;
 mod store;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod writers;
 
-use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_node::{Anchor, Checkpoint, Position, Recovered};
+use becalm_node::{Anchor, Input, Position, Recovered, Status, Store};
 
 use crate::args::Args;
 use crate::mailbox::{Mailbox, Report};
-use crate::os;
+use crate::os::{self, Ending, Urgency};
 use crate::place::Place;
 use anchor::AnchorFile;
+use errors::{damage, is_damage, is_full};
 use fetch::Fetcher;
 use folder::{Folder, Identity};
 use log::Log;
+use metrics::Metrics;
 pub use store::OPEN_TABLES;
 use store::Tree;
+use writers::{Changes, LogJob};
 
 const SEGMENT_BYTES: u64 = 16 << 20;
 
 /// The queues have no limits of their own, because the node ignores the network when its disk falls far behind.
 /// Sending to a thread that has gone is no error: it has reported why.
 pub struct Disk {
+    shared: Arc<Shared>,
     log: Sender<LogJob>,
-    checkpoints: Sender<Checkpoint>,
+    checkpoints: Sender<Box<dyn Changes>>,
     pub fetcher: Fetcher,
+    /// Dropping these ends the threads that watch the free space and scrub.
+    _open: [Sender<()>; 2],
 }
 
-enum LogJob {
-    Append(Anchor, Vec<u8>),
-    Release(Position),
+/// What the disk's threads tell the node's.
+#[derive(Debug, PartialEq)]
+pub enum News {
+    Synced(Position),
+    /// The store now reaches this position.
+    Checkpointed(Position),
+    Space {
+        low: bool,
+    },
+    Failed,
+    Damaged(String),
+}
+
+#[derive(Clone)]
+struct Options {
+    data: PathBuf,
+    anchor: PathBuf,
+    restored: bool,
+    identity: Identity,
+    memory: usize,
+    nodes_on_disk: u64,
+    /// From here on, what tests change so that rare paths run.
+    segment_bytes: u64,
+    /// How often the free space is measured, and a write that found none is tried again.
+    look_every: Duration,
+    /// The time between the scrubber's reads.
+    scrub_every: Duration,
+    end: fn(Ending) -> !,
+}
+
+/// What all the threads have.
+struct Shared {
+    options: Options,
+    folder: Folder,
+    tree: Arc<Tree>,
+    mailbox: Mailbox,
+    metrics: Metrics,
+    waiting: space::Waiting,
 }
 
 impl Disk {
     pub fn open(place: &Place, args: &Args, mailbox: &Mailbox) -> Result<(Disk, Recovered)> {
-        let (Some(data), Some(anchor_path)) = (&args.data, &args.anchor) else {
+        let (Some(data), Some(anchor)) = (args.data.clone(), args.anchor.clone()) else {
             bail!("a node of the role `{}` needs --data and --anchor", place.node().role);
         };
-        let outside = !std::path::absolute(anchor_path)?.starts_with(std::path::absolute(data)?);
+        let options = Options {
+            data,
+            anchor,
+            restored: args.restored,
+            identity: Identity { charter: place.charter.clone(), node: place.node().name.clone(), id: place.id },
+            memory: place.memory,
+            nodes_on_disk: space::nodes_on_disk(&place.cluster, place.node()),
+            segment_bytes: SEGMENT_BYTES,
+            look_every: Duration::from_millis(250),
+            scrub_every: Duration::from_millis(250),
+            end: os::end,
+        };
+        Disk::start(&options, mailbox)
+    }
+
+    /// Waits for room, if there is too little even to start.
+    fn start(options: &Options, mailbox: &Mailbox) -> Result<(Disk, Recovered)> {
+        let outside = !std::path::absolute(&options.anchor)?.starts_with(std::path::absolute(&options.data)?);
         ensure!(outside, "the anchor must lie outside the data folder, or it would be rolled back with it");
-        let identity = Identity { charter: place.charter.clone(), node: place.node().name.clone(), id: place.id };
-        let folder = Folder::open(data, &identity)?;
-        let (anchor_file, found) = AnchorFile::open(anchor_path, identity.digest(), args.restored)
-            .with_context(|| format!("cannot use the anchor {}", anchor_path.display()))?;
+        os::create_private_files();
+        let mut has_warned = false;
+        loop {
+            match Disk::recover(options, mailbox) {
+                Err(error) if error.downcast_ref().is_some_and(is_full) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!("{error:#}; waiting for room");
+                    }
+                    std::thread::sleep(options.look_every);
+                }
+                other => return other,
+            }
+        }
+    }
+
+    fn recover(options: &Options, mailbox: &Mailbox) -> Result<(Disk, Recovered)> {
+        let folder = Folder::open(&options.data, &options.identity)?;
+        let (anchors, found) = AnchorFile::open(&options.anchor, options.identity.digest(), options.restored)
+            .with_context(|| format!("cannot use the anchor {}", options.anchor.display()))?;
         let (tree, log) = folder.recover(|path| {
-            let tree = Tree::open(&path.join("store"), place.memory)?;
+            let tree = Tree::open(&path.join("store"), options.memory)?;
             found.iter().try_for_each(|found| found.patch.apply(&path.join("log")))?;
-            let log = Log::recover(&path.join("log"), tree.position(), SEGMENT_BYTES)?;
+            let log = Log::recover(&path.join("log"), tree.position(), options.segment_bytes)?;
             Ok((tree, log))
         })?;
         let (checkpoint, anchor) = (tree.position(), found.map(|found| found.anchor));
         tracing::info!(checkpoint, log = log.last(), ?anchor, "opened the data folder");
 
+        let (options, tree, mailbox) = (options.clone(), Arc::new(tree), mailbox.clone());
+        let (metrics, waiting) = Default::default();
+        let shared = Arc::new(Shared { options, folder, tree, mailbox, metrics, waiting });
         let batches = log.replay(checkpoint).map({
-            let folder = folder.clone();
-            move |batch| batch.unwrap_or_else(|error| folder.start_over(&error))
+            let shared = shared.clone();
+            move |batch| batch.unwrap_or_else(|error| shared.give_up(&error))
         });
-        let tree = Arc::new(tree);
-        let fetcher = Fetcher::new(tree.clone(), mailbox.clone());
-        let (store, checkpoints) = tree.start(folder, mailbox.clone())?;
+        let (store, batches) = (Box::new(Reader(shared.clone())), Box::new(batches));
+        Ok((Disk::with_threads(shared, log, anchors)?, Recovered { store, checkpoint, batches, anchor }))
+    }
+
+    fn with_threads(shared: Arc<Shared>, log: Log, anchors: AnchorFile) -> io::Result<Disk> {
         let (sender, jobs) = mpsc::channel();
-        let mailbox = mailbox.clone();
-        os::spawn("log", move || {
-            os::schedule(os::Urgency::Prompt);
-            if let Err(error) = write_log(log, anchor_file, &jobs, &mailbox) {
-                report_failure("the log or the anchor", &error, &mailbox);
-            }
-        })?;
-        let disk = Disk { log: sender, checkpoints, fetcher };
-        Ok((disk, Recovered { store, checkpoint, batches: Box::new(batches), anchor }))
+        let (checkpoints, changes) = mpsc::channel();
+        let (nudge, nudges) = mpsc::sync_channel(1);
+        let ((watching, unwatched), (scrubbing, unscrubbed)) = (mpsc::channel(), mpsc::channel());
+        shared.spawn("log", Urgency::Prompt, move |it| it.conclude(it.write_log(log, anchors, &jobs)))?;
+        shared
+            .spawn("checkpoint", Urgency::Background, move |it| it.conclude(it.write_checkpoints(changes, &nudge)))?;
+        shared.spawn("compact", Urgency::Background, move |it| it.conclude(it.compact(&nudges)))?;
+        shared.spawn("space", Urgency::Prompt, move |it| it.watch_space(&unwatched))?;
+        shared.spawn("scrub", Urgency::Background, move |it| it.scrub(&unscrubbed))?;
+        let fetcher = Fetcher::new(shared.tree.clone(), shared.mailbox.clone());
+        Ok(Disk { shared, log: sender, checkpoints, fetcher, _open: [watching, scrubbing] })
     }
 
     pub fn append(&self, anchor: Anchor, batch: Vec<u8>) {
         let _ = self.log.send(LogJob::Append(anchor, batch));
     }
 
-    pub fn checkpoint(&self, checkpoint: Checkpoint) {
-        let _ = self.checkpoints.send(checkpoint);
+    pub fn checkpoint(&self, checkpoint: impl Changes) {
+        let _ = self.checkpoints.send(Box::new(checkpoint));
     }
 
-    /// The store reaches `position`.
-    pub fn release_log(&self, position: Position) {
-        let _ = self.log.send(LogJob::Release(position));
+    /// Acts on a thread's news, and puts it in the node's terms.
+    pub fn hear(&self, news: News) -> Input<'static> {
+        match news {
+            News::Synced(position) => Input::Synced(position),
+            News::Checkpointed(position) => {
+                let _ = self.log.send(LogJob::Release(position));
+                Input::Checkpointed
+            }
+            News::Space { low } => Input::DiskSpace { low },
+            News::Failed => Input::DiskFailed,
+            News::Damaged(what) => self.shared.give_up(&damage(what)),
+        }
+    }
+
+    pub fn add_metrics(&self, status: &mut Status) {
+        self.shared.metrics.add_to(status);
     }
 }
 
-/// Commits whatever has come while the last sync was under way as one group.
-fn write_log(mut log: Log, mut anchors: AnchorFile, jobs: &Receiver<LogJob>, mailbox: &Mailbox) -> io::Result<()> {
-    while let Ok(first) = jobs.recv() {
-        let mut latest = None;
-        for job in std::iter::once(first).chain(jobs.try_iter()) {
-            match job {
-                LogJob::Append(anchor, batch) => {
-                    log.append(anchor.position, &batch)?;
-                    latest = Some(anchor);
-                }
-                LogJob::Release(position) => log.release(position)?,
+impl Shared {
+    fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        urgency: Urgency,
+        work: impl FnOnce(&Self) + Send + 'static,
+    ) -> io::Result<()> {
+        let shared = self.clone();
+        os::spawn(name, move || {
+            os::schedule(urgency);
+            work(&shared);
+        })
+    }
+
+    fn post(&self, news: News) {
+        self.mailbox.post(Report::Disk(news));
+    }
+
+    /// Says why a thread that writes has stopped.
+    fn conclude(&self, outcome: io::Result<()>) {
+        match outcome {
+            Ok(()) => {}
+            Err(error) if is_damage(&error) => self.post(News::Damaged(error.to_string())),
+            Err(error) => {
+                let consequence = "this node acknowledges nothing until it is restarted on a working disk";
+                tracing::error!(%error, thread = std::thread::current().name(), "cannot write; {consequence}");
+                self.post(News::Failed);
             }
         }
-        if let Some(anchor) = latest {
-            anchors.commit(&mut log, anchor)?;
-            mailbox.post(Report::Synced(anchor.position));
-        }
     }
-    Ok(())
+
+    /// For data that cannot be read while the node runs. If it is damaged, the next start sets it aside.
+    fn give_up(&self, error: &io::Error) -> ! {
+        tracing::error!(%error, folder = %self.options.data.display(), "cannot read the data folder");
+        let starts_over = is_damage(error) && self.folder.disown().is_ok();
+        (self.options.end)(if starts_over { Ending::Restart } else { Ending::Fail })
+    }
 }
 
-/// A failed sync is never tried again: the system may have dropped the data, and would then report success.
-fn report_failure(what: &str, error: &io::Error, mailbox: &Mailbox) {
-    tracing::error!(%error, "cannot write {what}; this node acknowledges nothing until it is restarted on a working disk");
-    mailbox.post(Report::DiskFailed);
-}
+/// The node's side of the store.
+struct Reader(Arc<Shared>);
 
-fn sync_folder(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
-}
+impl Store for Reader {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let Shared { tree, metrics, .. } = &*self.0;
+        let value = tree.slowness.time(|| tree.get(key)).unwrap_or_else(|error| self.0.give_up(&error));
+        metrics.store_hits.fetch_add(value.is_some().into(), Relaxed);
+        value
+    }
 
-/// Creates a folder and its parents, durably.
-fn create_folder(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_folder(parent)?;
-    std::fs::create_dir_all(&path)?;
-    sync_folder(parent)
-}
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.tree.scan(from, to, visit).unwrap_or_else(|error| self.0.give_up(&error))
+    }
 
-fn damage(what: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what.into())
-}
+    fn is_slow(&self) -> bool {
+        self.0.tree.slowness.is_slow()
+    }
 
-/// Whether an error says nothing against the data: the process is only short of something, or of the right to it.
-/// Such a cause may strike every replica at once, so it must not be taken for damage.
-fn is_shortage(error: &io::Error) -> bool {
-    use libc::{EAGAIN, EDQUOT, EFBIG, EMFILE, ENFILE, ENOMEM, ENOSPC, EROFS};
-    error.kind() == io::ErrorKind::PermissionDenied
-        || matches!(error.raw_os_error(), Some(EAGAIN | EDQUOT | EFBIG | EMFILE | ENFILE | ENOMEM | ENOSPC | EROFS))
+    fn index_bytes(&self) -> usize {
+        self.0.tree.index_bytes()
+    }
 }

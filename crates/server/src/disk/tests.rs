@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::Path;
 
 use tempfile::TempDir;
 
@@ -11,13 +11,13 @@ use super::*;
 use crate::place::Charter;
 
 /// In memory if possible, since these tests sync thousands of times.
-fn scratch() -> TempDir {
+pub fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
-fn snapshot(folder: &Path) -> Files {
+pub fn snapshot(folder: &Path) -> Files {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let read =
         |path: PathBuf| if path.is_dir() { snapshot(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() };
@@ -202,7 +202,7 @@ fn the_store_is_a_sorted_map_through_compactions_and_restarts() {
         assert_eq!(tree.position(), round * 10);
         for position in round * 10 + 1..=round * 10 + 10 {
             put(&tree, &mut model, position, 300);
-            tree.compact().unwrap();
+            while tree.compact_once().unwrap() {}
             assert!(model.iter().all(|(key, value)| tree.get(key).unwrap().as_ref() == Some(value)));
             let (from, to) = (model.keys().nth(5).unwrap(), model.keys().nth(50).unwrap());
             assert_eq!(scan(&tree, from, to).unwrap(), model.clone().into_iter().take(50).skip(5).collect::<Vec<_>>());
@@ -240,13 +240,20 @@ fn a_damaged_store_fails_rather_than_lies() {
     (1..=2).for_each(|position| put(&tree, &mut model, position, 20));
     drop(tree);
     with_each_fault(folder.path(), |victim, offset| {
-        let Ok(tree) = Tree::open(folder.path(), 1 << 24) else { return };
+        let is_proven = |error: io::Error| is_damage(&error);
+        let tree = match Tree::open(folder.path(), 1 << 24) {
+            Ok(tree) => tree,
+            Err(error) => return assert!(is_damage(&error), "{victim:?} at {offset}: {error}"),
+        };
         assert_eq!(tree.position(), 2, "{victim:?} at {offset}");
         for (key, value) in &model {
-            assert!(tree.get(key).map_or(true, |found| found.as_ref() == Some(value)), "{victim:?} at {offset}");
+            assert!(
+                tree.get(key).map_or_else(is_proven, |found| found.as_ref() == Some(value)),
+                "{victim:?} at {offset}"
+            );
         }
         let all = model.clone().into_iter().collect::<Vec<_>>();
-        assert!(scan(&tree, &[], &[255; 9]).map_or(true, |found| found == all), "{victim:?} at {offset}");
+        assert!(scan(&tree, &[], &[255; 9]).map_or_else(is_proven, |found| found == all), "{victim:?} at {offset}");
     });
 }
 
@@ -256,9 +263,9 @@ fn a_folder_is_refused_if_foreign_and_emptied_if_damaged() {
     let (path, data) = (folder.path(), folder.path().join("log/data"));
     let ours = Identity { charter: Charter::default(), node: "a".into(), id: 0 };
     let refusal = |identity: &Identity| Folder::open(path, identity).err().unwrap().to_string();
-    let keeps_data = |fail: Option<i32>| {
+    let keeps_data = |fail: Option<io::Error>| {
         let first = std::cell::Cell::new(fail);
-        let open = |_: &Path| first.take().map_or(Ok(data.exists()), |code| Err(io::Error::from_raw_os_error(code)));
+        let open = |_: &Path| first.take().map_or(Ok(data.exists()), Err);
         let kept = Folder::open(path, &ours).unwrap().recover(open).ok();
         fs::create_dir_all(&data).unwrap();
         kept
@@ -274,10 +281,12 @@ fn a_folder_is_refused_if_foreign_and_emptied_if_damaged() {
     assert!(with(Charter { fingerprint: 1, ..Charter::default() }).contains("incompatible program"));
     assert!(with(Charter { shards: 1, ..Charter::default() }).contains("another layout"));
 
-    for harmless in [libc::ENOSPC, libc::EACCES, libc::EPERM] {
-        assert_eq!([keeps_data(Some(harmless)), keeps_data(None)], [None, Some(true)]);
+    let numbered = [libc::ENOSPC, libc::EACCES, libc::EPERM, libc::EIO, libc::ESTALE].map(io::Error::from_raw_os_error);
+    let unnumbered = [io::Error::new(io::ErrorKind::StorageFull, "with a path"), io::Error::other("unforeseen")];
+    for unproven in numbered.into_iter().chain(unnumbered) {
+        assert_eq!([keeps_data(Some(unproven)), keeps_data(None)], [None, Some(true)]);
     }
-    assert_eq!(keeps_data(Some(libc::EIO)), Some(false));
+    assert_eq!(keeps_data(Some(damage("a wrong checksum"))), Some(false));
     assert!(path.join("damaged/log/data").exists());
     let identity = fs::read_to_string(path.join("identity")).unwrap();
     fs::write(path.join("identity"), identity.replace(r#""a""#, r#""b""#)).unwrap();

@@ -1,0 +1,132 @@
+//! The host's contract with a node (`api/host.rs` there), as a record of what was asked and promised, and its check.
+
+use std::collections::BTreeMap;
+
+use becalm_node::{Anchor, Position, Recovered, Store};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::super::News;
+use super::super::writers::Changes;
+
+const KEYS: u64 = 7;
+
+#[derive(Clone, Debug, Default)]
+pub struct Contract {
+    /// For each position that may be in the log, the life that wrote it. Contents follow from the two.
+    lives: Vec<u64>,
+    /// The positions at which the store may be; it must be at the first at least.
+    checkpoints: Vec<Position>,
+    synced: Position,
+    anchor: Option<Anchor>,
+    /// Something was damaged, so the data may be set aside, though the anchor must still show that.
+    pub is_damaged: bool,
+}
+
+pub struct Checkpoint(Position, BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl Contract {
+    pub fn new() -> Contract {
+        Contract { checkpoints: vec![0], ..Contract::default() }
+    }
+
+    pub fn last(&self) -> Position {
+        self.lives.len() as Position
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.synced == self.last()
+    }
+
+    pub fn is_checkpointed(&self) -> bool {
+        self.checkpoints.len() == 1
+    }
+
+    pub fn append(&mut self, life: u64) -> (Anchor, Vec<u8>) {
+        self.lives.push(life);
+        (self.anchor_at(self.last()), self.batch(self.last()))
+    }
+
+    pub fn checkpoint(&mut self) -> Checkpoint {
+        self.checkpoints.push(self.synced);
+        Checkpoint(self.synced, (self.checkpoints[0] + 1..=self.synced).flat_map(|at| self.entries(at)).collect())
+    }
+
+    /// What the disk says is a promise from the moment that it is said.
+    pub fn hear(&mut self, news: &News) {
+        match *news {
+            News::Synced(position) => (self.synced, self.anchor) = (position, Some(self.anchor_at(position))),
+            News::Checkpointed(_) => _ = self.checkpoints.remove(0),
+            News::Space { .. } | News::Failed | News::Damaged(_) => {}
+        }
+    }
+
+    /// Checks what a start has found. All of that must be durable, and nothing beyond it may ever come back.
+    pub fn after(&self, recovered: &mut Recovered, was_set_aside: bool) -> Contract {
+        let (checkpoint, anchor) = (recovered.checkpoint, recovered.anchor);
+        let mut last = checkpoint;
+        for batch in &mut recovered.batches {
+            last += 1;
+            assert!(last <= self.last() && batch == self.batch(last), "batch {last} is not what was last written");
+        }
+        assert!(self.is_damaged || !was_set_aside, "sound data was set aside");
+        assert!(anchor >= self.anchor, "the anchor is {anchor:?}, and not {:?}", self.anchor);
+        if !(self.is_damaged && last == 0) {
+            assert!(self.checkpoints.contains(&checkpoint), "checkpoint {checkpoint}, not {:?}", self.checkpoints);
+            assert!(last >= self.synced, "the log ends at {last}, but {} was synced", self.synced);
+            let is_covered = |it: Anchor| it.position <= last && it == self.anchor_at(it.position);
+            assert!(self.is_damaged || anchor.is_none_or(is_covered), "the log ends at {last}, before {anchor:?}");
+        }
+        let lives = self.lives[..last as usize].to_vec();
+        Contract { lives, checkpoints: vec![checkpoint], synced: last, anchor, is_damaged: self.is_damaged }
+    }
+
+    /// While no checkpoint is being written.
+    pub fn check_store(&self, store: &dyn Store) {
+        let expected: BTreeMap<_, _> = (1..=self.checkpoints[0]).flat_map(|at| self.entries(at)).collect();
+        for key in (0..=KEYS as u8).map(|key| vec![key]) {
+            assert!(store.get(&key).as_ref() == expected.get(&key), "the store is wrong about {key:?}");
+        }
+        let mut scanned = Vec::new();
+        store.scan(&[], &[255], &mut |key, value| {
+            scanned.push((key.to_vec(), value.to_vec()));
+            true
+        });
+        assert!(scanned.into_iter().eq(expected), "a scan of the store is wrong");
+    }
+
+    fn anchor_at(&self, position: Position) -> Anchor {
+        Anchor { life: self.lives[position as usize - 1], position }
+    }
+
+    /// Some share a sector, some span blocks, and one is too large for the anchor to carry.
+    fn batch(&self, position: Position) -> Vec<u8> {
+        self.noise(position, if position == 7 { 140_000 } else { [9, 2500, 100, 5000, 700][position as usize % 5] })
+    }
+
+    /// As with a node, every checkpoint writes the least and the greatest key, so that tables overlap. One value is
+    /// larger than the library's buffer.
+    fn entries(&self, position: Position) -> [(Vec<u8>, Vec<u8>); 3] {
+        let size = if position == 3 { 70_000 } else { 40 };
+        let entry = |key: u64, size| (vec![key as u8], self.noise(position, size));
+        [entry(0, 8), entry(1 + position % (KEYS - 2), size), entry(KEYS - 1, 8)]
+    }
+
+    fn noise(&self, position: Position, size: usize) -> Vec<u8> {
+        let word = xxh3_64(format!("{:?}", self.anchor_at(position)).as_bytes()).to_le_bytes();
+        word.repeat(size.div_ceil(8))[..size].to_vec()
+    }
+}
+
+impl Changes for Checkpoint {
+    fn position(&self) -> Position {
+        self.0
+    }
+
+    fn bytes(&self) -> usize {
+        0
+    }
+
+    fn entries(&self) -> Box<dyn Iterator<Item = (&[u8], &[u8])> + '_> {
+        Box::new(self.1.iter().map(|(key, value)| (&key[..], &value[..])))
+    }
+}

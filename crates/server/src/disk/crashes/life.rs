@@ -1,0 +1,330 @@
+//! One run of the real disk code, from its start to its end, with a stand-in for the node and a record of every step.
+
+use std::collections::{HashMap, VecDeque};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use becalm_node::{Input, Store};
+
+use super::super::folder::Identity;
+use super::super::tests::scratch;
+use super::super::{Disk, News, Options};
+use super::contract::Contract;
+use super::kernel::{Kernel, Kind, Mount, TRAPPED};
+use super::trap::{Call, Trap};
+use super::volume::Volume;
+use crate::mailbox::{Mailbox, Report};
+use crate::os::Ending;
+
+/// Only so that a hang is reported.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A point at which the process could be killed, or the power cut.
+#[derive(Clone)]
+pub struct Moment {
+    pub volume: Volume,
+    pub contract: Contract,
+    /// How it came to this, for the message of a failure.
+    pub story: String,
+}
+
+/// Threads are counted apart, so that a number means the same call however they interleave.
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub thread: String,
+    pub nth: usize,
+    pub kind: Kind,
+    pub path: PathBuf,
+}
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// That call fails with this error.
+    Once(Site, i32),
+    /// From that call on, this many find the disk full.
+    Full(Site, usize),
+}
+
+#[derive(Clone)]
+pub struct Plan {
+    pub name: &'static str,
+    pub life: u64,
+    pub mount: Mount,
+    pub fault: Option<Fault>,
+    pub scrubs: bool,
+}
+
+pub struct Life {
+    /// Before each call that changes the volume, and at the end.
+    pub moments: Vec<Moment>,
+    pub sites: Vec<Site>,
+    /// The index of the first moment after the fault struck.
+    pub struck: Option<usize>,
+    /// Unless the node ran until it had done its work, or until a write failed.
+    pub ending: Option<Ending>,
+    pub has_failed: bool,
+}
+
+pub struct World {
+    pub kernel: Kernel,
+    pub contract: Contract,
+    pub fault: Option<Fault>,
+    life: Life,
+    story: String,
+    reports: Receiver<Report>,
+    unheard: VecDeque<News>,
+    /// By thread: its name, and how many calls it has made.
+    threads: HashMap<u32, (String, usize)>,
+}
+
+/// What a test does with the disk.
+pub struct Node<'a> {
+    pub disk: Disk,
+    pub store: Box<dyn Store>,
+    pub root: &'a Path,
+    pub is_low: bool,
+    has_failed: bool,
+    life: u64,
+    world: &'a Mutex<World>,
+}
+
+impl Plan {
+    /// Starts on what was there at a moment, checks what is recovered, and does `work`.
+    pub fn live(&self, from: &Moment, work: impl FnOnce(&mut Node) + Send) -> Life {
+        let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
+        let (root, (mailbox, reports)) =
+            (folder.path().canonicalize().unwrap(), Mailbox::new(poll.registry()).unwrap());
+        let story = format!("{}\nlife {} on {:?}, with {:?}", from.story, self.life, self.mount, self.fault);
+        let world = Mutex::new(World {
+            kernel: Kernel::new(from.volume.clone(), &root, self.mount),
+            contract: from.contract.clone(),
+            fault: self.fault.clone(),
+            life: Life { moments: Vec::new(), sites: Vec::new(), struck: None, ending: None, has_failed: false },
+            story: story.clone(),
+            reports,
+            unheard: VecDeque::new(),
+            threads: HashMap::new(),
+        });
+        let (sender, trap) = mpsc::channel();
+        let outcome = std::thread::scope(|scope| {
+            let node = std::thread::Builder::new().name("node".into()).spawn_scoped(scope, || {
+                sender.send(Trap::set(TRAPPED)).unwrap();
+                self.run(&root, &mailbox, &world, work);
+            });
+            let trap = trap.recv_timeout(PATIENCE).expect("the trap is set");
+            while let Some(mut call) = trap.next() {
+                let result = lock(&world).answer(&mut call);
+                trap.answer(&call, result);
+            }
+            node.unwrap().join()
+        });
+        let mut world = world.into_inner().unwrap_or_else(|poisoned| poisoned.into_inner());
+        let ending = outcome.err().map(|panic| *panic.downcast().unwrap_or_else(|_| panic!("that was in:{story}")));
+        world.kernel.assert_mirrored();
+        world.note_moment("at its end");
+        Life { ending, ..world.life }
+    }
+
+    fn run(&self, root: &Path, mailbox: &Mailbox, world: &Mutex<World>, work: impl FnOnce(&mut Node)) {
+        let scrub_every = if self.scrubs { Duration::from_micros(100) } else { PATIENCE };
+        let mut options = Options { scrub_every, ..options(root) };
+        options.identity.node = self.name.into();
+        let (disk, mut recovered) = Disk::start(&options, mailbox).unwrap_or_else(|error| {
+            assert!(self.fault.is_some(), "{error:#}");
+            (options.end)(Ending::Fail)
+        });
+        // The lock must not be held across a call that is trapped.
+        let before = lock(world).contract.clone();
+        let after = before.after(&mut recovered, root.join("data/damaged").exists());
+        lock(world).contract = after;
+        let (store, life) = (recovered.store, self.life);
+        let mut node = Node { disk, store, root, is_low: false, has_failed: false, life, world };
+        node.read();
+        work(&mut node);
+    }
+}
+
+impl Moment {
+    pub fn first() -> Moment {
+        Moment { volume: Volume::new(), contract: Contract::new(), story: String::new() }
+    }
+
+    /// Starts on it, and checks what is recovered. Nothing is trapped, which is much the quicker.
+    pub fn check(&self) {
+        let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
+        self.volume.write_out(folder.path());
+        let check = || {
+            let options = Options { look_every: PATIENCE, end: |it| panic!("{it:?}"), ..options(folder.path()) };
+            let (disk, mut recovered) = Disk::start(&options, &Mailbox::new(poll.registry()).unwrap().0).unwrap();
+            let after = self.contract.after(&mut recovered, folder.path().join("data/damaged").exists());
+            after.check_store(&*recovered.store);
+            // A compaction may be under way, and must not write into a folder that is being deleted.
+            let shared = Arc::downgrade(&disk.shared);
+            drop((disk, recovered));
+            while shared.strong_count() > 0 {
+                std::thread::sleep(Duration::from_micros(200));
+            }
+        };
+        assert!(catch_unwind(AssertUnwindSafe(check)).is_ok(), "that was after:{}", self.story);
+    }
+}
+
+/// With no block cache to speak of, so that every read of the store reaches its files.
+pub fn options(root: &Path) -> Options {
+    Options {
+        data: root.join("data"),
+        anchor: root.join("anchors/anchor"),
+        restored: false,
+        identity: Identity { charter: Default::default(), node: "a".into(), id: 0 },
+        memory: 4000,
+        nodes_on_disk: 3,
+        segment_bytes: 6000,
+        look_every: Duration::from_millis(2),
+        scrub_every: PATIENCE,
+        end: |ending| resume_unwind(Box::new(ending)),
+    }
+}
+
+impl Life {
+    pub fn last(&self) -> &Moment {
+        self.moments.last().unwrap()
+    }
+
+    pub fn has(&self, thread: &str, kind: Kind, folder: &str) -> bool {
+        self.sites.iter().any(|site| site.thread == thread && site.kind == kind && site.path.starts_with(folder))
+    }
+}
+
+impl World {
+    fn answer(&mut self, call: &mut Call) -> Option<i64> {
+        let step = self.kernel.step(call)?;
+        if matches!(step.kind, Kind::Write | Kind::Delete | Kind::Sync) {
+            self.note_moment(&format!("before {:?} of {}", step.kind, step.path.display()));
+        }
+        let name = || std::fs::read_to_string(format!("/proc/self/task/{}/comm", call.thread)).unwrap().trim().into();
+        let (thread, calls) = self.threads.entry(call.thread).or_insert_with(|| (name(), 0));
+        // The watcher of the free space runs by the clock.
+        if step.kind == Kind::Other || thread == "space" {
+            return Some(self.kernel.perform(call, &step));
+        }
+        *calls += 1;
+        let here = Site { thread: thread.clone(), nth: *calls, kind: step.kind, path: step.path.clone() };
+        let is_due = |site: &Site| site.thread == here.thread && site.nth <= here.nth && site.kind == here.kind;
+        let is_first = self.life.struck.is_none();
+        let error = match &mut self.fault {
+            Some(Fault::Once(site, error)) if is_first && is_due(site) => Some(*error),
+            Some(Fault::Full(site, left @ 1..)) if is_due(site) || !is_first && step.kind == Kind::Write => {
+                *left -= 1;
+                Some(libc::ENOSPC)
+            }
+            _ => None,
+        };
+        self.life.sites.push(here);
+        let Some(error) = error else { return Some(self.kernel.perform(call, &step)) };
+        self.life.struck.get_or_insert(self.life.moments.len());
+        Some(self.kernel.fail(call, &step, error, is_first && matches!(self.fault, Some(Fault::Full(..)))))
+    }
+
+    fn note_moment(&mut self, when: &str) {
+        self.listen();
+        let (volume, contract) = (self.kernel.volume.clone(), self.contract.clone());
+        let story = format!("{}, stopped at step {}, {when}", self.story, self.life.moments.len());
+        self.life.moments.push(Moment { volume, contract, story });
+    }
+
+    /// This runs before a thread's next call is made, so a promise that comes one step early is seen to.
+    fn listen(&mut self) {
+        while let Ok(Report::Disk(news)) = self.reports.try_recv() {
+            self.contract.hear(&news);
+            self.life.has_failed |= news == News::Failed;
+            self.unheard.push_back(news);
+        }
+    }
+}
+
+impl<'a> Node<'a> {
+    /// Each round logs while it writes a checkpoint, lets compaction finish, and reads everything.
+    pub fn work(&mut self, rounds: usize) {
+        for _ in 0..rounds {
+            self.commit(1);
+            self.checkpoint();
+            self.commit(2);
+            self.settle();
+            self.read();
+        }
+    }
+
+    pub fn append(&mut self) {
+        let (anchor, batch) = self.world().contract.append(self.life);
+        self.disk.append(anchor, batch);
+    }
+
+    pub fn commit(&mut self, batches: usize) {
+        (0..batches).for_each(|_| self.append());
+        self.wait(|node| node.world().contract.is_synced());
+    }
+
+    pub fn checkpoint(&mut self) {
+        self.wait(|node| node.world().contract.is_checkpointed());
+        if !self.has_failed {
+            let checkpoint = self.world().contract.checkpoint();
+            self.disk.checkpoint(checkpoint);
+        }
+    }
+
+    pub fn settle(&mut self) {
+        self.wait(|node| {
+            let (is_checkpointed, metrics) = (node.world().contract.is_checkpointed(), &node.disk.shared.metrics);
+            is_checkpointed && metrics.compaction_rounds.load(Relaxed) > metrics.checkpoints.load(Relaxed)
+        });
+    }
+
+    pub fn read(&self) {
+        let contract = self.world().contract.clone();
+        if contract.is_checkpointed() {
+            contract.check_store(&*self.store);
+        }
+    }
+
+    /// Hears the disk's news until `done`, or until a write has failed.
+    pub fn wait(&mut self, done: impl Fn(&Self) -> bool) {
+        let began = Instant::now();
+        loop {
+            let is_done = done(self);
+            while let Some(news) = self.next_news() {
+                let said = format!("{news:?}");
+                match self.disk.hear(news) {
+                    Input::Synced(position) => assert_eq!(said, format!("Synced({position})")),
+                    Input::Checkpointed => assert!(said.starts_with("Checkpointed")),
+                    Input::DiskSpace { low } => self.is_low = low,
+                    Input::DiskFailed => self.has_failed = true,
+                    _ => panic!("no input of a disk's"),
+                }
+            }
+            if is_done || self.has_failed {
+                return;
+            }
+            assert!(began.elapsed() < PATIENCE, "the disk hangs");
+            std::thread::sleep(Duration::from_micros(200));
+        }
+    }
+
+    pub fn world(&self) -> MutexGuard<'a, World> {
+        lock(self.world)
+    }
+
+    fn next_news(&self) -> Option<News> {
+        let mut world = self.world();
+        world.listen();
+        world.unheard.pop_front()
+    }
+}
+
+/// A failed check must not also stop the thread that answers calls.
+fn lock(world: &Mutex<World>) -> MutexGuard<'_, World> {
+    world.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}

@@ -1,0 +1,63 @@
+//! Folders that survive a power cut, and files that only their owner can read.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use super::errors::failed_sync;
+use crate::os;
+
+/// For a file or a folder.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all().map_err(failed_sync)
+}
+
+/// Reads a file that an earlier process may have left unsynced, so that what is read will survive a power cut.
+pub fn read_durably(path: &Path) -> io::Result<Vec<u8>> {
+    sync(path)?;
+    // After a sync has failed, the system may go on showing bytes that it will never write.
+    read_from_disk(path)
+}
+
+/// And not from the page cache.
+pub fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
+    os::evict(&File::open(path)?);
+    fs::read(path)
+}
+
+/// Creates a folder and its parents, durably. That they exist already proves nothing: whoever made them may have died
+/// before syncing them.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    let (path, device) = (std::path::absolute(path)?, fs::metadata(path)?.dev());
+    for parent in path.ancestors().skip(1) {
+        if fs::metadata(parent)?.dev() != device {
+            break;
+        }
+        match sync(parent) {
+            // Then it is not of this user's making.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => break,
+            other => other?,
+        }
+    }
+    Ok(())
+}
+
+/// For what others may have made, such as a backup tool. What the node makes is private from the start.
+pub fn make_private(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path)?.mode();
+    if mode & 0o077 != 0
+        && let Err(error) = fs::set_permissions(path, Permissions::from_mode(mode & !0o077))
+    {
+        tracing::warn!(%error, path = %path.display(), "cannot keep other users out");
+    }
+    Ok(())
+}
+
+pub fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,108 @@
+//! Free space. The node is told that it is low while there is still room to finish what has begun; and if the disk
+//! fills all the same, writers wait for room.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Instant;
+
+use becalm_cluster::{Cluster, Node};
+
+use super::errors::is_full;
+use super::{News, Options, Shared};
+use crate::os;
+
+/// How many threads are waiting for room.
+#[derive(Default)]
+pub struct Waiting(AtomicUsize);
+
+impl Shared {
+    /// Tries `write` until it no longer finds the disk full. A failed attempt must leave things fit for the next.
+    pub fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let (mut began, mut outcome) = (Instant::now(), write());
+        if outcome.as_ref().is_err_and(is_full) {
+            tracing::warn!(thread = std::thread::current().name(), "the disk is full; waiting for room");
+            self.metrics.waits_for_room.fetch_add(1, Relaxed);
+            self.waiting.0.fetch_add(1, Relaxed);
+            while outcome.as_ref().is_err_and(is_full) {
+                // A long attempt takes what room there is while it lasts, so it must not be made all the time.
+                std::thread::sleep(self.options.look_every.max(began.elapsed()));
+                (began, outcome) = (Instant::now(), write());
+            }
+            self.waiting.0.fetch_sub(1, Relaxed);
+        }
+        outcome
+    }
+
+    /// Until `closed` is.
+    pub fn watch_space(&self, closed: &Receiver<()>) {
+        let mut low = false;
+        loop {
+            // A quota, or a lack of inodes, shows only in a write that fails.
+            let is_low = self.is_short(low) || self.waiting.0.load(Relaxed) > 0;
+            if std::mem::replace(&mut low, is_low) != is_low {
+                let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
+                let what = if low { "is nearly full; new writes are refused" } else { "has room again" };
+                tracing::warn!(free, margin, "the disk {what}");
+                self.post(News::Space { low });
+            }
+            self.metrics.damaged.store(self.folder.has_set_data_aside().into(), Relaxed);
+            if closed.recv_timeout(self.options.look_every) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+    }
+
+    fn is_short(&self, was_low: bool) -> bool {
+        let Some((free, capacity)) = os::free_space(&self.options.data) else { return false };
+        let margin = margin(&self.options, self.tree.largest_compaction(), capacity);
+        self.metrics.free_bytes.store(free, Relaxed);
+        self.metrics.margin_bytes.store(margin, Relaxed);
+        // Resuming takes a quarter more, so that the node does not change its mind with every table.
+        free < if was_low { margin + margin / 4 } else { margin }
+    }
+}
+
+/// How many nodes keep data on the machine of `own`. All loopback addresses are one machine, as under `becalm up`.
+pub fn nodes_on_disk(cluster: &Cluster, own: &Node) -> u64 {
+    let is_local = |node| cluster.machine_of(node).address.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let beside = cluster.nodes.iter().filter(|node| node.machine == own.machine || is_local(node) && is_local(own));
+    beside.filter(|node| node.keeps_data()).count() as u64
+}
+
+/// What the nodes on this disk may still write once they refuse new work. Each is taken to be like this one.
+fn margin(options: &Options, largest_compaction: u64, capacity: u64) -> u64 {
+    // One is being written and the next is gathering, each of up to an eighth of the budget.
+    let checkpoints = options.memory as u64 / 4;
+    // For the records of the work that is under way.
+    let log = 2 * options.segment_bytes;
+    // A disk that is too small for the worst case must still be of use.
+    ((checkpoints + log + largest_compaction) * options.nodes_on_disk).min(capacity / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_cluster::Machine;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn replicas_share_a_disk_if_they_share_a_machine_or_loopback() {
+        let cluster = |addresses: [&str; 2]| {
+            let mut cluster: Cluster =
+                serde_json::from_str(r#"{"name": "test", "version": 1, "machine": [], "node": []}"#).unwrap();
+            for (name, address) in ["near", "far"].into_iter().zip(addresses) {
+                cluster.machines.push(Machine { name: name.into(), address: address.into(), zone: name.into() });
+            }
+            for (role, machine) in [("store", "near"), ("store", "near"), ("gateway", "near"), ("store", "far")] {
+                let node = json!({ "name": "any", "role": role, "machine": machine, "peer_port": 1, "admin_port": 2 });
+                cluster.nodes.push(serde_json::from_value(node).unwrap());
+            }
+            nodes_on_disk(&cluster, &cluster.nodes[0])
+        };
+        let pairs = [["10.0.0.1", "10.0.0.2"], ["127.0.0.1", "10.0.0.2"], ["127.0.0.1", "127.0.0.2"]];
+        assert_eq!(pairs.map(cluster), [2, 2, 3]);
+    }
+}
