@@ -3,6 +3,10 @@
 //! These tests judge answers and eventual progress, never speed. A fault is `ACTION:NODES@AT+SECONDS`; see
 //! `quillmart-load run --help`. A test that fails keeps its folder, with the nodes' logs and disks and the history.
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[path = "faults/disks.rs"]
+mod disks;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -16,6 +20,7 @@ use tempfile::TempDir;
 
 /// Several devices on each cart and many checkouts, so that a fault finds all kinds of work half done.
 const RACING: &str = "--traffic shared --mix 40:35:10:10:4:1 --rate 1000";
+const TARGET: &str = "--admin-token token --threads 2 --cluster";
 
 #[test]
 fn a_node_of_each_role_is_killed() {
@@ -101,22 +106,14 @@ fn a_hot_item_sells_out_while_its_nodes_are_killed() {
 
 /// Fills a new cluster, sends it traffic for `seconds`, and requires a clean history in which something was sold.
 fn check(seconds: u32, options: &str) -> Report {
-    let provider = Provider::start(&parse::<provider::Options>("--listen 127.0.0.1:0 --threads 1", [])).unwrap();
-    let shop = Shop::up(&provider.url());
-    let (cluster, history) = (shop.cluster_file(), shop.folder.path().join("history"));
-    let target = "--admin-token token --threads 2 --cluster";
-    fill::fill(&parse(&format!("--carts 5000 --window 128 {target}"), [&*cluster])).unwrap();
+    let provider = provider();
+    let shop = Shop::up_with(&provider.url(), "128MiB", |_, _| {});
+    shop.fill("--carts 5000");
+    shop.run(&provider, seconds, options)
+}
 
-    let url = provider.url();
-    let options = format!("{options} --warm-up 0 --seconds {seconds} --provider {url} --patience 120 --quiet {target}");
-    let mut options: run::Options = parse(&options, [&*cluster]);
-    // All the tests share one process, and its limit on open files.
-    (options.history, options.connections) = (Some(history), 600);
-    let report = Report::new(&run::run(&options).unwrap(), &Default::default());
-    println!("{report}");
-    assert_eq!(report.violations, 0, "promises were broken");
-    assert!(report.units_sold > 0, "nothing was sold");
-    report
+fn provider() -> Provider {
+    Provider::start(&parse::<provider::Options>("--listen 127.0.0.1:0 --threads 1", [])).unwrap()
 }
 
 fn parse<'a, T: Parser>(words: &'a str, paths: impl IntoIterator<Item = &'a Path>) -> T {
@@ -131,13 +128,14 @@ struct Shop {
 }
 
 impl Shop {
-    fn up(provider: &str) -> Shop {
+    fn up_with(provider: &str, memory: &str, adjust: impl FnOnce(&mut Command, &Path)) -> Shop {
         let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
         let folder = TempDir::with_prefix_in("faults-", scratch).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
         command.env("BECALM_CACHE", scratch.join("cache")).stdout(Stdio::piped()).stderr(Stdio::null());
+        adjust(&mut command, folder.path());
         command.args(["up", concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/quillmart")]);
-        command.arg("--dir").arg(folder.path()).args(["--listen=127.0.0.1:0", "--memory=128MiB"]);
+        command.arg("--dir").arg(folder.path()).args(["--listen=127.0.0.1:0", "--memory", memory]);
         command.args(["Cart=3", "Checkout=3", "Stock=3", "Gateway=2"].map(|count| format!("--nodes={count}")));
         command.envs([("TOKEN", "token"), ("KEY", "key")]).arg(format!("--set=payments_url={provider}"));
         command.args(["--set-env=admin_token=TOKEN", "--set-env=payments_key=KEY"]);
@@ -145,6 +143,23 @@ impl Shop {
         let mut output = BufReader::new(shop.up.stdout.as_mut().unwrap()).lines().map_while(Result::ok);
         assert!(output.any(|line| line.starts_with("Ctrl-C")), "`becalm up examples/quillmart` failed");
         shop
+    }
+
+    fn fill(&self, sizes: &str) {
+        fill::fill(&parse(&format!("{sizes} --window 128 {TARGET}"), [&*self.cluster_file()])).unwrap();
+    }
+
+    fn run(&self, provider: &Provider, seconds: u32, options: &str) -> Report {
+        let url = provider.url();
+        let options = format!("{options} --warm-up 0 --seconds {seconds} --provider {url} --patience 120 --quiet");
+        let mut options: run::Options = parse(&format!("{options} {TARGET}"), [&*self.cluster_file()]);
+        // All the tests share one process, and its limit on open files.
+        (options.history, options.connections) = (Some(self.folder.path().join("history")), 600);
+        let report = Report::new(&run::run(&options).unwrap(), &Default::default());
+        println!("{report}");
+        assert_eq!(report.violations, 0, "promises were broken");
+        assert!(report.units_sold > 0, "nothing was sold");
+        report
     }
 
     fn cluster_file(&self) -> PathBuf {

@@ -1,0 +1,58 @@
+/* Preloaded into the nodes of a test. While the folder $DISK_TROUBLE holds a file of one of these names, the disk is:
+ *
+ *   low      nearly full, though writes still succeed
+ *   full     without room for any write
+ *   hung     not finishing its syncs
+ *   stuck    not finishing the store's syncs, though the log's go on
+ *   broken   failing its syncs
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
+
+static int is(const char *trouble) {
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "%s/%s", getenv("DISK_TROUBLE"), trouble);
+  return access(path, F_OK) == 0;
+}
+
+static int suffers_in(int fd, const char *trouble, const char *folder) {
+  char link[32], path[PATH_MAX] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  return is(trouble) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, folder);
+}
+
+/* Sockets, and the nodes' own messages, are spared. */
+static int suffers(int fd, const char *trouble) { return suffers_in(fd, trouble, "/data/"); }
+
+int statvfs(const char *path, struct statvfs *system) {
+  int result = REAL(statvfs)(path, system);
+  if (is("low")) system->f_bavail = 100;
+  return result;
+}
+
+ssize_t write(int fd, const void *bytes, size_t size) {
+  return suffers(fd, "full") ? (errno = ENOSPC, -1) : REAL(write)(fd, bytes, size);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t offset) {
+  return suffers(fd, "full") ? (errno = ENOSPC, -1) : REAL(pwrite64)(fd, bytes, size, offset);
+}
+
+int fdatasync(int fd) {
+  while (suffers(fd, "hung")) usleep(10000);
+  return suffers(fd, "broken") ? (errno = EIO, -1) : REAL(fdatasync)(fd);
+}
+
+int fsync(int fd) {
+  while (suffers_in(fd, "stuck", "/store/")) usleep(10000);
+  return REAL(fsync)(fd);
+}
