@@ -36,4 +36,5 @@ flush, but then losing the anchors in a power cut loses acknowledged data, with 
 **What it gave.** Less than the table promised: the log threads went from 8.3 to 7.5 µs a request, in single runs on a
 busy machine. They commit more often when a commit is quicker. How often is what counts; see `pacing.md`.
 
-**Not tested:** a real power cut with both files on one device. The tests lose and tear writes by editing the files.
+**Not tested:** a real power cut with both files on one device. The [crash tests](crash-tests.md) model one, and
+assume what is argued above: that a sync on ext4 flushes every direct overwrite on its device.

@@ -36,7 +36,7 @@ behind it: p99 7 ms in the run above. Limiting the rate does not help, since tha
 In two alternating pairs of runs, a sync's p99 went from 7.3 and 7.2 ms to 3.4 and 4.5, and its p99.9 from 28 and 21 ms
 to 9.8 and 8.7. The worst stayed near 30 ms. (Of two earlier pairs, on a swamped machine, one went the other way.)
 
-**Damage** found while the node runs removes the folder's identity and restarts the process in place. It sets the data
+**Damage** ([what counts](disk-trouble.md)) found while the node runs removes the folder's identity and restarts the process in place. It sets the data
 aside and catches up. Tried by overwriting the tables of a live replica with 100,000 carts: it served again after 1 s.
 
 ## Forty million carts on one disk
