@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use becalm_launch::private_folder;
 
 use crate::load::{Loaded, Source, load};
 
@@ -34,6 +35,7 @@ fn remember(present: &str, folder: &Path) -> Result<Vec<Source>> {
     let others: Vec<_> = stored.filter(|other| other.text != present).take(REMEMBERED).collect();
     let texts = [present].into_iter().chain(others.iter().map(|other| &other.text[..]));
     let write = || texts.enumerate().try_for_each(|(age, text)| fs::write(path(age), text));
-    fs::create_dir_all(folder).and_then(|()| write()).with_context(|| format!("cannot write {}", folder.display()))?;
+    private_folder(folder)?;
+    write().with_context(|| format!("cannot write {}", folder.display()))?;
     Ok(others)
 }

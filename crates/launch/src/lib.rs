@@ -20,6 +20,7 @@ use anyhow::Result;
 use becalm_emit::Source;
 
 pub use cache::{Cache, Package};
+pub use files::private_folder;
 pub use nodes::CLUSTER_FILE;
 pub use settings::new_cluster_name;
 pub use up::{Options, up};
