@@ -125,7 +125,12 @@ fn the_largest_cart_is_bought_with_room_to_spare() {
         let mut emitted = twins!(quillmart).emitted;
         let mut send = |method, target: &str, body: serde_json::Value| {
             let body = body.to_string();
-            emitted.run(HttpRequest { method, target, authorization: Some("Bearer set"), body: body.as_bytes() })
+            emitted.run(HttpRequest {
+                method,
+                target,
+                authorization: Some("Bearer open sesame"),
+                body: body.as_bytes(),
+            })
         };
         let ids = Vec::from_iter((0..lines).map(|line| format!("{line:064}")));
         for id in &ids {
