@@ -34,7 +34,7 @@ made, and so an ordinary checkout pays nothing for this.
 | Assume that right clocks agree, and take their median | The start is then hours off if it is noted while one replica is away and another clock is wrong. It also loses what we had: that all clocks may be steadily wrong, or all be set back at a restart. |
 | One logged clock for the shard, with an offset for each replica that is corrected whenever two outvote it | It heals itself, and may suit timers later. But a jump that comes *before* a call, while a replica is away, cannot be corrected and blocks that call. Comparing each clock with itself does not have that fault. |
 
-Three details were each needed by a scripted case:
+Four details were each needed by a scripted case:
 
 - **A replica that is away at the start** is given its last reading plus the time that has surely passed, by the lesser of
   the other two. Before, it was compared with the earliest of the others, which lets one clock that is behind spoil two ages.
@@ -42,6 +42,10 @@ Three details were each needed by a scripted case:
   a wrong one.
 - **A leader whose clock has all but stopped steps down,** when both peers' heartbeats show that. Its timers do not fire, so
   it would never retry, and its own entries would keep the others from standing for election.
+- **A call's start is noted again if it looks old before it has been sent.** A leader that wakes with a stopped clock, and has
+  kept its lead because a second replica is away, notes it by stale readings. Every packet carries its sender's clock, so
+  those that commit the note show that. The simulator found this in one of 30,000 seeds. Asking for a round with each note
+  would have done too, at two more packets for each batch of checkouts.
 
 On one machine all clocks are wrong together. So while workflows are under way a replica logs its clock once a second, and
 after a restart goes on from there if the host's is behind.

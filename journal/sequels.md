@@ -49,9 +49,9 @@ The same themes found two new bugs in them, which are mended.
 - **Late beats made a sound leader step down.** An old reading and then a new one looked like a peer's clock leaping
   ahead, so the leader took its own for slow. One shard had no leader for 15 s.
 
-One more is **still open**, and shows in one of 30,000 seeds of the shop (22,132). A leader that is suspended for longer
+A third showed in one of 30,000 seeds of the shop (22,132). A leader that is suspended for longer
 than `retry for`, and keeps its lead because a second replica is out, may begin a call before it has heard its peers'
-clocks again. The call then looks old at once, and is left to the operator. It is never made twice.
+clocks again. The call then looked old at once, and was left to the operator. Its start is now [noted again](clocks.md).
 
 They also showed two limits that no fix removes. With one replica away and one clock wrong, a call can be neither retried nor
 known to be too old, so it is shown to the operator. And a machine that is restored with its memory answers from its old

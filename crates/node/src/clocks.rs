@@ -96,6 +96,10 @@ impl Clocks {
         self.own(now).saturating_sub(start.0[self.slot])
     }
 
+    pub fn greatest_age(&self, now: Time, start: &Moment) -> Time {
+        ages(self.moment(now), start).max().unwrap_or(0)
+    }
+
     pub fn age_at_least(&self, now: Time, start: &Moment) -> Time {
         second_highest(ages(self.moment(now), start))
     }

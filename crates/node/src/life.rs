@@ -53,8 +53,8 @@ enum Standing {
 struct Seen {
     heard_at: Time,
     boot: u32,
-    /// The latest reading from that process.
-    clock: Time,
+    /// The latest reading of its clock, and the `boot` of the process that gave it.
+    clock: (u32, Time),
     serving: bool,
     lost_data: bool,
     /// It is awaiting its data, and this would be its next life.
@@ -197,17 +197,21 @@ impl Life {
         Some(lives[self.slot]).filter(|&life| life > self.own())
     }
 
+    /// A process's clock never goes back, so a lower reading is a late one. The next would look like a leap.
+    pub fn hear_clock(&mut self, env: &mut Env, slot: usize, header: &Header) {
+        let (boot, latest) = self.seen[slot].clock;
+        if boot != header.progress.boot || header.clock >= latest {
+            self.seen[slot].clock = (header.progress.boot, header.clock);
+            env.clocks.hear(env.now, slot, header.clock);
+        }
+    }
+
     pub fn hear_beat(&mut self, env: &mut Env, slot: usize, header: &Header, beat: &Beat) {
         let before = self.seen[slot];
-        // A process's clock never goes back, so a lower reading is a late one. The next would look like a leap.
-        let clock = if before.boot == header.progress.boot { before.clock.max(beat.clock) } else { beat.clock };
-        if clock == beat.clock {
-            env.clocks.hear(env.now, slot, clock);
-        }
         self.seen[slot] = Seen {
             heard_at: env.now,
             boot: header.progress.boot,
-            clock,
+            clock: before.clock,
             serving: header.serving,
             lost_data: header.lost_data,
             next_life: None,
@@ -246,7 +250,6 @@ impl Life {
                 had_group: self.identity.had_group,
                 has_group,
                 low_on_space: disk.is_low,
-                clock: env.clocks.own(env.now),
             };
             env.outbox.send_durably(node, &Message::Peer(PeerMessage::Beat(beat)));
         }

@@ -113,6 +113,7 @@ impl Member {
             lost_data: self.life.identity.lost_data,
             next_life: self.life.next_life(),
             progress: self.life.progress(&self.disk),
+            clock: env.clocks.own(env.now),
             sighting: Default::default(),
         }
     }
@@ -138,6 +139,7 @@ impl Member {
             if header.lives[slot] != self.life.identity.lives[slot] || header.lives[slot] == 0 {
                 return false;
             }
+            self.life.hear_clock(env, slot, header);
         }
         !self.disk.is_swamped() && !self.life.awaits_data()
     }
@@ -250,12 +252,11 @@ impl Member {
             (PeerMessage::Raft(message), Some(group)) => group.hear(env, their_life, &message),
             // This says only that no vote has been cast in a later term, which no crash can make untrue.
             (PeerMessage::Confirm { term, round }, Some(group)) if term == group.term() => {
-                let clock = env.clocks.own(env.now);
-                env.outbox.send(from.node, &Message::Peer(PeerMessage::Confirmed { term, round, clock }));
+                env.outbox.send(from.node, &Message::Peer(PeerMessage::Confirmed { term, round }));
             }
-            (PeerMessage::Confirmed { term, round, clock }, Some(group)) => {
+            (PeerMessage::Confirmed { term, round }, Some(group)) => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
-                    leader.hear_confirmed(life, group, their_life, round, clock);
+                    leader.hear_confirmed(life, group, their_life, round, from.header.clock);
                 }
             }
             (PeerMessage::Fetch { request, copied }, Some(group)) => {

@@ -23,6 +23,8 @@ pub enum Note {
     Ended(Step, Outcome),
     /// By an operator. The flow goes no further, and what it holds is released.
     Cancelled,
+    /// The pending call has not been sent yet, so its age counts from here.
+    Retimed(Moment),
 }
 
 /// A step of the program, and what the flow asked for there.
@@ -90,7 +92,7 @@ pub fn trace_notes(env: &mut Env, entry: &[u8]) {
                     env.trace(|| Trace::Admitted { run, step, key, identity, event });
                 }
                 Note::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step: step.id, outcome }),
-                Note::Began(..) | Note::Cancelled => {}
+                Note::Began(..) | Note::Cancelled | Note::Retimed(_) => {}
             }
         }
     }

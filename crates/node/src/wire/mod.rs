@@ -34,6 +34,8 @@ pub struct Header {
     /// It awaits its data, and speaks only to say which life it would begin without.
     pub next_life: Option<u64>,
     pub progress: Progress,
+    /// See [`crate::clocks`].
+    pub clock: Time,
     /// Of the receiver.
     pub sighting: Sighting,
 }
@@ -241,8 +243,6 @@ pub enum PeerMessage<'a> {
     Confirmed {
         term: u64,
         round: u64,
-        /// See [`crate::clocks`].
-        clock: Time,
     },
     /// A consensus snapshot: how much of it the sender has, and the next piece.
     Fetch {
@@ -270,8 +270,6 @@ pub struct Beat {
     /// Whether it holds some of that state in its present life.
     pub has_group: bool,
     pub low_on_space: bool,
-    /// See [`crate::clocks`].
-    pub clock: Time,
 }
 
 pub fn close_packet(packet: &mut Vec<u8>, header: &Header) {

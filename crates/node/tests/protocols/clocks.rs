@@ -144,6 +144,27 @@ fn a_leader_whose_clock_stood_still_does_not_call_again() {
     }
 }
 
+/// It keeps its lead meanwhile, because a second replica is away.
+#[test]
+fn a_call_that_a_leader_begins_on_waking_is_retried_for_its_full_time() {
+    let suspend = |cluster: &mut Cluster| {
+        cluster.fast.insert(FLOWS[0], HOURS);
+        cluster.wait(2 * SECOND);
+        cluster.stuck = Some("k");
+        cluster.kill(FLOWS[2]);
+        let fell_asleep = cluster.now;
+        cluster.pause(FLOWS[0], |cluster| {
+            (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+            *cluster.fast.get_mut(&FLOWS[0]).unwrap() -= cluster.now - fell_asleep;
+        });
+    };
+    check(&[], suspend, |cluster| {
+        cluster.start(FLOWS[2]);
+        cluster.wait(SECOND);
+        cluster.start(FLOWS[0]);
+    });
+}
+
 /// Lets time pass while a clock runs for only `percent` of it.
 fn run_slow(cluster: &mut Cluster, node: NodeId, percent: Time, span: Time, each: impl Fn(&mut Cluster)) {
     let (step, end) = (SECOND / 10, cluster.now + span);

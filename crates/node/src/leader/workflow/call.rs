@@ -6,10 +6,13 @@
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Shared, State, Workflow};
+use super::{Plan, Shared, State, Workflow};
+use crate::bytes::encode;
 use crate::clocks::Moment;
 use crate::env::Env;
+use crate::group::journal::{Note, Step};
 use crate::leader::Context;
+use crate::leader::proposer::Then;
 use crate::probe::{Bug, mark, planted};
 use crate::{Call, CallId, Effect, MILLISECOND, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
 
@@ -30,7 +33,9 @@ pub struct Calling {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Attempt {
     /// No leader has made one.
-    First,
+    First {
+        retimed: bool,
+    },
     /// Waiting to hear the clocks, in this round or a later one.
     Timing(u64),
     Sent,
@@ -38,6 +43,16 @@ pub enum Attempt {
 }
 
 impl Workflow {
+    /// Once is enough for a leader that has been suspended, and a clock that runs fast would ask for it for ever.
+    pub(super) fn retime_call(&mut self, cx: &mut Context, shared: &mut Shared, step: Step, mut calling: Box<Calling>) {
+        mark("call retimed");
+        (calling.since, calling.attempt) = (cx.env.clocks.moment(cx.env.now), Attempt::First { retimed: true });
+        self.log(cx, shared, &encode(&Note::Retimed(calling.since)));
+        self.ledger.retime(calling.since).expect("the call is pending");
+        self.state = State::Logging(Plan::Call(step, calling));
+        cx.proposer.then(Then::Committed(self.id));
+    }
+
     /// The call is in the committed journal, and it is time for an attempt.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut Shared) {
         let State::Calling(step, calling) = &mut self.state else { return };
@@ -45,7 +60,7 @@ impl Workflow {
         if shared.calls.contains_key(&shared.call_id(self.id, step.id)) {
             // It was sent before the workflow was put on the shelf.
             calling.attempt = Attempt::Sent;
-        } else if (calling.attempt == Attempt::First || planted(Bug::RetryByOwnClock))
+        } else if (matches!(calling.attempt, Attempt::First { .. }) || planted(Bug::RetryByOwnClock))
             && env.clocks.own_age(env.now, &calling.since) < calling.retry_for
         {
             calling.send(env, shared, self.id, step.id);
@@ -96,6 +111,12 @@ impl Workflow {
 }
 
 impl Calling {
+    /// A leader that wakes with a stopped clock notes a call's start by readings that it takes for recent. The peers
+    /// that commit the note tell it the time.
+    pub(super) fn looks_old_already(&self, env: &Env) -> bool {
+        self.attempt == Attempt::First { retimed: false } && env.clocks.greatest_age(env.now, &self.since) > SECOND
+    }
+
     fn send(&mut self, env: &mut Env, shared: &mut Shared, workflow: WorkflowId, step: StepId) {
         let id = shared.call_id(workflow, step);
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };

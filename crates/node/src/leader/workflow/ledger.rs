@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::client::{Due, Work};
+use crate::clocks::Moment;
 use crate::env::{Env, HashMap};
 use crate::group::journal::{Fence, Intent, Step};
 use crate::probe::mark;
@@ -74,6 +75,13 @@ impl Ledger {
             Intent::Merge { .. } | Intent::Deliver { .. } => {}
         }
         self.pending = Some((step, intent));
+        Some(())
+    }
+
+    /// `None` if no call is pending.
+    pub fn retime(&mut self, moment: Moment) -> Option<()> {
+        let Some((_, Intent::Call { since, .. })) = &mut self.pending else { return None };
+        *since = moment;
         Some(())
     }
 

@@ -49,7 +49,7 @@ impl Script {
         let (mut ledger, mut locks) = (Ledger::default(), env.new_map());
         let mut next = self.resume(&ledger, None);
         for note in notes {
-            if !next.as_ref().is_some_and(|next| would_write(next, &note)) {
+            if !matches!(note, Note::Retimed(_)) && !next.as_ref().is_some_and(|next| would_write(next, &note)) {
                 (self, next) = (Script::Lost, None);
             }
             match note {
@@ -62,6 +62,7 @@ impl Script {
                     self = Script::Ending(Reply::cancelled());
                     next = self.resume(&ledger, None);
                 }
+                Note::Retimed(moment) => ledger.retime(moment)?,
                 Note::Admitted(..) => return None,
             }
         }

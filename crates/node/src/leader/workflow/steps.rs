@@ -133,7 +133,7 @@ impl Workflow {
                 let Some(Op::Call { call, retry_seconds, settles }) = op else { return Plan::Park };
                 let key = idempotency_key(&env.config.cluster, &self.name, step.id);
                 let retry_for = retry_seconds.min(promised).saturating_mul(SECOND);
-                let attempt = if new { Attempt::First } else { Attempt::BackingOff };
+                let attempt = if new { Attempt::First { retimed: false } } else { Attempt::BackingOff };
                 return Plan::Call(step, Box::new(Calling { call: *call, key, settles, since, retry_for, attempt }));
             }
             Intent::Settle(_) => return Plan::Settle(step),
@@ -152,6 +152,9 @@ impl Workflow {
             }
             State::Logging(Plan::Rest(step)) => {
                 (self.state, self.wake_at) = (State::Resting(step), now + self.wait.next_pause(REST.0, REST.1));
+            }
+            State::Logging(Plan::Call(step, calling)) if calling.looks_old_already(cx.env) => {
+                self.retime_call(cx, shared, step, calling);
             }
             State::Logging(Plan::Call(step, calling)) => {
                 self.state = State::Calling(step, calling);
