@@ -2,7 +2,7 @@
 
 use becalm_node::{Input, NodeId, SECOND, Time};
 
-use crate::cluster::{Cluster, FLOWS};
+use crate::cluster::{Cluster, FLOWS, UNITS};
 use crate::stocked;
 
 const HOURS: Time = 5 * 3600 * SECOND;
@@ -147,22 +147,26 @@ fn a_leader_whose_clock_stood_still_does_not_call_again() {
 /// It keeps its lead meanwhile, because a second replica is away.
 #[test]
 fn a_call_that_a_leader_begins_on_waking_is_retried_for_its_full_time() {
-    let suspend = |cluster: &mut Cluster| {
-        cluster.fast.insert(FLOWS[0], HOURS);
-        cluster.wait(2 * SECOND);
-        cluster.stuck = Some("k");
-        cluster.kill(FLOWS[2]);
-        let fell_asleep = cluster.now;
-        cluster.pause(FLOWS[0], |cluster| {
-            (0..3).for_each(|_| cluster.wait(RETRY_FOR));
-            *cluster.fast.get_mut(&FLOWS[0]).unwrap() -= cluster.now - fell_asleep;
-        });
-    };
-    check(&[], suspend, |cluster| {
-        cluster.start(FLOWS[2]);
-        cluster.wait(SECOND);
-        cluster.start(FLOWS[0]);
+    let (mut cluster, [leader, _, away]) = (stocked(1), FLOWS);
+    cluster.fast.insert(leader, HOURS);
+    cluster.wait(2 * SECOND);
+    cluster.kill(away);
+    cluster.stuck = Some("k");
+    cluster.cut_links.extend(UNITS.map(|node| (node, leader)));
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 100);
+    let (fell_asleep, units_taken) = (cluster.now, std::mem::take(&mut cluster.lost));
+    cluster.cut_links.clear();
+    cluster.pause(leader, |cluster| {
+        (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+        *cluster.fast.get_mut(&leader).unwrap() -= cluster.now - fell_asleep;
     });
+    let began = cluster.now;
+    cluster.deliver_again(units_taken);
+    cluster.start(away);
+    cluster.wait(150 * SECOND);
+    let retried = cluster.last_call - began;
+    assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR + 2 * SECOND).contains(&retried), "retried for {retried} µs");
 }
 
 /// Lets time pass while a clock runs for only `percent` of it.
