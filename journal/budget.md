@@ -20,6 +20,13 @@ for each step of its path.
 **What is read is free.** To fault on a large value the flow would have to be given it first, by when it has been sent and logged.
 Charging would save nothing, and would make `count` of a large key fail. A counter's cost could not even be told from its value.
 
+That was wrong for a read of *several* keys, as an independent attack showed. With a `limit` on the state, as the manual advises, 15 KB
+of keys made a workflow log 120 MB: nodes with 256 MiB grew to 823, and the leader was deposed. Such a read is now limited by the size
+of its result, which both forms can tell, and abandoned early by its stored bytes, which only a cluster can. Charging each key the most
+that its type allows would have needed no second limit, but would have allowed only 32 keys of a plain `Max<Text>`. The same attack put
+8,000 facts under a `limit 4` in one merge, since only the facts already there were counted, and made calls with addresses too long
+ever to be sent.
+
 **Rules** cannot fault: nobody is there to be told, and stopping makes the result depend on order. But a rule with two loops could
 exhaust every replica, again after each restart. So a rule has sixteen times the budget, and the node says when one is stopped. A run
 just within that took 180 ms. Incremental rules would be the real cure.

@@ -69,6 +69,11 @@ pub fn sent<T: Value>(value: &T) -> Result<&T, Fault> {
     spend(SENDING * value.size()).map(|()| value)
 }
 
+/// For what a read of several keys gives, since a client may choose their number and a workflow logs them all.
+pub(crate) fn gathered<T: Value>(values: T) -> Result<T, Fault> {
+    if values.size() > EVENT / SENDING { Err(Fault::OverBudget) } else { Ok(values) }
+}
+
 /// A comparison ends, at the latest, where the smaller value does.
 #[inline]
 pub fn compare<T: Value>(a: &T, b: &T) -> Result<Ordering, Fault> {

@@ -16,6 +16,7 @@ pub enum Fault {
     /// An overflow, a division by zero or a negative amount.
     OutOfRange,
     OverBudget,
+    BadAddress,
     /// The role that ran a fold's update does not say which of the others it met.
     InUpdate,
 }
@@ -25,6 +26,7 @@ impl Fault {
         let detail = match self {
             Fault::OutOfRange => "A number in this request, or one computed from it, is out of range.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
+            Fault::BadAddress => "A text in this request cannot be part of the address of an outside call.",
             Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
         };
         problem(422, "out_of_range", detail.as_bytes())

@@ -25,7 +25,19 @@ pub struct Service<'a> {
     pub retry_seconds: u64,
 }
 
+/// RFC 9110 asks every server to accept this much.
+const LONGEST_ADDRESS: usize = 8000;
+
 impl Service<'_> {
+    /// Refuses an address that might never be accepted, or whose escaped dots a server would take for a way out of
+    /// its path.
+    pub fn checked(self) -> Result<Self, Fault> {
+        let url = self.url.as_bytes();
+        let mut segments = url.split(|&byte| byte == b'?').take(1).flat_map(|path| path.split(|&byte| byte == b'/'));
+        let is_bad = url.len() > LONGEST_ADDRESS || segments.any(|segment| matches!(segment, b"%2E" | b"%2E%2E"));
+        if is_bad { Err(Fault::BadAddress) } else { Ok(self) }
+    }
+
     pub async fn send_json<A: Answer>(self, cx: &Cx, step: StepId, body: &impl Value) -> A {
         let mut json = Vec::new();
         body.write_json(&mut json);

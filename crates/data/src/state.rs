@@ -20,6 +20,8 @@ pub enum Read<V> {
     Unavailable,
 }
 
+type ReadEach<K, V> = Result<Read<Map<K, V>>, Fault>;
+
 pub enum Sealing<V> {
     Held(V),
     Busy,
@@ -74,10 +76,10 @@ impl<K: Value, V: Value> Lattice<K, V> {
         }
     }
 
-    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> Read<Map<K, V>> {
+    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V> {
         match cx.perform(step, Op::Read { table: self.table, keys: encoded(keys), may_give_up }).await {
-            Outcome::Facts(facts) => Read::Value(zip(keys, facts.iter().map(|facts| self.value(facts)))),
-            other => unavailable(other),
+            Outcome::Facts(facts) => zip(keys, facts.iter().map(|facts| self.value(facts))),
+            other => ungathered(other),
         }
     }
 
@@ -121,10 +123,10 @@ impl<K: Value> Bounded<K> {
         }
     }
 
-    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> Read<Map<K, i64>> {
+    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, i64> {
         match cx.perform(step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
-            Outcome::Units(units) => Read::Value(zip(keys, units)),
-            other => unavailable(other),
+            Outcome::Units(units) => zip(keys, units),
+            other => ungathered(other),
         }
     }
 
@@ -169,22 +171,16 @@ impl<K: Value, V: Value> Ordered<K, V> {
         })
     }
 
-    pub async fn read_each(
-        &self,
-        cx: &Cx,
-        step: StepId,
-        keys: &Set<K>,
-        may_give_up: bool,
-    ) -> Result<Read<Map<K, V>>, Fault> {
-        Ok(match cx.perform(step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
+    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V> {
+        match cx.perform(step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Values(values) => {
                 // The keys that were never folded share one initial value, since making it is not paid for.
                 let initial = self.value(None)?;
                 let value = |stored: Option<Bytes>| stored.map_or_else(|| initial.clone(), |it| V::from_bytes(&it));
-                Read::Value(zip(keys, values.into_iter().map(value)))
+                zip(keys, values.into_iter().map(value))
             }
-            other => unavailable(other),
-        })
+            other => ungathered(other),
+        }
     }
 
     /// The value before and after. `event` holds the variables and settings that the update uses.
@@ -208,8 +204,12 @@ fn encoded<K: Value>(keys: &Set<K>) -> Vec<Bytes> {
     keys.iter().map(Value::to_bytes).collect()
 }
 
-fn zip<K: Value, V: Value>(keys: &Set<K>, values: impl IntoIterator<Item = V>) -> Map<K, V> {
-    Map::of_sorted(keys.iter().cloned().zip(values).collect())
+fn zip<K: Value, V: Value>(keys: &Set<K>, values: impl IntoIterator<Item = V>) -> ReadEach<K, V> {
+    budget::gathered(Map::of_sorted(keys.iter().cloned().zip(values).collect())).map(Read::Value)
+}
+
+fn ungathered<K, V>(outcome: Outcome) -> ReadEach<K, V> {
+    if outcome == Outcome::Fault { Err(Fault::OverBudget) } else { Ok(unavailable(outcome)) }
 }
 
 fn unavailable<V>(outcome: Outcome) -> Read<V> {

@@ -42,7 +42,8 @@ impl Emitter<'_> {
             let keys = self.gather("keys", clauses, &mut |this| this.sent_owned(&key.value));
             (quote!(read_each), quote!(&Set::from(#keys)))
         };
-        let fault = matches!(self.program.states[state].kind, StateKind::Ordered { .. }).then(|| quote!(?));
+        let is_ordered = matches!(self.program.states[state].kind, StateKind::Ordered { .. });
+        let fault = (is_ordered || !clauses.is_empty()).then(|| quote!(?));
         let (state, number) = (&self.globals.states[state], self.number(step));
         let may_give_up = step.arm(&Outcome::Unavailable).is_some();
         quote!(#state.#method(&cx, #number, #keys, #may_give_up).await #fault)

@@ -134,7 +134,7 @@ impl<'a> Emitter<'a> {
                     let #target = Service { method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
                     sent(&#body)?;
-                    Ok(#target.#send.await)
+                    Ok(#target.checked()?.#send.await)
                 }
             }
         })

@@ -28,6 +28,11 @@ pub(crate) fn total_size<'v>(values: impl IntoIterator<Item = &'v Value>) -> usi
     values.into_iter().map(Value::size).sum()
 }
 
+/// For what a read of several keys gives.
+pub(crate) fn gathered(values: Value) -> Result<Value, Fault> {
+    if values.size() > 2 * 1024 * 1024 { Err(Fault::OverBudget) } else { Ok(values) }
+}
+
 pub(crate) fn builtin_cost(which: Builtin, args: &[Value]) -> usize {
     match which {
         Builtin::Count => 0,

@@ -24,6 +24,10 @@ impl OutsideCall {
         let args = service.params.iter().filter_map(|&param| scope.get(param)).cloned().collect();
         let url = scope.send(&service.url)?.text().to_owned();
         let fields = scope.send(&service.body)?;
+        let path = url.split('?').next().unwrap_or_default();
+        if url.len() > 8000 || path.split('/').any(|segment| matches!(segment, "%2E" | "%2E%2E")) {
+            return Err(Fault::BadAddress);
+        }
         let (content_type, body) = match service.encoding {
             Encoding::Json => ("application/json", fields.to_json(&service.body.ty, context.program).to_string()),
             Encoding::Form => ("application/x-www-form-urlencoded", form(&fields, &service.body.ty)),

@@ -14,6 +14,7 @@ pub enum Fault {
     DivisionByZero,
     NegativeAmount,
     OverBudget,
+    BadAddress,
 }
 
 /// The values of variables. Every binding in a program has a name of its own and no function is recursive, so one

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{self as ir, End, Flow, Op, Step, StepId, VarId};
 
-use crate::budget::TURN;
+use crate::budget::{TURN, gathered};
 use crate::eval::tally;
 use crate::facts::by_key;
 use crate::{Action, Answer, Context, EVENT_BUDGET, Fault, Held, Outcome, OutsideCall, Place, Routed, Scope, Value};
@@ -244,7 +244,7 @@ impl<'p> Event<'p> {
         let scope = &mut self.scope;
         match &self.steps[0].op {
             Op::Read { clauses, name, until, .. } => {
-                scope.bind(*name, if clauses.is_empty() { only(values) } else { Value::Map(values) });
+                scope.bind(*name, if clauses.is_empty() { only(values) } else { gathered(Value::Map(values))? });
                 match until {
                     Some(threshold) if !scope.eval(threshold)?.bool() => Ok(Turn::Stay(Resumed::NotYet)),
                     _ => Ok(Turn::Onward),

@@ -58,6 +58,21 @@ fn the_last_byte_of_the_budget_can_be_spent() {
 }
 
 #[test]
+fn a_read_of_several_keys_faults_from_the_same_size_in_both_forms() {
+    let (mut twins, keys) = (twins!(costs), Vec::from_iter((0..60).map(|key| key.to_string())));
+    keys.chunks(20).for_each(|keys| _ = twins.post("/fills", json!({ "keys": keys, "word": "w".repeat(50_000) })));
+    assert_eq!([41, 42].map(|count| twins.post("/gathers", json!({ "keys": keys[..count] })).status), [200, 422]);
+}
+
+#[test]
+fn an_address_that_is_too_long_or_leaves_its_path_is_a_fault_in_both_forms() {
+    let status = |word: &str| twins!(costs).post("/calls", json!({ "word": word })).status;
+    let room = 8000 - "http://echo.test/?hello".len();
+    assert_eq!([".", "..", &"a".repeat(room + 1)].map(status), [422; 3]);
+    assert_eq!(["...", ".a", &"a".repeat(room)].map(status), [200; 3]);
+}
+
+#[test]
 fn a_wait_costs_the_same_however_often_it_reads() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
     let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), numbers(350).to_string());

@@ -41,8 +41,9 @@ impl Cell {
             return Some(Outcome::Sealed);
         }
         // A better candidate for a maximum or a minimum takes the place of the old one, and needs no room.
-        let needs_room = || self.facts.iter().chain(facts.iter()).cloned().collect::<Facts>().len() > self.facts.len();
-        (self.facts.len() >= limit && needs_room() && !schedule.allows(Mishap::Overshoot)).then_some(Outcome::Full)
+        let after = || self.facts.iter().chain(facts.iter()).cloned().collect::<Facts>().len();
+        let lacks_room = self.facts.len() + facts.len() > limit && after() > self.facts.len().max(limit);
+        (lacks_room && !schedule.allows(Mishap::Overshoot)).then_some(Outcome::Full)
     }
 
     /// Says whether any fact was news. Each read that is under way sees all of the facts or none.

@@ -17,6 +17,7 @@ pub enum Op {
     /// Gives `Done`, `Sealed` or `Full`.
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
     /// Reads a lattice. Gives `Facts`; `Final` if a key is sealed; or `Unavailable` if it `may_give_up`.
+    /// Like `Peek`, it gives `Fault` if it has several keys, and they hold too much.
     Read { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Forgets the `Read` just made and waits a little, before the flow makes it again. Gives `Done`.
     Again,

@@ -26,6 +26,9 @@ use crate::{MILLISECOND, NodeId, Outcome, RequestId, Time, WorkflowId};
 pub type JobId = u64;
 
 const LONGEST_BACKOFF: Time = 400 * MILLISECOND;
+/// A read of several keys is abandoned at this much. The flow would refuse half of it, but not before it had all been
+/// held in memory, and logged.
+const MAX_GATHERED: isize = 4 << 20;
 
 pub struct Client {
     pub peers: Peers,
@@ -62,6 +65,8 @@ struct Job {
     owner: Owner,
     work: Work,
     unfinished: usize,
+    /// The bytes that its parts have grown by.
+    gathered: isize,
     began: Time,
     retry_at: Time,
     backoff: Time,
@@ -106,7 +111,8 @@ impl Client {
             }
         }
         let (backoff, retry_at) = (work.patience, env.now + work.patience);
-        self.jobs.insert(Job { owner, unfinished: work.parts.len(), work, began: env.now, retry_at, backoff });
+        let unfinished = work.parts.len();
+        self.jobs.insert(Job { owner, unfinished, gathered: 0, work, began: env.now, retry_at, backoff });
         job
     }
 
@@ -172,23 +178,24 @@ impl Client {
         let Some(part) = job.work.parts.get_mut(tag.part as usize) else { return };
         let sender = env.place_of(from.node).map(|place| place.0);
         let Some(target) = part.target().filter(|target| Some(target.0) == sender) else { return };
+        let (before, mut retry_at) = (part.bytes(), Time::MAX);
         match hear(env, &self.peers, part) {
             Progress::Waiting => {}
-            Progress::RetryIn(delay) if env.now + delay < job.retry_at => {
-                job.retry_at = env.now + delay;
-                self.jobs.remind(env.now + delay, tag.job);
-            }
-            Progress::RetryIn(_) => {}
+            Progress::RetryIn(delay) => retry_at = env.now + delay,
             Progress::Done(outcome) => {
                 *part = Part::Done(outcome);
                 self.delays.finished(target, job.began, env.now);
                 job.unfinished -= 1;
-                if job.unfinished == 0
-                    && let Some(job) = self.jobs.remove(tag.job)
-                {
-                    self.done.push_back((tag.job, job.owner, job.work.outcome()));
-                }
             }
+        }
+        job.gathered += part.bytes() as isize - before as isize;
+        let is_too_much = job.gathered > MAX_GATHERED && job.work.parts.len() > 1;
+        if job.unfinished == 0 || is_too_much {
+            let job = self.jobs.remove(tag.job).expect("it is under way");
+            self.done.push_back((tag.job, job.owner, if is_too_much { Outcome::Fault } else { job.work.outcome() }));
+        } else if retry_at < job.retry_at {
+            job.retry_at = retry_at;
+            self.jobs.remind(retry_at, tag.job);
         }
     }
 

@@ -96,6 +96,10 @@ impl Quorum {
         self.shard
     }
 
+    pub fn bytes(&self) -> usize {
+        self.facts.view().bytes().len()
+    }
+
     pub fn begin(&mut self, env: &mut Env, peers: &Peers, tag: Tag) {
         self.first_lives.iter_mut().zip(env.replicas(self.shard)).for_each(|(life, &node)| *life = peers.life(node));
         self.relay = peers.relay(env, self.shard);

@@ -123,6 +123,16 @@ impl Part {
             Part::Done(_) => None,
         }
     }
+
+    /// Of stored data.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Part::Quorum(quorum) => quorum.bytes(),
+            Part::Done(Outcome::Facts(facts)) => facts.iter().map(|facts| facts.view().bytes().len()).sum(),
+            Part::Done(Outcome::Values(values)) => values.iter().flatten().map(|value| value.len()).sum(),
+            Part::Question(_) | Part::Done(_) => 0,
+        }
+    }
 }
 
 fn plant_in_merge(writes: &mut Vec<(Bytes, Facts)>) {

@@ -159,7 +159,7 @@ impl Replica {
         let added = cell.write_changed(change, &mut self.scratch);
         // Every fact takes a byte, so small cells need not be counted.
         let full = matches!(source, Source::Client { limit }
-            if added > 0 && stored.len() >= limit && cell.facts.iter().count() >= limit);
+            if added > 0 && stored.len() + added > limit && cell.facts.iter().count() + added > limit);
         if full {
             change.facts = FactsRef::default();
             self.scratch.clear();

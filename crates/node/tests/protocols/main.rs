@@ -77,6 +77,21 @@ fn full_is_said_only_when_every_replica_is() {
 }
 
 #[test]
+fn a_merge_is_full_unless_there_is_room_for_all_that_is_new_in_it() {
+    let mut cluster = Cluster::new();
+    let outcomes = ["a,b,c,d", "a,b", "c,d", "a,b,c"].map(|items| cluster.ask(&format!("add k {items}")));
+    assert_eq!(outcomes, ["Full", "Done", "Full", "Done"]);
+}
+
+#[test]
+fn a_read_of_several_keys_is_abandoned_when_they_hold_too_much() {
+    let mut cluster = Cluster::new();
+    ["j", "k", "l"].iter().for_each(|key| _ = cluster.ask(&format!("add {key} {}", "x".repeat(3 << 19))));
+    assert_ne!(cluster.ask("read j,k"), "Fault");
+    assert_eq!(cluster.ask("read j,k,l"), "Fault");
+}
+
+#[test]
 fn anti_entropy_sends_what_differs_and_then_nothing() {
     let mut cluster = Cluster::new();
     (0..100).for_each(|n| _ = cluster.ask(&format!("add k{n} a")));

@@ -47,8 +47,8 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let words: Vec<_> = request.target.split(' ').collect();
     let (key, word) = (Bytes::from(words[1].as_bytes()), words.get(2).unwrap_or(&"").as_bytes());
     let op = match words[0] {
-        "add" => Op::Merge { table: SETS, writes: vec![(key, Facts::one(word, b""))] },
-        "read" => Op::Read { table: SETS, keys: vec![key], may_give_up: false },
+        "add" => Op::Merge { table: SETS, writes: vec![(key, Facts::of(items(word).map(|item| (item, &b""[..]))))] },
+        "read" => Op::Read { table: SETS, keys: items(&key).map(Bytes::from).collect(), may_give_up: false },
         "deliver" => Op::Deliver { table: UNITS, deliveries: vec![Delivery { key, identity: word.into(), amount: 1 }] },
         "count" => Op::Peek { table: UNITS, keys: vec![key], may_give_up: false },
         _ => Op::Once { role: 1, key: key.clone(), identity: word.into(), event: key },
@@ -56,6 +56,10 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let step = [("ship", 10), ("pay", 20)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
     let durable = matches!(op, Op::Once { .. });
     Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
+}
+
+fn items(list: &[u8]) -> impl Iterator<Item = &[u8]> {
+    list.split(|&byte| byte == b',')
 }
 
 /// Seals the set, takes units of the counter `u`, and calls out.

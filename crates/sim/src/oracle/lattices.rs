@@ -170,10 +170,10 @@ impl<'l> Key<'l> {
             return self.committed.is_some_and(|(seal, cut)| seal.ending.span.began < span.ended && !cut.covers(facts));
         }
         let sent = self.log.writes.iter().filter(|write| write.span != span && write.was_sent_before(span.ended));
-        let slots: BTreeSet<_> = sent.flat_map(|write| write.facts.0.keys()).collect();
+        let slots: BTreeSet<_> = sent.flat_map(|write| write.facts.0.keys()).chain(facts.0.keys()).collect();
         // A better value for a slot that the key has needs no room.
         let has = |slot| self.known.iter().any(|(by, known)| by.ended < span.began && known.0.contains_key(slot));
-        slots.len() >= self.limit && !facts.0.keys().all(has) && span.began < self.seen_sealed
+        slots.len() > self.limit && !facts.0.keys().all(has) && span.began < self.seen_sealed
     }
 }
 
