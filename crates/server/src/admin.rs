@@ -42,8 +42,13 @@ struct Cancel {
 }
 
 impl Admin {
+    /// Each connection is given a moment to speak, so with too few of them a flood would keep probes waiting.
+    pub fn most_connections() -> usize {
+        (os::raise_file_limit() / 16).clamp(64, 1024)
+    }
+
     pub fn listen(place: &Place, registry: &Registry) -> anyhow::Result<Admin> {
-        let limits = Limits { connections: 64, buffered_bytes: 4 << 20 };
+        let limits = Limits { connections: Admin::most_connections(), buffered_bytes: 4 << 20 };
         let server = Server::listen(place.address(place.node().admin_port), limits, registry, Source::Admin)?;
         let server = server.closed_to_pages(&place.cluster.machine_of(place.node()).address);
         Ok(Admin { server, guard: Guard::new(place.secrets.admin_key.clone(), place.node().name.clone()) })

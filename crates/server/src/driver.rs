@@ -48,7 +48,8 @@ pub struct Driver {
 
 impl Driver {
     pub fn start(place: &Place, args: &Args, openapi: Option<&'static str>) -> Result<Driver> {
-        let spare_files = os::raise_file_limit().saturating_sub(2 * place.cluster.nodes.len() + 128).max(64);
+        let spoken_for = 2 * place.cluster.nodes.len() + Admin::most_connections() + 64;
+        let spare_files = os::raise_file_limit().saturating_sub(spoken_for).max(64);
         os::make_room_for_files(spare_files);
         if place.memory < THRIFTY_BELOW {
             os::avoid_huge_pages();
