@@ -26,7 +26,7 @@
 //! assert_eq!(*List::from([Text::from("a")]).to_bytes(), [0x01, b'a', 0x00, 0x00]);
 //! ```
 
-use becalm_node::Bytes;
+use becalm_node::{Bytes, Cx};
 
 use crate::budget::UNIT;
 
@@ -92,6 +92,14 @@ impl<'a> Decoder<'a> {
     #[inline]
     pub fn take<T: Value>(&mut self) -> T {
         T::decode(self)
+    }
+
+    /// For what a flow starts with. A few bytes can stand for a large value, so the runtime is told its size.
+    #[inline]
+    pub fn given<T: Value>(&mut self, cx: &Cx) -> T {
+        let value: T = self.take();
+        cx.starts_with(value.size());
+        value
     }
 
     #[inline]

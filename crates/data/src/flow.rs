@@ -56,6 +56,13 @@ impl<F: Future<Output = Result<Reply, Fault>>> Future for Answering<F> {
     }
 }
 
+/// What a run has spent bounds what it has built, and so what the flow may now be holding.
+#[inline]
+pub(crate) fn perform(cx: &Cx, step: StepId, op: Op) -> impl Future<Output = Outcome> {
+    cx.may_hold(budget::EVENT.saturating_sub(budget::left().unwrap_or(0)));
+    cx.perform(step, op)
+}
+
 pub fn reply(status: u16, body: &impl Value) -> Result<Reply, Fault> {
     let mut json = Vec::with_capacity(512);
     body.write_json(&mut json);
@@ -85,7 +92,7 @@ pub async fn once(
     event: Encoder,
 ) -> Result<Reply, Fault> {
     let op = Op::Once { role, key: key.to_bytes(), identity: identity.finish(), event: event.finish() };
-    match cx.perform(step, op).await {
+    match perform(cx, step, op).await {
         Outcome::Answer(reply) => Ok(reply),
         other => unexpected(other),
     }
@@ -93,12 +100,12 @@ pub async fn once(
 
 /// Waits a little, because the read just made was not yet enough.
 pub async fn again(cx: &Cx, step: StepId) {
-    cx.perform(step, Op::Again).await;
+    perform(cx, step, Op::Again).await;
 }
 
 /// Ends holds, each named by the step that took it.
 pub async fn settle(cx: &Cx, step: StepId, holds: impl Into<Vec<(StepId, Verdict)>>) {
-    cx.perform(step, Op::Settle { holds: holds.into() }).await;
+    perform(cx, step, Op::Settle { holds: holds.into() }).await;
 }
 
 /// How a growing set stands against a manifest.

@@ -3,6 +3,7 @@
 use becalm_node::{Bytes, Call, Cx, Op, Outcome, StepId};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 
+use crate::flow::perform;
 use crate::state::unexpected;
 use crate::{Fault, Shape, Show, Text, Value, budget, parse_json};
 
@@ -52,7 +53,7 @@ impl Service<'_> {
         let (url, bearer) = (self.url.to_string(), self.bearer.map(str::to_owned));
         let call = Box::new(Call { method: self.method, url, bearer, content_type, body: Bytes(body) });
         let settles = |status, body: &[u8]| A::of((status, body)).is_some();
-        match cx.perform(step, Op::Call { call, retry_seconds: self.retry_seconds, settles }).await {
+        match perform(cx, step, Op::Call { call, retry_seconds: self.retry_seconds, settles }).await {
             Outcome::Response { status, body } => A::of((status, &body)).expect("this response settled the call"),
             other => unexpected(other),
         }

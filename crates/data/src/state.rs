@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 
 use becalm_node::{Bytes, Cx, Delivery, Derived, Facts, Op, Outcome, StepId, TableId};
 
+use crate::flow::perform;
 use crate::lattice::by_key;
 use crate::{Encoder, Fault, Map, Set, Slots, Value, Write, budget, int};
 
@@ -53,7 +54,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
     }
 
     pub async fn merge(&self, cx: &Cx, step: StepId, writes: impl IntoIterator<Item = Write>) -> Merged {
-        let outcome = cx.perform(step, Op::Merge { table: self.table, writes: by_key(writes) });
+        let outcome = perform(cx, step, Op::Merge { table: self.table, writes: by_key(writes) });
         match outcome.await {
             Outcome::Done => Merged::Done,
             Outcome::Sealed => Merged::Sealed,
@@ -68,7 +69,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Read<V> {
-        let outcome = cx.perform(step, Op::Read { table: self.table, keys: vec![key.to_bytes()], may_give_up });
+        let outcome = perform(cx, step, Op::Read { table: self.table, keys: vec![key.to_bytes()], may_give_up });
         match outcome.await {
             Outcome::Facts(facts) => Read::Value(self.value(&facts[0])),
             Outcome::Final { facts, note } => Read::Sealed(self.value(&facts), note),
@@ -77,14 +78,14 @@ impl<K: Value, V: Value> Lattice<K, V> {
     }
 
     pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V> {
-        match cx.perform(step, Op::Read { table: self.table, keys: encoded(keys), may_give_up }).await {
+        match perform(cx, step, Op::Read { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Facts(facts) => zip(keys, facts.iter().map(|facts| self.value(facts))),
             other => ungathered(other),
         }
     }
 
     pub async fn seal(&self, cx: &Cx, step: StepId, key: &K) -> Sealing<V> {
-        match cx.perform(step, Op::Seal { table: self.table, key: key.to_bytes() }).await {
+        match perform(cx, step, Op::Seal { table: self.table, key: key.to_bytes() }).await {
             Outcome::Cut(facts) => Sealing::Held(self.value(&facts)),
             Outcome::Busy => Sealing::Busy,
             Outcome::Sealed => Sealing::Sealed,
@@ -110,21 +111,21 @@ impl<K: Value> Bounded<K> {
     }
 
     pub async fn merge(&self, cx: &Cx, step: StepId, deliveries: impl Into<Vec<Delivery>>) -> Merged {
-        match cx.perform(step, Op::Deliver { table: self.table, deliveries: deliveries.into() }).await {
+        match perform(cx, step, Op::Deliver { table: self.table, deliveries: deliveries.into() }).await {
             Outcome::Done => Merged::Done,
             other => unexpected(other),
         }
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Read<i64> {
-        match cx.perform(step, Op::Peek { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
+        match perform(cx, step, Op::Peek { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
             Outcome::Units(units) => Read::Value(units[0]),
             other => unavailable(other),
         }
     }
 
     pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, i64> {
-        match cx.perform(step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
+        match perform(cx, step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Units(units) => zip(keys, units),
             other => ungathered(other),
         }
@@ -134,7 +135,7 @@ impl<K: Value> Bounded<K> {
         wanted.iter().try_for_each(|(_, amount)| int::amount(*amount).map(drop))?;
         let wanted = Map::tally(wanted)?;
         let amounts = wanted.iter().map(|(key, amount)| (key.to_bytes(), amount.unsigned_abs())).collect();
-        Ok(match cx.perform(step, Op::Take { table: self.table, amounts }).await {
+        Ok(match perform(cx, step, Op::Take { table: self.table, amounts }).await {
             Outcome::Done => Taking::Held(wanted),
             Outcome::Short(keys) => Taking::Short(keys.iter().map(|key| K::from_bytes(key)).collect()),
             Outcome::Busy => Taking::Busy,
@@ -165,14 +166,14 @@ impl<K: Value, V: Value> Ordered<K, V> {
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Result<Read<V>, Fault> {
-        Ok(match cx.perform(step, Op::Peek { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
+        Ok(match perform(cx, step, Op::Peek { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
             Outcome::Values(values) => Read::Value(self.outcome(&values[0])?),
             other => unavailable(other),
         })
     }
 
     pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V> {
-        match cx.perform(step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
+        match perform(cx, step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Values(values) => {
                 // The keys that were never folded share one initial value, since making it is not paid for.
                 let initial = self.value(None)?;
@@ -185,7 +186,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
 
     /// The value before and after. `event` holds the variables and settings that the update uses.
     pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
-        match cx.perform(step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
+        match perform(cx, step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
             Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),
             Outcome::Fault => Err(Fault::InUpdate),
             other => unexpected(other),

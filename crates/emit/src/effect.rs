@@ -27,8 +27,8 @@ impl Emitter<'_> {
         let (threshold, name, number) = (self.owned(threshold), self.variable(name).tokens, self.number(step));
         quote! {
             let #name = loop {
-                #read
-                if #threshold { break #name; }
+                // In a block of its own, so that a value that falls short is not kept through the wait.
+                { #read if #threshold { break #name; } }
                 flow::again(&cx, #number).await;
             };
         }
@@ -84,7 +84,7 @@ impl Emitter<'_> {
                 let (item, identity) = (this.bind(*item, Kind::Reference), this.owned(identity));
                 quote!(for #item in #set { turn()?; #identified.push((kept(#identity)?, #item.clone())); })
             });
-            let (manifest, number) = (this.borrowed(manifest), this.number(step));
+            let manifest = this.borrowed(manifest);
             let conflict = this.case(step, Outcome::Conflict, quote!(Closing::Conflict), false);
             let conflict = conflict.unwrap_or(quote!(Closing::Conflict => unreachable!(),));
             quote! {
@@ -94,13 +94,13 @@ impl Emitter<'_> {
                 #each
                 match flow::close(#identified, #manifest) {
                     Closing::Closed(it) => break it,
-                    Closing::Incomplete => flow::again(&cx, #number).await,
+                    Closing::Incomplete => {}
                     #conflict
                 }
             }
         });
-        let name = self.bind(*name, Kind::Place);
-        quote!(let #name = loop { #body };)
+        let (name, number) = (self.bind(*name, Kind::Place), self.number(step));
+        quote!(let #name = loop { { #body } flow::again(&cx, #number).await; };)
     }
 
     /// An iterator over the set at the end of the path, if there is one, and the statements that must come before it.

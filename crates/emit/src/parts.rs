@@ -102,7 +102,7 @@ impl Emitter<'_> {
         });
         let (method, bearer) = (request.method.name(), option(request.bearer.map(number)));
         let (durable, args) =
-            (!Rest::of(&request.flow).workflows().is_empty(), params.iter().map(|_| quote!(input.take())));
+            (!Rest::of(&request.flow).workflows().is_empty(), params.iter().map(|_| quote!(input.given(&cx))));
         let route = quote! {
             Route {
                 method: #method,
@@ -110,7 +110,7 @@ impl Emitter<'_> {
                 fields: &[#(#fields),*],
                 bearer: #bearer,
                 durable: #durable,
-                start: |cx, input| flow::start(self::#function(cx, #(#args),*)),
+                start: |cx, input| flow::start(self::#function(cx.clone(), #(#args),*)),
             }
         };
         (route, flow)
@@ -129,11 +129,11 @@ impl Emitter<'_> {
         let role = self.host(step.id);
         let (live, name) = (self.inputs(&rest.expressions(self.program)), format!("{} once", self.request));
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, step.span, &live, rest));
-        let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.take())));
+        let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.given(&cx))));
         self.parts[role].items.extend(item);
         self.parts[role].workflows.push(quote!((#step_number, |cx, event| {
             let mut event = Decoder::new(event);
-            flow::start(#function(cx, #(#args),*))
+            flow::start(#function(cx.clone(), #(#args),*))
         })));
         let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
         let (key, event, role) = (self.sent(&key.value), self.event(step, live), number(role));

@@ -3,10 +3,9 @@
 //! Its one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has answered
 //! lately, and a request that has sent a write is never refused, since a late copy may still land.
 
-use std::rc::Rc;
-
 use crate::client::{Client, JobId, Owner, Reach, Work};
 use crate::env::{Env, HashMap};
+use crate::lanes::{Lanes, Place};
 use crate::probe::{Bug, mark, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Next, Op, Outcome, Reply, Request, RequestId, RouteFn, Run, SECOND, StepId,
@@ -25,8 +24,7 @@ pub struct Gateway {
     route: RouteFn,
     /// Each with its deadline, so that a tick need not look into them.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
-    /// For each role, a count of the tasks that began by calling on it.
-    lanes: Vec<Rc<()>>,
+    lanes: Lanes,
     /// Tasks that are waiting for a sign of life.
     probing: Vec<RequestId>,
     /// And those that are waiting for the next tick.
@@ -38,7 +36,7 @@ pub struct Gateway {
 
 struct Task {
     flow: Coroutine,
-    lane: Option<Rc<()>>,
+    place: Option<Place>,
     step: StepId,
     deadline: Time,
     wrote: bool,
@@ -62,7 +60,7 @@ impl Gateway {
         Gateway {
             route,
             tasks: env.new_map(),
-            lanes: env.schema.roles.iter().map(|_| Rc::new(())).collect(),
+            lanes: Lanes::new(env),
             probing: Vec::new(),
             resting: Vec::new(),
             tick_at: env.now,
@@ -83,7 +81,7 @@ impl Gateway {
         let deadline = env.now + limit - waited.min(limit / 2);
         let task = Task {
             flow: Coroutine::new(cx, routed.flow),
-            lane: None,
+            place: None,
             step: 0,
             deadline,
             wrote: false,
@@ -111,11 +109,11 @@ impl Gateway {
             Next::Reply(reply) => return respond(env, id, reply),
             Next::Perform(step, op) => (step, op),
         };
-        if task.lane.is_none() {
-            task.lane = self.admit(env, &op);
-            if task.lane.is_none() {
-                return respond(env, id, overloaded());
-            }
+        if task.place.is_none() {
+            task.place = self.lanes.admit(env, &op);
+        }
+        if !task.place.as_mut().is_some_and(|place| place.grow_to(env, task.flow.weight())) {
+            return respond(env, id, if task.wrote { Reply::unknown() } else { overloaded() });
         }
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
@@ -141,19 +139,6 @@ impl Gateway {
             }
         };
         self.tasks.insert(id, (task.deadline, task));
-    }
-
-    /// Each role has places of its own, so that one which is down cannot take those of the others.
-    fn admit(&self, env: &Env, first: &Op) -> Option<Rc<()>> {
-        let role = match *first {
-            Op::Once { role, .. } => role,
-            Op::Merge { table, .. } | Op::Read { table, .. } | Op::Deliver { table, .. } | Op::Peek { table, .. } => {
-                env.schema.tables[table as usize].role
-            }
-            _ => unreachable!("no flow begins with {first:?}"),
-        };
-        let lane = &self.lanes[role as usize];
-        (Rc::strong_count(lane) <= env.config.tuning.max_requests).then(|| lane.clone())
     }
 
     pub fn flush(&mut self, env: &mut Env, client: &mut Client) {

@@ -18,6 +18,7 @@ mod env;
 mod facts;
 mod gateway;
 mod group;
+mod lanes;
 mod leader;
 mod life;
 mod member;

@@ -99,6 +99,7 @@ impl Place {
             retained_bytes: shrink(default.retained_bytes),
             max_requests: scale(default.max_requests),
             max_workflows: scale(default.max_workflows),
+            flow_bytes: scale(default.flow_bytes),
             ..default
         };
         Config {

@@ -58,6 +58,8 @@ pub struct Tuning {
     /// Beyond these, a gateway refuses new requests for a role, and a leader asks gateways to refuse new workflows.
     pub max_requests: usize,
     pub max_workflows: usize,
+    /// And so they do when the flows under way weigh this much between them.
+    pub flow_bytes: usize,
     /// A workflow that has waited this long, at a threshold or at a call, leaves memory. If room is short it leaves sooner.
     pub shelve_after: Time,
 }
@@ -74,6 +76,7 @@ impl Default for Tuning {
             relay_from_shards: 4,
             max_requests: 50_000,
             max_workflows: 60_000,
+            flow_bytes: 256 << 20,
             shelve_after: 30 * SECOND,
         }
     }

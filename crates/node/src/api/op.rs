@@ -112,6 +112,16 @@ pub enum Outcome {
     },
 }
 
+impl Outcome {
+    pub(crate) fn bytes_read(&self) -> usize {
+        match self {
+            Outcome::Facts(facts) => facts.iter().map(|facts| facts.view().bytes().len()).sum(),
+            Outcome::Values(values) => values.iter().flatten().map(|value| value.len()).sum(),
+            _ => 0,
+        }
+    }
+}
+
 /// A flow's way to the runtime.
 #[derive(Clone)]
 pub struct Cx(Rc<Mailbox>);
@@ -120,11 +130,23 @@ struct Mailbox {
     settings: Rc<Settings>,
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
+    /// The parts of the flow's weight: the size of its inputs, and the most that it has built or read in one go.
+    given: Cell<usize>,
+    gained: Cell<usize>,
 }
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
-        Cx(Rc::new(Mailbox { settings, op: Cell::new(None), outcome: Cell::new(None) }))
+        let (given, gained) = Default::default();
+        Cx(Rc::new(Mailbox { settings, op: Cell::new(None), outcome: Cell::new(None), given, gained }))
+    }
+
+    pub fn starts_with(&self, bytes: usize) {
+        self.0.given.update(|given| given + bytes);
+    }
+
+    pub fn may_hold(&self, bytes: usize) {
+        self.0.gained.update(|gained| gained.max(bytes));
     }
 
     pub fn settings(&self) -> &Settings {
@@ -136,6 +158,9 @@ impl Cx {
         poll_fn(|_| self.0.outcome.take().map_or(Poll::Pending, Poll::Ready))
     }
 }
+
+/// About how many times larger stored data is as values.
+const DECODED: usize = 2;
 
 /// A flow as a coroutine. There is no executor: whoever has an outcome for it resumes it.
 pub struct Coroutine {
@@ -155,8 +180,14 @@ impl Coroutine {
         Coroutine { cx, flow }
     }
 
+    /// An estimate of the memory that it holds, in bytes.
+    pub fn weight(&self) -> usize {
+        self.cx.0.given.get() + self.cx.0.gained.get()
+    }
+
     /// Runs to the next operation or the end. There is no outcome the first time.
     pub fn resume(&mut self, outcome: Option<Outcome>) -> Next {
+        self.cx.may_hold(DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read));
         self.cx.0.outcome.set(outcome);
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(reply) => Next::Reply(reply),

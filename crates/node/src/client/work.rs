@@ -128,9 +128,8 @@ impl Part {
     pub(super) fn bytes(&self) -> usize {
         match self {
             Part::Quorum(quorum) => quorum.bytes(),
-            Part::Done(Outcome::Facts(facts)) => facts.iter().map(|facts| facts.view().bytes().len()).sum(),
-            Part::Done(Outcome::Values(values)) => values.iter().flatten().map(|value| value.len()).sum(),
-            Part::Question(_) | Part::Done(_) => 0,
+            Part::Question(_) => 0,
+            Part::Done(outcome) => outcome.bytes_read(),
         }
     }
 }

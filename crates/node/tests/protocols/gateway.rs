@@ -36,3 +36,16 @@ fn the_counters_tell_refused_requests_from_unknown_ones() {
     assert_eq!(cluster.ask("add k c"), "503");
     assert_eq!(counts(&cluster), [3, 1, 1]);
 }
+
+#[test]
+fn heavy_requests_are_refused_while_there_is_still_room_for_light_ones() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 3 * 10_000);
+    let mut ship = |n: usize, bytes: usize| cluster.send(&format!("ship k{n} {}", "x".repeat(bytes)));
+    let heavy: Vec<_> = (0..10).map(|n| ship(n, 2000)).collect();
+    let light = ship(10, 100);
+    cluster.ask("pay k10");
+    assert_eq!(cluster.answer(light), "open paid");
+    let refused = heavy.into_iter().filter(|&request| cluster.answer(request) == "503").count();
+    assert_eq!(refused, 8);
+    assert_eq!(cluster.ask(&format!("pay k {}", "x".repeat(20_000))), "Done", "alone, any request fits");
+}

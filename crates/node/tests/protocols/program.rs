@@ -46,6 +46,7 @@ const fn role(role: RoleId, workflows: &'static [(StepId, WorkflowFn)]) -> Progr
 fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let words: Vec<_> = request.target.split(' ').collect();
     let (key, word) = (Bytes::from(words[1].as_bytes()), words.get(2).unwrap_or(&"").as_bytes());
+    cx.starts_with(word.len());
     let op = match words[0] {
         "add" => Op::Merge { table: SETS, writes: vec![(key, Facts::of(items(word).map(|item| (item, &b""[..]))))] },
         "read" => Op::Read { table: SETS, keys: items(&key).map(Bytes::from).collect(), may_give_up: false },
@@ -84,13 +85,15 @@ fn buy<const UNITS_TAKEN: u64>(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-/// Waits until the set has something.
+/// Waits until the set has something other than padding, which begins with `x`.
 fn ship(cx: Cx, event: &[u8]) -> Flow {
     let read = Op::Read { table: SETS, keys: vec![event.into()], may_give_up: false };
     Box::pin(async move {
         loop {
             match cx.perform(11, read.clone()).await {
-                Outcome::Facts(facts) if facts[0].is_empty() => cx.perform(11, Op::Again).await,
+                Outcome::Facts(facts) if facts[0].iter().all(|fact| fact.0.starts_with(b"x")) => {
+                    cx.perform(11, Op::Again).await
+                }
                 outcome => return show(outcome),
             };
         }

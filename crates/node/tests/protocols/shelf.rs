@@ -43,6 +43,44 @@ fn what_would_wake_the_waiting_is_admitted() {
 }
 
 #[test]
+fn waiting_on_a_large_key_is_paced_by_its_size_and_holds_up_nobody_else() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.max_requests, tuning.flow_bytes) = (1000, 1 << 30));
+    cluster.ask(&format!("add large {}", "x".repeat(1 << 20)));
+    (0..100).for_each(|n| _ = cluster.send(&format!("ship large {n}")));
+    cluster.wait(SECOND);
+    let small = cluster.send("ship small");
+    cluster.wait(SECOND);
+    cluster.ask("pay small");
+    assert_eq!(cluster.answer(small), "open paid");
+
+    let reads = |cluster: &Cluster| SETS.iter().map(|&node| cluster.figure(node, "reads")).sum::<u64>();
+    cluster.wait(10 * SECOND);
+    for _ in ["in memory", "on their way to the shelf", "on the shelf"] {
+        let before = reads(&cluster);
+        for _ in 0..15 {
+            cluster.wait(SECOND);
+            cluster.history.clear();
+        }
+        // Each poll is a read at two replicas.
+        let megabytes_a_second = (reads(&cluster) - before) / 2 / 15;
+        assert!((1..=32).contains(&megabytes_a_second), "{megabytes_a_second}");
+    }
+    assert_eq!(shelved(&cluster), 100);
+}
+
+#[test]
+fn workflows_that_weigh_much_leave_memory_at_once() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 100_000);
+    cluster.ask(&format!("add large {}", "x".repeat(10_000)));
+    for n in 0..10 {
+        cluster.send(&format!("ship large {n}"));
+        cluster.wait(SECOND / 2);
+    }
+    assert!(shelved(&cluster) >= 6);
+    assert_eq!(cluster.ask("pay other"), "Done");
+}
+
+#[test]
 fn a_client_that_asks_again_brings_its_workflow_back() {
     let mut cluster = cramped(0);
     begin(&mut cluster, ["ship k".to_owned()].into_iter());

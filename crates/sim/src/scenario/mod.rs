@@ -175,10 +175,12 @@ fn tuning(random: &mut Random) -> Tuning {
         relay_from_shards: random.pick(&[1, usual.relay_from_shards]),
         ..usual
     };
-    // These two follow from what has been drawn, so that a seed keeps the requests and faults that it had without them.
+    // These follow from what has been drawn, so that a seed keeps the requests and faults that it had without them.
     let shelve_after =
         if drawn.retained_bytes == 500 { usual.shelve_after } else { drawn.bucket_bits as Time * 30_000 };
-    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), shelve_after, ..drawn }
+    let is_tight = (drawn.cache_bytes, drawn.log_bytes, drawn.chunk_bytes) == (600, 200, 16);
+    let flow_bytes = if is_tight { 10_000 } else { usual.flow_bytes };
+    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, shelve_after, ..drawn }
 }
 
 fn layout(random: &mut Random, variant: &Variant, options: &Options) -> (Layout, Vec<NodeId>) {

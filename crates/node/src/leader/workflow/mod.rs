@@ -70,6 +70,15 @@ pub struct Journal {
     pub shelved: bool,
 }
 
+/// What workflows in memory take up.
+#[derive(Clone, Copy, Default)]
+pub struct Footprint {
+    pub journal: usize,
+    pub weight: usize,
+    /// How many are still on the shelf too.
+    pub visiting: usize,
+}
+
 enum State {
     /// Waiting for the journal to be committed.
     Logging(Plan),
@@ -172,6 +181,11 @@ impl Workflow {
             }
             self.callers.push((node, tag));
         }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let weight = if let Script::Flow(flow) = &self.script { flow.weight() } else { 0 };
+        Footprint { journal: self.journal.bytes, weight, visiting: usize::from(self.journal.shelved) }
     }
 
     /// Adds an encoded [`Note`] to the journal.

@@ -16,6 +16,8 @@ pub struct Wait {
     pub since: Time,
     /// Attempts in that time that came to nothing.
     failures: u32,
+    /// What the last of them cost the shard.
+    pub least_pause: Time,
 }
 
 /// Enough to take any backoff to its limit.
@@ -25,14 +27,14 @@ const TIME_TO_READ: Time = 3 * SECOND;
 
 impl Wait {
     pub(super) fn new(now: Time, is_long: bool) -> Wait {
-        Wait { since: now, failures: if is_long { MANY_FAILURES } else { 0 } }
+        Wait { since: now, failures: if is_long { MANY_FAILURES } else { 0 }, least_pause: 0 }
     }
 
     /// Exponential backoff.
     pub(super) fn next_pause(&mut self, first: Time, longest: Time) -> Time {
         let pause = (first << self.failures).min(longest);
         self.failures = MANY_FAILURES.min(self.failures + 1);
-        pause
+        pause.max(self.least_pause)
     }
 }
 

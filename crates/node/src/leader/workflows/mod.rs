@@ -114,7 +114,7 @@ impl Workflows {
     fn start(&mut self, cx: &mut Context, workflow: Box<Workflow>, act: impl Act) {
         let id = workflow.id;
         self.by_name.insert(workflow.name.clone(), id);
-        self.paging.enter(cx.env.now, id, workflow.journal);
+        self.paging.enter(cx.env.now, id, workflow.footprint());
         assert!(self.running.insert(id, workflow).is_none(), "a workflow is in memory once");
         self.with(cx, id, act);
     }
@@ -122,16 +122,16 @@ impl Workflows {
     /// Lets a workflow in memory act, then keeps the indexes true.
     fn with(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
         let Some(workflow) = self.running.get_mut(&id) else { return };
-        let (wake_at, answered, journal) = (workflow.wake_at, workflow.is_answered(), workflow.journal);
+        let (wake_at, answered, footprint) = (workflow.wake_at, workflow.is_answered(), workflow.footprint());
         act(workflow, cx, &mut self.shared);
-        self.paging.update(journal, workflow.journal);
+        self.paging.update(footprint, workflow.footprint());
         if workflow.is_answered() && !answered {
             self.by_name.remove(&workflow.name);
         }
         if workflow.has_ended() {
             cx.env.trace(|| Trace::Finished { run: Run::Workflow { shard: self.shared.shard, number: id.0 } });
             cx.proposer.change(&Change::End(id));
-            self.paging.leave(workflow.journal);
+            self.paging.leave(workflow.footprint());
             self.running.remove(&id);
         } else if workflow.journal.shelved && workflow.is_idle() {
             self.page_out(cx, id, None);
@@ -147,7 +147,10 @@ impl Workflows {
 
     pub fn job_done(&mut self, cx: &mut Context, owner: Owner, outcome: Outcome) {
         match owner {
-            Owner::Step(id) => self.with(cx, id, |workflow, cx, shared| workflow.end_step(cx, shared, outcome)),
+            Owner::Step(id) => {
+                self.pace_reads(cx.env.now, id, outcome.bytes_read());
+                self.with(cx, id, |workflow, cx, shared| workflow.end_step(cx, shared, outcome));
+            }
             Owner::Debt { workflow, due } => {
                 self.with(cx, workflow, |workflow, cx, shared| workflow.debt_paid(cx, shared, due));
             }

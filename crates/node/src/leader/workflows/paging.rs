@@ -7,8 +7,8 @@ use super::{Act, Workflows};
 use crate::env::Env;
 use crate::group::Resident;
 use crate::leader::Context;
-use crate::leader::workflow::Journal;
-use crate::{MILLISECOND, Time, WorkflowId};
+use crate::leader::workflow::Footprint;
+use crate::{MILLISECOND, SECOND, Time, WorkflowId};
 
 /// Resident journals are copied whole into each checkpoint and each snapshot's base.
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
@@ -20,31 +20,31 @@ const SWEEP_BYTES: usize = 128 << 10;
 const SWEEP_PAUSE: Time = 10 * MILLISECOND;
 /// It also waits while this many are back from the shelf, which bounds the retries that a slow service has in hand.
 const MAX_VISITING: usize = 1024;
+/// Workflows that wait at thresholds read this many bytes a second between them: those in memory, and those visited.
+const POLL_RATE: Time = 16 << 20;
 
 #[derive(Default)]
 pub struct Paging {
-    /// Of the journals of the workflows in memory.
-    bytes: usize,
-    /// How many of those workflows are still on the shelf too.
-    visiting: usize,
+    total: Footprint,
     /// The workflows in memory, each with when it was last looked at, oldest first. Some have gone since.
     queue: VecDeque<(Time, WorkflowId)>,
     sweep_at: Time,
 }
 
 impl Paging {
-    pub fn enter(&mut self, now: Time, id: WorkflowId, journal: Journal) {
+    pub fn enter(&mut self, now: Time, id: WorkflowId, footprint: Footprint) {
         self.queue.push_back((now, id));
-        self.update(Journal { bytes: 0, shelved: false }, journal);
+        self.update(Footprint::default(), footprint);
     }
 
-    pub fn update(&mut self, before: Journal, after: Journal) {
-        self.bytes = self.bytes + after.bytes - before.bytes;
-        self.visiting = self.visiting + usize::from(after.shelved) - usize::from(before.shelved);
+    pub fn update(&mut self, before: Footprint, after: Footprint) {
+        self.total.journal = self.total.journal + after.journal - before.journal;
+        self.total.weight = self.total.weight + after.weight - before.weight;
+        self.total.visiting = self.total.visiting + after.visiting - before.visiting;
     }
 
-    pub fn leave(&mut self, journal: Journal) {
-        self.update(journal, Journal { bytes: 0, shelved: false });
+    pub fn leave(&mut self, footprint: Footprint) {
+        self.update(footprint, Footprint::default());
     }
 }
 
@@ -52,7 +52,8 @@ impl Workflows {
     /// Whether the workflows in memory take this many percent of their room.
     pub fn is_full(&self, env: &Env, percent: usize) -> bool {
         100 * self.running.len() >= percent * env.config.tuning.max_workflows
-            || 100 * self.paging.bytes >= percent * MAX_JOURNAL_BYTES
+            || 100 * self.paging.total.journal >= percent * MAX_JOURNAL_BYTES
+            || 100 * self.paging.total.weight >= percent * env.config.tuning.flow_bytes
     }
 
     /// `resident` has the committed journals.
@@ -61,6 +62,17 @@ impl Workflows {
         if cx.env.now >= self.next_sweep() {
             self.paging.sweep_at = cx.env.now + SWEEP_PAUSE;
             self.sweep(cx);
+        }
+    }
+
+    /// A workflow has read so much, and may have to read it again. Those in memory get equal shares of the rate, so
+    /// waiting on a large key holds up none that waits on a small one.
+    pub(super) fn pace_reads(&mut self, now: Time, id: WorkflowId, bytes: usize) {
+        let (time, sharers) = (bytes as Time * SECOND / POLL_RATE, self.running.len() as Time);
+        let Some(workflow) = self.running.get_mut(&id).filter(|_| time > 0) else { return };
+        workflow.wait.least_pause = time * sharers;
+        if workflow.journal.shelved {
+            self.paging.sweep_at = self.paging.sweep_at.max(now) + time;
         }
     }
 
@@ -100,7 +112,7 @@ impl Workflows {
         // Visitors stay until their attempts end, so they must leave room for new workflows.
         let (mut bytes, most_visiting) = (0, MAX_VISITING.min(cx.env.config.tuning.max_workflows.div_ceil(2)));
         for _ in 0..SWEEP_SLOTS {
-            let has_room = self.paging.visiting < most_visiting && !cx.proposer.is_full();
+            let has_room = self.paging.total.visiting < most_visiting && !cx.proposer.is_full();
             if bytes >= SWEEP_BYTES || !has_room || self.shared.shelf.next_visit() > cx.env.now {
                 return;
             }
@@ -134,7 +146,7 @@ impl Workflows {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
-        self.paging.leave(workflow.journal);
+        self.paging.leave(workflow.footprint());
         workflow.go_to_shelf(cx, &mut self.shared, journal);
     }
 }
