@@ -40,5 +40,9 @@ says so.
 ## Wrong guesses
 - That a workflow could be put back whenever it was waiting. A read, or a round of the clocks, starts again at each visit,
   so with a round trip longer than a visit it never ended. The simulator found that within 50 seeds.
+- That a limit on the *number* of attempts bounds their cost. An independent attack left 2,000 workflows waiting on one key of
+  1 MB. They caused 11 elections in three minutes, and the leader grew to 1.2 GiB. There were three causes. Each read the whole
+  key again whatever its size; they now share 16 MB a second. Emitted code kept the value that had fallen short through the
+  wait. And each read held its first replica's megabyte while it waited for the second; see [weights](weights.md).
 
 Thresholds are still polled, and not woken by the merge that reaches them.

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use crate::Op;
 use crate::env::Env;
+use crate::probe::mark;
 
 /// Each lane is the weight of its requests, and the count of references to it is their number.
 pub struct Lanes(Vec<Rc<Cell<usize>>>);
@@ -34,14 +35,15 @@ impl Lanes {
 }
 
 impl Place {
-    /// Whether there is room. A request gets at most a quarter of what is free, so as a lane fills the heavy are refused
-    /// first. But while it is nearly empty any request fits, or the heaviest could never be served.
+    /// Whether there is room.
     pub fn grow_to(&mut self, env: &Env, weight: usize) -> bool {
         let (room, others) = (env.config.tuning.flow_bytes / env.schema.roles.len(), self.lane.get() - self.weight);
-        let fits = weight == self.weight || weight <= room.saturating_sub(others) / 4 || others < room / 4;
+        let fits = weight == self.weight || fits(weight, others, room);
         if fits {
             self.lane.set(others + weight);
             self.weight = weight;
+        } else {
+            mark("request refused for its weight");
         }
         fits
     }
@@ -51,4 +53,10 @@ impl Drop for Place {
     fn drop(&mut self) {
         self.lane.update(|lane| lane - self.weight);
     }
+}
+
+/// A newcomer gets at most a quarter of what is free, so as the room fills the heavy are refused first. But while it is
+/// nearly empty anything fits, or the heaviest could never be served.
+pub fn fits(weight: usize, others: usize, room: usize) -> bool {
+    weight <= room.saturating_sub(others) / 4 || others < room / 4
 }

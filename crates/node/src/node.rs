@@ -210,6 +210,7 @@ impl Node {
             Status { counters: self.env.counts.named(), settled: self.client.jobs() == 0, ..Status::default() };
         status.counters.push(("messages_sent".into(), self.env.outbox.messages_sent));
         status.gauges.push(("jobs".into(), self.client.jobs() as u64));
+        status.gauges.push(("bytes_gathered".into(), self.client.gathered() as u64));
         match &self.kind {
             Kind::Gateway(gateway) => {
                 status.gauges.push(("requests_under_way".into(), gateway.requests() as u64));

@@ -25,6 +25,8 @@ fn quillmart() {
         "take repeated",
         "turned away by a floor",
         "call retried",
+        "call retimed",
+        "request refused for its weight",
         "workflow picked up by a new leader",
         "snapshot came in several pieces",
         "members changed",

@@ -17,6 +17,8 @@ pub struct Jobs {
     places: Vec<Option<Job>>,
     free: Vec<usize>,
     serial: u64,
+    /// The sum of what they have `gathered`.
+    pub gathered: isize,
     /// Holds stale entries too: a job's `retry_at` is the truth.
     timers: BTreeMap<Time, Vec<JobId>>,
 }
@@ -24,7 +26,7 @@ pub struct Jobs {
 impl Jobs {
     /// `serial` is random, so that replies to an earlier process match nothing.
     pub fn new(serial: u64) -> Jobs {
-        Jobs { ids: Vec::new(), places: Vec::new(), free: Vec::new(), serial, timers: BTreeMap::new() }
+        Jobs { ids: Vec::new(), places: Vec::new(), free: Vec::new(), serial, gathered: 0, timers: BTreeMap::new() }
     }
 
     /// The id that the next job will get.
@@ -65,14 +67,13 @@ impl Jobs {
         let place = self.place(id)?;
         self.ids[place] = None;
         self.free.push(place);
-        self.places[place].take()
+        self.places[place].take().inspect(|job| self.gathered -= job.gathered)
     }
 
     pub fn retain(&mut self, keep: impl Fn(&Job) -> bool) {
         for place in 0..self.ids.len() {
-            if self.places[place].take_if(|job| !keep(job)).is_some() {
-                self.ids[place] = None;
-                self.free.push(place);
+            if let Some(id) = self.ids[place].filter(|_| self.places[place].as_ref().is_some_and(|job| !keep(job))) {
+                self.remove(id);
             }
         }
     }

@@ -20,6 +20,8 @@ use work::Part;
 pub use work::Work;
 
 use crate::env::Env;
+use crate::lanes::fits;
+use crate::probe::mark;
 use crate::wire::{FromReplica, Header, KeyRef, Message, Tag, ToReplica};
 use crate::{MILLISECOND, NodeId, Outcome, RequestId, Time, WorkflowId};
 
@@ -149,6 +151,13 @@ impl Client {
             self.cancel(tag.job);
             return env.outbox.send(to, &Message::FromReplica(theirs, reply));
         }
+        // A read holds one replica's facts until another's come. Those that have begun to gather go on, and others ask again.
+        if let FromReplica::Facts(_, facts) = reply
+            && !fits(facts.bytes().len(), self.gathered(), env.config.tuning.flow_bytes / 2)
+            && self.jobs.get(tag.job).is_some_and(|job| job.gathered == 0)
+        {
+            return mark("facts dropped for want of room");
+        }
         self.advance(env, from, tag, |env, _, part| match part {
             Part::Quorum(quorum) => quorum.hear(env, tag, from, reply),
             _ => Progress::Waiting,
@@ -188,7 +197,8 @@ impl Client {
                 job.unfinished -= 1;
             }
         }
-        job.gathered += part.bytes() as isize - before as isize;
+        let growth = part.bytes() as isize - before as isize;
+        job.gathered += growth;
         let is_too_much = job.gathered > MAX_GATHERED && job.work.parts.len() > 1;
         if job.unfinished == 0 || is_too_much {
             let job = self.jobs.remove(tag.job).expect("it is under way");
@@ -197,6 +207,7 @@ impl Client {
             job.retry_at = retry_at;
             self.jobs.remind(retry_at, tag.job);
         }
+        self.jobs.gathered += growth;
     }
 
     pub fn fire_timers(&mut self, env: &mut Env) {
@@ -231,6 +242,11 @@ impl Client {
 
     pub fn next_timer(&self) -> Time {
         self.jobs.next_timer()
+    }
+
+    /// The bytes that reads have been sent, and hold until they are finished.
+    pub fn gathered(&self) -> usize {
+        self.jobs.gathered.max(0) as usize
     }
 
     pub fn jobs(&self) -> usize {

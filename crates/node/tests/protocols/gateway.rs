@@ -49,3 +49,16 @@ fn heavy_requests_are_refused_while_there_is_still_room_for_light_ones() {
     assert_eq!(refused, 8);
     assert_eq!(cluster.ask(&format!("pay k {}", "x".repeat(20_000))), "Done", "alone, any request fits");
 }
+
+#[test]
+fn reads_that_wait_for_a_second_replica_hold_only_so_much() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 100_000);
+    cluster.ask(&format!("add large {}", "x".repeat(10_000)));
+    cluster.cut_off.extend(&SETS[1..]);
+    let reads: Vec<_> = (0..10).map(|_| cluster.send("read large")).collect();
+    cluster.wait(SECOND / 2);
+    assert!((10_000..25_000).contains(&cluster.figure(GATE, "bytes_gathered")));
+    cluster.cut_off.clear();
+    reads.into_iter().for_each(|read| assert_eq!(cluster.answer(read).len(), "open ".len() + 10_000));
+    assert_eq!(cluster.figure(GATE, "bytes_gathered"), 0);
+}
