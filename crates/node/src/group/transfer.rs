@@ -167,9 +167,8 @@ impl Piece {
         (self.first..=disk.keys.buckets()).contains(&self.copied.end)
             && (1..1 << 62).contains(&self.term)
             && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, key, value))
-            && self
-                .base
-                .as_ref()
-                .map_or(!is_last, |it| is_last && it.index == self.copied.index && it.is_well_formed(env))
+            && self.base.as_ref().map_or(!is_last, |it| {
+                is_last && it.index == self.copied.index && it.term <= self.term && it.is_well_formed(env)
+            })
     }
 }

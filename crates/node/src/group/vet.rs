@@ -31,7 +31,8 @@ impl Group {
 impl RaftMessage<'_> {
     pub(super) fn is_well_formed(&self, env: &Env) -> bool {
         let follows = |(entry, offset): (&RaftEntry, u64)| self.index.checked_add(offset) == Some(entry.index);
-        self.entries.iter().zip(1..).all(follows) && self.entries.iter().all(|entry| entry.is_well_formed(env))
+        self.entries.iter().zip(1..).all(follows)
+            && self.entries.iter().all(|entry| entry.term <= self.term && entry.is_well_formed(env))
     }
 }
 

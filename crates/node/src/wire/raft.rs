@@ -23,7 +23,7 @@ const KINDS: [MessageType; 9] = [
 pub struct RaftMessage<'a> {
     kind: u8,
     pub to: u64,
-    term: u64,
+    pub term: u64,
     /// For a snapshot, these two are the snapshot's.
     log_term: u64,
     pub index: u64,
