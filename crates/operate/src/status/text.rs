@@ -26,6 +26,9 @@ impl Display for Report {
             list(out, title, nodes.iter().map(case))?;
             writeln!(out, "  {advice}")?;
         }
+        let damaged = self.nodes.iter().filter(|node| node.gauges.get("disk_damaged") == Some(&1));
+        let title = "Damaged data was set aside; look at the disk, and then delete DATA/damaged";
+        list(out, title, damaged.map(describe_node))?;
         let shards = || self.shards.iter();
         list(
             out,
