@@ -25,4 +25,8 @@ while they wait for a second replica: one that does not fit is dropped, and aske
 **The wrong guess** was that pacing the second of those would be enough. Memory then rose slowly to 1,361 MiB, because the
 emitted loop kept each value alive across its pause. With that mended the peak was 569 MiB, all of it in the first reads.
 
+With memory bounded, the leader still stepped down twice in each of two runs. Its followers' answers to the reads overflowed the
+queue of their link, and their heartbeats were dropped in the same packets. Long answers now travel in packets of their own, and a
+short packet finds room behind them. The next run had no election, but for ten seconds an honest `once` took up to 0.6 s.
+
 The work of testing a threshold is not paced, only the bytes that it reads. A costly test, in many workflows, can keep a leader busy.

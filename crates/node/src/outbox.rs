@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::bytes::put;
 use crate::probe::{Bug, planted};
-use crate::wire::Message;
+use crate::wire::{FromReplica, Message};
 use crate::{NodeId, Position};
 
 /// A packet takes no more messages once it is this long.
@@ -12,12 +12,16 @@ const FULL_PACKET: usize = 1 << 20;
 /// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A
 /// short question can have a long answer, and a disk can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
+const BULK: usize = 16 << 10;
 
 /// Its destination, and its messages.
 type Packet = (NodeId, Vec<u8>);
 
 pub struct Outbox {
     ready: Packets,
+    /// Long answers to reads. Any client can ask for more of them than a link can carry, and they must not take votes
+    /// and heartbeats with them when they are dropped.
+    bulk: Packets,
     /// Waiting for the log batch that is being built.
     held: Packets,
     /// Waiting for the batch at this position.
@@ -36,12 +40,12 @@ struct Packets {
 impl Outbox {
     pub fn new(nodes: usize) -> Outbox {
         let packets = || Packets { list: Vec::new(), latest: vec![0; nodes], queued: vec![0; nodes] };
-        Outbox { ready: packets(), held: packets(), waiting: VecDeque::new(), messages_sent: 0 }
+        Outbox { ready: packets(), bulk: packets(), held: packets(), waiting: VecDeque::new(), messages_sent: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
         self.messages_sent += 1;
-        self.ready.put(to, message);
+        if is_bulk(message) { self.bulk.put(to, message) } else { self.ready.put(to, message) }
     }
 
     /// Sends once everything logged so far is durable. Whatever vouches for this node's state goes this way.
@@ -70,8 +74,9 @@ impl Outbox {
     }
 
     pub fn take_ready(&mut self) -> Vec<Packet> {
-        self.ready.list.iter().for_each(|(to, _)| self.ready.queued[*to as usize] = 0);
-        std::mem::take(&mut self.ready.list)
+        let mut packets = self.ready.take();
+        packets.append(&mut self.bulk.take());
+        packets
     }
 
     /// What an ended life was about to say must not go out under the next one's header.
@@ -83,7 +88,22 @@ impl Outbox {
     }
 }
 
+fn is_bulk(message: &Message) -> bool {
+    match message {
+        Message::FromReplica(_, FromReplica::Facts(_, facts) | FromReplica::Final(facts, _)) => {
+            facts.bytes().len() > BULK
+        }
+        Message::Outcome(_, outcome) => outcome.bytes_read() > BULK,
+        _ => false,
+    }
+}
+
 impl Packets {
+    fn take(&mut self) -> Vec<Packet> {
+        self.list.iter().for_each(|(to, _)| self.queued[*to as usize] = 0);
+        std::mem::take(&mut self.list)
+    }
+
     fn with_room(&self, to: NodeId) -> Option<usize> {
         let at = self.latest[to as usize];
         self.list.get(at).is_some_and(|(node, packet)| *node == to && packet.len() < FULL_PACKET).then_some(at)
@@ -135,6 +155,15 @@ mod tests {
             assert!((MAX_QUEUED..2 * MAX_QUEUED).contains(&memory_for(0, &packets)));
             assert!(memory_for(1, &packets) > 0);
         }
+    }
+
+    #[test]
+    fn a_flood_of_long_answers_crowds_out_no_short_message() {
+        let (mut outbox, tag) = (Outbox::new(1), Tag { job: 0, part: 0 });
+        let long = Message::Outcome(tag, crate::Outcome::Values(vec![Some(vec![0; 100_000][..].into())]));
+        (0..1000).for_each(|_| outbox.send(0, &long));
+        outbox.send(0, &Message::Pong);
+        assert_eq!(outbox.take_ready()[0].1, crate::bytes::encode(&Message::Pong));
     }
 
     #[test]

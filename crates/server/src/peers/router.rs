@@ -21,6 +21,7 @@ use super::{Counts, Deliver, refusal};
 /// A parcel is dropped if this much is already queued for its link. A hub has a few dozen links.
 pub const QUEUE_BYTES: usize = 8 << 20;
 const HUB_QUEUE_BYTES: usize = 2 << 20;
+const SHORT: usize = 16 << 10;
 /// A longer packet gains nothing from company, and would hold up the rest. It goes directly.
 pub const LONGEST_BY_HUB: usize = 256 << 10;
 /// A detour is dialed for this long after a packet needed it.
@@ -244,7 +245,9 @@ impl Router {
 
     fn put(&mut self, now: Time, link: NodeId, parcel: &Parcel) {
         let queue = &mut self.contacts[link as usize].queue;
-        if queue.bytes() >= self.queue_bytes || parcel.body.len() > MAX_PACKET {
+        // Short packets have more room, so that a flood of long ones does not cost a leader its heartbeats.
+        let room = if parcel.body.len() <= SHORT { 2 * self.queue_bytes } else { self.queue_bytes };
+        if queue.bytes() >= room || parcel.body.len() > MAX_PACKET {
             self.counts.packets_dropped += 1;
             return;
         }

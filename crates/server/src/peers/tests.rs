@@ -250,6 +250,15 @@ fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
 }
 
 #[test]
+fn a_short_packet_finds_room_behind_long_ones() {
+    let mut a = Host::new(0, None, Charter::default(), None);
+    (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
+    let dropped = a.peers.counts().packets_dropped;
+    a.peers.send(0, 1, vec![0; 100]);
+    assert_eq!(a.peers.counts().packets_dropped, dropped);
+}
+
+#[test]
 fn nothing_waits_for_ever_or_without_bound() {
     let mut a = Host::new(0, None, Charter::default(), None);
     (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
