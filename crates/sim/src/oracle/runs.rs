@@ -73,6 +73,15 @@ impl Performed<'_> {
         matches!(self.op, Op::Read { .. } | Op::Peek { .. })
     }
 
+    /// Whether a workflow's step got as far as only one whose intent is in the committed log can.
+    fn was_committed(&self) -> bool {
+        match self.op {
+            // A seal that waits for another's lock ends without an intent.
+            Op::Seal { .. } => self.outcome.is_some_and(|it| !matches!(it, Outcome::Busy | Outcome::Unavailable)),
+            _ => self.outcome.is_some() && !self.reads(),
+        }
+    }
+
     /// Whether it is known to have stored something.
     pub fn wrote(&self) -> bool {
         self.outcome.is_some()
@@ -160,7 +169,7 @@ impl<'h> Workflow<'h> {
         self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
         let mut left_the_log_at = BTreeMap::new();
         for &(process, tried) in tries {
-            if left_the_log_at.get(&process).is_some_and(|step| *step != tried.step) {
+            if left_the_log_at.get(&process).is_some_and(|step| *step != tried.step) && !tried.was_committed() {
                 continue;
             }
             let logged = self.steps.iter().find(|it| it.step == tried.step && is_same(it.op, tried.op));
@@ -226,5 +235,10 @@ mod tests {
     #[test]
     fn a_step_after_an_outcome_that_was_lost_is_not() {
         assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1)]).len(), 0);
+    }
+
+    #[test]
+    fn but_it_is_if_it_was_carried_out() {
+        assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1), ended(2, Outcome::Done)]), [2]);
     }
 }

@@ -62,6 +62,8 @@ pub enum FaultKind {
         node: NodeId,
         age: Time,
         with_memory: bool,
+        /// The replicas that know better, and are in its reach.
+        witnesses: Vec<NodeId>,
     },
     /// The node starts with an empty disk, and must catch up however busy its leader is.
     Replace(NodeId),

@@ -135,13 +135,7 @@ impl Plot<'_> {
         let (strikes, back) = (self.storm.lasts, self.storm.lasts + notice);
         self.storm.lasts = back + 2 * SECOND;
         let with_memory = self.random.chance(0.3);
-        self.add(strikes, notice, FaultKind::RollBack { node, age, with_memory });
-        if with_memory {
-            // It has no way to know that anything has happened, so nothing is promised until a witness is next heard.
-            let others: Vec<_> =
-                (0..self.scenario.layout.nodes as NodeId).filter(|it| !witnesses.contains(it)).collect();
-            self.isolate(back - 50 * MILLISECOND, back + 400 * MILLISECOND, node, &others);
-        }
+        self.add(strikes, notice, FaultKind::RollBack { node, age, with_memory, witnesses: witnesses.to_vec() });
         for &one in missing {
             self.isolate(0, back, one, gateways);
             self.isolate(0, self.storm.lasts, one, &replicas);

@@ -27,10 +27,8 @@ impl World<'_> {
 
     /// Judges a call that its leader shows as past its retries.
     pub(super) fn check_expiry(&self, call: &BegunCall) -> Result<(), Violation> {
-        if !self.can_be_timed(call) {
-            return Ok(());
-        }
-        let young_until = call.at.saturating_add(call.retry_for.saturating_sub(self.clock_error(call)));
+        let error = self.clock_error(call).saturating_add(self.unopposed_jumps(call));
+        let young_until = call.at.saturating_add(call.retry_for.saturating_sub(error));
         let evidence = |what: &str| format!("the call of {}, begun at {} µs, {what}", name(call.run), call.at);
         if self.now < young_until {
             return Err(Violation::new("no call is stranded", evidence("is given up while it is young")));
@@ -41,11 +39,16 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Whether its shard has two sound clocks in reach. Of two that disagree, nobody can tell which is the wrong one.
-    fn can_be_timed(&self, call: &BegunCall) -> bool {
-        let sound =
-            self.replicas_of(call).filter(|&node| !self.stranded.contains(&node) && !self.was_wrong(node, call));
-        sound.count() >= 2
+    /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two sound ones are in reach, a
+    /// call may look older by as much as a clock has jumped. That does not go for a call that began after the storm,
+    /// when every jump was known.
+    fn unopposed_jumps(&self, call: &BegunCall) -> Time {
+        let in_reach = || self.replicas_of(call).filter(|node| !self.stranded.contains(node));
+        let is_outvoted = in_reach().filter(|&node| !self.was_wrong(node, call)).count() >= 2;
+        if is_outvoted || call.at > self.storm_ends + SECOND {
+            return 0;
+        }
+        in_reach().map(|node| self.machines[node as usize].clock_jumped).sum()
     }
 
     fn replicas_of(&self, call: &BegunCall) -> impl Iterator<Item = NodeId> {

@@ -25,6 +25,8 @@ pub struct Machine {
     pub wrong_clock: Option<Clock>,
     /// `Time::MAX` if its process's clock is wrong now.
     pub clock_wrong_until: Time,
+    /// All that faults have made it jump ahead by.
+    pub clock_jumped: Time,
     /// Packets wait for a node that is paused, and are lost on one that is deaf.
     pub paused_until: Time,
     pub deaf_until: Time,
@@ -60,6 +62,7 @@ impl Machine {
             clock: Clock::RIGHT,
             wrong_clock: None,
             clock_wrong_until: 0,
+            clock_jumped: 0,
             paused_until: 0,
             deaf_until: 0,
             stalled_until: 0,

@@ -33,7 +33,7 @@ use flows::Flows;
 use machine::{Local, Machine};
 use network::Barrier;
 use replacement::Replacement;
-use rollback::Snapshot;
+use rollback::{Snapshot, Unaware};
 use service::{Delivery, Service};
 use strike::Mending;
 
@@ -66,6 +66,7 @@ pub struct World<'s> {
     /// By the index of the fault that will restore each.
     backups: BTreeMap<usize, BTreeMap<NodeId, Backup>>,
     snapshot: Option<Snapshot>,
+    unaware: Option<Unaware>,
     /// The data that is on each volume which is not mounted.
     unmounted: BTreeMap<NodeId, Backup>,
     replacement: Option<Replacement>,
@@ -121,6 +122,7 @@ impl<'s> World<'s> {
             mending: scenario.layout.shards().map(|shard| (shard, Mending::Forming)).collect(),
             backups: BTreeMap::new(),
             snapshot: None,
+            unaware: None,
             unmounted: BTreeMap::new(),
             replacement: None,
             violation: None,
@@ -153,7 +155,10 @@ impl<'s> World<'s> {
     }
 
     fn happen(&mut self, happening: Happening) {
-        if matches!(happening, Happening::Packet { to, .. } if self.machines[to as usize].deaf_until > self.now) {
+        if let Happening::Packet { from, to, .. } = happening
+            && (self.machines[to as usize].deaf_until > self.now
+                || self.unaware.as_ref().is_some_and(|it| it.misses(self.now, from, to)))
+        {
             return;
         }
         if let Happening::Packet { to: node, .. } | Happening::Local(Process { node, .. }, _) = happening {

@@ -46,6 +46,7 @@ impl World<'_> {
             }
         }
         let at = leaves + random.between(climate.latency, 4 * climate.latency);
+        self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
         self.schedule(at, Happening::Packet { from, to, bytes: packet });
     }
 }

@@ -4,12 +4,17 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Anchor, CallId, Config, Effect, Input, Node, NodeId, Position, Program, Run, Time, Trace};
+use becalm_node::{
+    Anchor, CallId, Config, Effect, Input, MILLISECOND, Node, NodeId, Position, Program, Run, Time, Trace,
+};
 
 use super::disk::{Backup, Disk};
 use super::machine::{Local, Machine};
 use super::{Happening, World};
 use crate::random::Random;
+
+/// A witness's next heartbeat must have arrived by then.
+const NEXT_BEAT: Time = 400 * MILLISECOND;
 
 pub struct Snapshot {
     data: Backup,
@@ -49,6 +54,26 @@ struct Revived {
     owed: Vec<Local>,
     /// The workflows that were in the middle of a step.
     doing: BTreeSet<Run>,
+}
+
+/// A machine that resumes with its memory need not know that anything has happened. Nothing is promised until a witness's
+/// next packet has reached it, so until then it hears nobody else.
+pub struct Unaware {
+    node: NodeId,
+    witnesses: Vec<NodeId>,
+    until: Time,
+}
+
+impl Unaware {
+    pub fn packet_is_sent(&mut self, from: NodeId, to: NodeId, arrives: Time) {
+        if to == self.node && self.witnesses.contains(&from) {
+            self.until = self.until.min(arrives);
+        }
+    }
+
+    pub fn misses(&self, now: Time, from: NodeId, to: NodeId) -> bool {
+        to == self.node && now <= self.until && !self.witnesses.contains(&from)
+    }
 }
 
 impl Step {
@@ -149,7 +174,7 @@ impl World<'_> {
         if with_memory { "fault: machine rolled back with its memory" } else { "fault: machine rolled back" }
     }
 
-    pub(super) fn roll_back(&mut self, random: &mut Random, id: NodeId) {
+    pub(super) fn roll_back(&mut self, random: &mut Random, id: NodeId, witnesses: &[NodeId]) {
         let Snapshot { data, anchor, memory } = self.snapshot.take().expect("the snapshot was taken");
         self.remark(format!("node {id} goes back to {anchor:?}"));
         self.crash(random, id);
@@ -162,6 +187,7 @@ impl World<'_> {
         let Revived { node, disk, owed, doing } = memory.replay();
         assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
         (machine.node, machine.disk, machine.revived_in_a_step) = (Some(node), disk, doing);
+        self.unaware = Some(Unaware { node: id, witnesses: witnesses.to_vec(), until: self.now + NEXT_BEAT });
         owed.into_iter().for_each(|local| self.later(id, self.now, local));
         self.wake(id, self.now);
     }

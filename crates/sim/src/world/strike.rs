@@ -79,7 +79,7 @@ impl World<'_> {
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
         match &fault.kind {
             FaultKind::Unmount(nodes) => self.mount(random, nodes),
-            FaultKind::RollBack { .. } => self.roll_back(random, node),
+            FaultKind::RollBack { witnesses, .. } => self.roll_back(random, node, witnesses),
             _ => self.mend_clock(random, node),
         }
     }
@@ -103,6 +103,7 @@ impl World<'_> {
             FaultKind::ClockJump(_, by) => {
                 machine.clock = machine.clock.ahead(*by);
                 machine.clock_wrong_until = Time::MAX;
+                machine.clock_jumped += by;
                 self.wake(node, self.now);
                 "fault: clock jump"
             }
