@@ -120,6 +120,11 @@ fn a_take_that_has_failed_can_still_reserve_until_its_reply() {
     let made_another_busy = |race: Race| race.answers().contains(&r#"{"short":[5]} {} "busy" [[5,1]]"#.to_owned());
     let late = Race { mishap: Some(Mishap::LateReservation), ..race };
     assert_eq!([race, late, Race { in_turn: true, ..late }].map(made_another_busy), [false, true, false]);
+
+    let racing = &["POST /buy/1 [5]", r#"POST /supply/0 {"amounts":[1],"keys":[5]}"#, "POST /left [5]"];
+    for race in [race, late] {
+        assert_eq!(Race { racing, in_turn: true, ..race }.answers(), [r#"{"short":[5]} {} [[5,1]] [[5,1]]"#]);
+    }
 }
 
 #[test]

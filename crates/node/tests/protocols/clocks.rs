@@ -20,6 +20,11 @@ fn check(fast: &[NodeId], before: impl FnOnce(&mut Cluster), disturb: impl FnOnc
     cluster.wait(40 * SECOND);
     disturb(&mut cluster);
     cluster.wait(150 * SECOND);
+    assert_retried_in_full(&cluster, began);
+}
+
+#[track_caller]
+fn assert_retried_in_full(cluster: &Cluster, began: Time) {
     let retried = cluster.last_call - began;
     assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR + 2 * SECOND).contains(&retried), "retried for {retried} µs");
     assert!(cluster.status(cluster.leader(FLOWS)).stuck_calls[0].expired);
@@ -165,8 +170,7 @@ fn a_call_that_a_leader_begins_on_waking_is_retried_for_its_full_time() {
     cluster.deliver_again(units_taken);
     cluster.start(away);
     cluster.wait(150 * SECOND);
-    let retried = cluster.last_call - began;
-    assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR + 2 * SECOND).contains(&retried), "retried for {retried} µs");
+    assert_retried_in_full(&cluster, began);
 }
 
 /// Lets time pass while a clock runs for only `percent` of it.
