@@ -33,10 +33,10 @@ pub struct BegunCall {
 
 impl Flows {
     /// Says whether the trace is news: every replica reports what it finds in the log, and again after a restart.
-    pub fn follow(&mut self, now: Time, trace: &Trace, is_stranded: bool) -> bool {
+    pub fn follow(&mut self, now: Time, node: NodeId, trace: &Trace, is_stranded: bool) -> bool {
         // A leader that is cut off runs its workflows for a while longer, but its successor decides where they stand.
         if !is_stranded {
-            self.limits.follow(trace);
+            self.limits.follow(node, trace);
         }
         match trace {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),

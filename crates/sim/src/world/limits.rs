@@ -19,6 +19,8 @@ pub struct Limits {
     slots: BTreeMap<Cell, BTreeMap<Vec<u8>, Slot>>,
     /// The step that each run is at.
     doing: BTreeMap<Run, (StepId, Op)>,
+    /// The node that took each run there.
+    runners: BTreeMap<Run, NodeId>,
     /// The keys that workflows are fencing or holding, by the step of the seal.
     sealing: BTreeMap<(Run, StepId), Cell>,
     sealed: BTreeSet<Cell>,
@@ -34,7 +36,7 @@ struct Slot {
 }
 
 impl Limits {
-    pub fn follow(&mut self, trace: &Trace) {
+    pub fn follow(&mut self, node: NodeId, trace: &Trace) {
         match trace {
             Trace::Began { run, step, op } => {
                 match op {
@@ -45,6 +47,7 @@ impl Limits {
                     _ => {}
                 }
                 self.doing.insert(*run, (*step, op.clone()));
+                self.runners.insert(*run, node);
             }
             Trace::Ended { run, outcome, .. } => {
                 if let Some((step, op)) = self.doing.remove(run) {
@@ -114,9 +117,13 @@ impl Limits {
         staying.clone().count() >= scenario.tuning.max_workflows && staying.any(stuck)
     }
 
-    /// Whether it is merging a new slot into an unsealed key that may be full, and that has a replica stranded.
+    /// Whether a node in reach is merging a new slot for it into an unsealed key that may be full, and that has a
+    /// replica stranded.
     fn is_at_limit(&self, run: Run, scenario: &Scenario, stranded: &BTreeSet<NodeId>) -> bool {
         let Some((_, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
+        if stranded.contains(&self.runners[&run]) {
+            return false;
+        }
         let declared = &scenario.variant.gateway.schema.tables[usize::from(*table)];
         let TableKind::Lattice { limit: Some(limit) } = declared.kind else { return false };
         writes.iter().any(|(key, facts)| {
