@@ -21,7 +21,7 @@ and leaves the timing, the victims and the requests to chance. They are in `crat
 - **The service forgets a key** once `retry for` and a margin have passed: 5 s, and what sound clocks can be out by. A
   retry after that takes effect again, which the oracle already counts. `shop.calm` retries for 15 s, so that runs get there.
 - **No call is stranded:** none is shown as expired while it is young, or after ten fair seconds in which it could have
-  succeeded. This is asked only of a shard that has two sound clocks in reach.
+  succeeded. A shard without two sound clocks in reach may be early by as much as one of them has jumped.
 - **Replicas' consensus state is equal** whenever a shard is settled.
 - **A new member wastes at most two snapshots.** A deadline would not do, since a snapshot's length varies with the seed.
 
@@ -55,7 +55,7 @@ clocks again. The call then looked old at once, and was left to the operator. It
 
 They also showed two limits that no fix removes. With one replica away and one clock wrong, a call can be neither retried nor
 known to be too old, so it is shown to the operator. And a machine that is restored with its memory answers from its old
-state until a witness's next packet, at most a beat later. The theme keeps other callers from it for that long.
+state until a witness's next packet, at most a beat later. The theme keeps other callers from it until that packet.
 
 ## The three planted bugs
 | Bug | Seeds in 2,000 that catch it | Theme |

@@ -151,3 +151,38 @@ from their connections.
 
 So that it no longer rests on a run by hand, `audit/run --hubs 3` now has this fault (`hubs_cut_off`), and also takes away a
 majority. It finds the shards for itself.
+
+## A fourth review, from fbb993e to f6c77e3
+By a reviewer who wrote none of these changes. No test was deleted.
+
+### Five judgements that were changed after a seed of [the sequels](sequels.md) failed
+The first and the last two were undone, and their seeds failed again. Those traces, and the third's, bear the authors out.
+Four have been narrowed, which is the reviewer's own work. The simulator's tests pass with them all, so the slack had
+hidden nothing that those runs show.
+
+| Change | Was the old one wrong? | Was the new one as strict? |
+| --- | --- | --- |
+| A step planned before another version redid the last (shop 3717, at eed74fe) | Yes. The commit was planned and never sent. | **No.** It excused all of that process's later steps. One that was carried out is now judged. |
+| A stranded leader's traces do not count for limits (oddments 4545) | By reading, yes. **The failure was not reproduced**, at eed74fe or in 8,000 seeds since. | **No.** A merge that no successor took up stayed excused. A leader in reach must now be at it. |
+| A restored machine's second end of a step is dropped (ledger 4081) | Yes. The read was made before the snapshot. | Yes. If the log takes another outcome, that still fails, and only the log's can reach a client. |
+| Stranding needs two sound clocks in reach (shop 1052) | Yes. A clock jumped 30 hours, and then a replica was cut off. | **No.** A jump of a second, at any time, excused any call. A call may now be early only by the jumps, and only if it began in the storm. |
+| A machine resumed with its memory hears only witnesses (shop 6745) | Yes, in general. | **No.** It was shielded for 450 ms, both ways. It now hears everyone from a witness's first packet, and by 400 ms at the latest. |
+
+The last two limits are inherent. To two replicas, "one clock jumped" and "both were suspended, and one clock stood still" look
+the same. And a majority of the resumed machine and a replica that missed a write looks just as if there had been no write. But
+that needs its clock to go back too. In the simulator it leaps by over a second, so there a new probation would have done.
+
+### The rest
+| Change | As strict as before? |
+| --- | --- |
+| The oracle's counters, merges and `told_at` | **Stricter:** each new condition implies the old one. `full` now counts a merge's own facts, as the language does. |
+| The reference takes one key at a time; `meaning.rs`, `progress.rs` | Yes. The meaning is wider on purpose, and the same answers are demanded. |
+| `a_take_that_has_failed_…` | **No.** It went from every answer of a race to one. The full list is back beside it. |
+| `a_call_that_a_leader_begins_on_waking_…` | The old one passed without the fix, and the new one fails. It had lost its check that the call is shown as expired, which is back. |
+| The race of checkpoints and compaction, from 60 batches to 100 | Yes. With 60, every power cut passes, and only its demand that a segment be deleted fails. |
+| `check_stored`'s warm-up; `a_scan_keeps_its_tables_…` | Their first versions were not kept. The warm-up's history is checked too. The second fails if retired tables are not spared. |
+| `a_damaged_store_…`; `a_folder_is_refused_…` | Stricter. The second now demands the opposite for `EIO`, [on purpose](disk-trouble.md). |
+| The partition tests are ignored; `check` is split | The same faults, rates and demands, and both pass. But root no longer gets them from a plain `cargo test`. |
+| `shelve_after` | Yes. No draw moves, and 3,000 seeds of Quillmart pass with the usual value too. |
+| `planted.rs` skips `StaleSnapshotPiece` | Yes. The bug is new, and `late.rs` plants and catches it. |
+| Marks, secrets, fixtures, the generator, `stuck` as a prefix | Yes. Each follows the language or the commands. Rejected programs keep their errors, the generator its coverage, and no old test has a key that the prefix newly matches. |
