@@ -9,6 +9,7 @@ use becalm_ir::Program;
 use becalm_launch::CLUSTER_FILE;
 use becalm_operate::place::{Ports, parse_machines, place};
 use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -100,7 +101,9 @@ pub fn run(args: Args) -> Result<()> {
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     place(&mut cluster, &roles, &args.nodes, Ports { first: args.first_port, http: args.http_port })?;
     Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
-    std::fs::write(&args.out, cluster.to_toml()).with_context(|| format!("cannot write {}", args.out.display()))?;
+    // Unlike `exists`, this also sees a link that someone has left there.
+    let written = File::create_new(&args.out).and_then(|mut file| file.write_all(cluster.to_toml().as_bytes()));
+    written.with_context(|| format!("cannot write {}", args.out.display()))?;
     print_places(&cluster, &roles)
 }
 

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::Mutex;
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use becalm_generate::{Coverage, generate};
 
 use crate::load::{Loaded, load};
@@ -41,7 +41,7 @@ struct Verdict {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
+    becalm_cluster::own_folder(&args.dir)?;
     let write_and_load = |number| {
         let path = args.dir.join(format!("p{number}.calm"));
         fs::write(&path, generate(number))?;

@@ -21,6 +21,7 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path) -> Result<Vec<Lo
         ensure!(shares_data(&version), "{} has another fingerprint, so it shares no data with this", path.display());
         versions.push(version);
     }
+    becalm_cluster::own_folder(dir)?;
     let remembered = remember(&present.source.text, &dir.join("versions"))?;
     versions.extend(remembered.into_iter().filter_map(Source::load_quietly).filter(shares_data));
     let mut seen = vec![present.source.text.clone()];

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -22,7 +22,7 @@ impl Cluster {
                 node.name
             )));
         }
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        crate::own_folder(folder)?;
         let issuer = self.authority(folder)?;
         let mut made = 0;
         for node in self.nodes.iter().filter(|node| !folder.join(format!("{}.pem", node.name)).exists()) {

@@ -42,6 +42,8 @@
 #[cfg(feature = "certificates")]
 mod certificates;
 mod error;
+#[cfg(feature = "folders")]
+mod folder;
 mod hubs;
 mod layout;
 mod secrets;
@@ -59,6 +61,8 @@ use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use error::Error;
+#[cfg(feature = "folders")]
+pub use folder::own_folder;
 pub use hubs::suggested_hubs;
 pub use secrets::{AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;

@@ -11,11 +11,12 @@
 //! names and not their folders, and goes by the times of files: given two of one name, it would pass one's binary off
 //! as the other's.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use becalm_cluster::own_folder;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files;
@@ -64,10 +65,13 @@ impl Cache {
 
     /// Compiles a package for release, with cargo's progress on standard error, and copies its binaries into `out`.
     pub fn build(&self, package: &Package, out: &Path) -> Result<Vec<PathBuf>> {
+        own_folder(out)?;
         let _lock = self.lock()?;
         self.unpack_runtime()?;
         let (folder, target) = (self.own.join("programs").join(package.cargo_name()), self.root.join("target"));
         self.write(package, &folder)?;
+        // Cargo has locks of its own there.
+        files::private_folder(&target)?;
 
         let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
         cargo.args(["build", "--release", "--message-format=json-render-diagnostics", "--target-dir"]).arg(&target);
@@ -90,13 +94,14 @@ impl Cache {
 
     /// Writes a package that cargo can build, with the versions of dependencies that this compiler was built with.
     pub fn write(&self, package: &Package, folder: &Path) -> Result<()> {
+        own_folder(folder)?;
         let manifest = self.manifest(package).to_string();
         let sources = package.files.iter().map(|(path, text)| (path.as_str(), text.as_bytes()));
         files::mirror(folder, "src", sources.chain([("Cargo.toml", manifest.as_bytes()), embedded("Cargo.lock")]))
     }
 
     fn lock(&self) -> Result<File> {
-        let file = files::open(&self.root.join("lock"), OpenOptions::new().write(true))?;
+        let file = files::open_lock(&self.root)?;
         if let Err(TryLockError::WouldBlock) = file.try_lock() {
             eprintln!("Waiting for another build in {}", self.root.display());
         }

@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use becalm_cluster::own_folder;
 
 pub const ORDINARY: u32 = 0o644;
 pub const PRIVATE: u32 = 0o600;
@@ -45,6 +46,14 @@ pub fn open(path: &Path, options: &mut OpenOptions) -> Result<File> {
     options.create(true).open(path).with_context(|| format!("cannot open {}", path.display()))
 }
 
+/// Opens the lock file of a folder that is our own. Whoever can read a file can lock it, so nobody else can read this.
+pub fn open_lock(folder: &Path) -> Result<File> {
+    own_folder(folder)?;
+    let file = open(&folder.join("lock"), OpenOptions::new().write(true).mode(PRIVATE))?;
+    file.set_permissions(fs::Permissions::from_mode(PRIVATE))?;
+    Ok(file)
+}
+
 /// A new folder is for its owner alone.
 fn create_folder(path: &Path) -> Result<()> {
     let made = DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(path);
@@ -53,7 +62,7 @@ fn create_folder(path: &Path) -> Result<()> {
 
 /// Makes the folder, or if it is there already, shuts others out of it.
 pub fn private_folder(path: &Path) -> Result<()> {
-    create_folder(path)?;
+    own_folder(path)?;
     let closed = fs::set_permissions(path, fs::Permissions::from_mode(PRIVATE_FOLDER));
     closed.with_context(|| format!("cannot make {} private", path.display()))
 }

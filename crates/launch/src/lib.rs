@@ -32,6 +32,7 @@ pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathB
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains).collect();
     let package = Package { name: source.name, uses: &["data", "node", "server"], files, binaries, optimised: true };
     let cache = Cache::open()?;
+    becalm_cluster::own_folder(dir)?;
     cache.write(&package, &dir.join("rust"))?;
     cache.build(&package, &dir.join("bin"))
 }

@@ -1,6 +1,6 @@
 //! `becalm up`: from a program to a running cluster, until a signal stops it.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -78,7 +78,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
 
 /// Keeps any other `up` out of the folder, for as long as the result lives.
 fn claim(dir: &Path) -> Result<File> {
-    let lock = files::open(&dir.join("lock"), OpenOptions::new().write(true))?;
+    let lock = files::open_lock(dir)?;
     lock.try_lock().with_context(|| format!("{} is in use: stop that cluster, or use another --dir", dir.display()))?;
     // Its process ids are stale.
     if dir.join(LISTING_FILE).exists() {

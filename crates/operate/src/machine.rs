@@ -7,15 +7,15 @@
 //! DIR/pids/NODE       locked for as long as the node runs, so a stale number is never signalled
 //! ```
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use becalm_cluster::Node;
+use becalm_cluster::{Node, own_folder};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Long enough for a node to find fault with its cluster file or its data folder.
@@ -33,6 +33,7 @@ pub struct Starter {
 impl Starter {
     /// Starts those that are not running, in the background, and returns their names.
     pub fn start<'a>(&self, nodes: &[&'a Node]) -> Result<Vec<&'a str>> {
+        own_folder(&self.dir)?;
         let mut children = Vec::new();
         for &node in nodes {
             let child = self.spawn(node).with_context(|| format!("cannot start `{}`", node.name))?;
@@ -62,7 +63,7 @@ impl Starter {
         let mut command = Command::new(&binary);
         command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
         if node.keeps_data() {
-            ["anchors", "data"].iter().try_for_each(|name| create_private_folder(&self.dir.join(name)))?;
+            ["anchors", "data"].iter().try_for_each(|name| own_folder(&self.dir.join(name)))?;
             command.arg("--data").arg(self.dir.join("data").join(&node.name));
             command.arg("--anchor").arg(self.dir.join("anchors").join(&node.name));
             command.args(self.restored.then_some("--restored"));
@@ -79,7 +80,10 @@ impl Starter {
 /// Stops the nodes that were started in `dir`, or only those `named`, and returns their names once they are gone.
 pub fn stop(dir: &Path, named: &[String]) -> Result<Vec<String>> {
     let mut stopped = Vec::new();
-    for entry in dir.join("pids").read_dir().with_context(|| format!("nothing was started in {}", dir.display()))? {
+    let entries = dir.join("pids").read_dir().with_context(|| format!("nothing was started in {}", dir.display()))?;
+    // Whoever can write there chooses which processes are killed.
+    [dir, &dir.join("pids")].into_iter().try_for_each(own_folder)?;
+    for entry in entries {
         let entry = entry?;
         let (name, pid_file) = (entry.file_name().to_string_lossy().into_owned(), open(&entry.path())?);
         if (named.is_empty() || named.contains(&name)) && is_locked(&pid_file)? {
@@ -103,12 +107,8 @@ fn is_locked(file: &File) -> Result<bool> {
     }
 }
 
-fn create_private_folder(path: &Path) -> std::io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
-}
-
 fn open(path: &Path) -> Result<File> {
-    create_private_folder(path.parent().context("a file is in a folder")?)
+    own_folder(path.parent().context("a file is in a folder")?)
         .and_then(|()| File::options().create(true).append(true).mode(0o600).open(path))
         .with_context(|| format!("cannot open {}", path.display()))
 }
