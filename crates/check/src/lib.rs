@@ -14,12 +14,13 @@ mod novelty;
 mod order;
 mod retry;
 mod rules;
+mod size;
 mod stream;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Program, Span, StateId, StepId, VarId};
+use becalm_ir::{Program, StateId, StepId, VarId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use growth::{Loss, Shape, Trend};
@@ -39,6 +40,7 @@ pub struct Checked {
 /// Checks the whole program, and gives its errors, up to [`MAX_DIAGNOSTICS`], in the order of the text.
 pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
     let mut checker = Checker::new(program);
+    checker.sizes();
     checker.limits();
     for request in &program.requests {
         if checker.errors.len() < MAX_DIAGNOSTICS {
@@ -66,9 +68,8 @@ struct Checker<'a> {
     origins: BTreeMap<VarId, misuse::Origin>,
     /// Where the seals seen so far of each state keep their locks.
     locks: BTreeMap<StateId, holds::Lock>,
-    /// For each step that can turn a retry another way: the first branch seen to reach something that must not happen
-    /// on two of them, and where that is.
-    effects: BTreeMap<StepId, (retry::Branch, Span)>,
+    /// For each step that can turn a retry another way: what its branches have been seen to run or count.
+    effects: BTreeMap<StepId, Vec<retry::Effect>>,
     streams: BTreeMap<StepId, StreamType>,
     errors: Vec<Diagnostic>,
 }

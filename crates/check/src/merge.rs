@@ -30,7 +30,7 @@ impl<'a> Checker<'a> {
         self.monotone(merge, step.span, duplicates);
         if path.workflow.is_none() && *target(self.program, merge) == Lattice::Counter {
             self.same_delivery_on_retry(merge);
-            self.on_one_branch(step.span, path.forks.iter().filter(|fork| fork.setting.is_some()));
+            self.no_other_delivery_on_retry(step, merge, path);
         }
         let operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let inputs = self.values.inputs(operands);

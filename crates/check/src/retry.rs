@@ -3,12 +3,13 @@
 //! Before its `once` nothing is logged, so a retry takes its snapshots anew. It may also meet other settings, because
 //! they change by restarting one machine at a time.
 
-use becalm_ir::{Clause, Expr, Key, Merge, Span, Step, StepId};
+use becalm_ir::{Clause, Expr, Key, Merge, PathPart, Span, StateId, Step, StepId};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::flow::Path;
 use crate::merge::address;
+use crate::values::Number;
 
 const RUNS_TWICE: &str = "A retry would be taken for a new event: it would run, and make its calls, a second time.";
 const NEW_SETTING: &str = "a retry may come to a machine where this setting is different";
@@ -30,6 +31,23 @@ pub enum Branch {
     Arm(usize),
 }
 
+/// A `once`, or a merge into a counter before it, on one branch of a fork.
+pub struct Effect {
+    branch: Branch,
+    span: Span,
+    /// `None` for a `once`.
+    delivery: Option<Delivery>,
+}
+
+/// Merges with equal deliveries count once between them. Their clauses can only say whether the delivery is made, since
+/// an operand that uses a variable of a `for` is equal to none of another step.
+#[derive(Clone, PartialEq)]
+pub struct Delivery {
+    state: StateId,
+    fields: Vec<usize>,
+    operands: Vec<Number>,
+}
+
 impl Checker<'_> {
     /// A retry must come to this very `once`, with the same key and identity, or it is not known for a retry.
     pub(crate) fn same_on_retry(&mut self, step: &Step, identity: &[Expr], key: &Key, path: &Path) {
@@ -45,7 +63,7 @@ impl Checker<'_> {
             };
             self.errors.push(error.explain(RUNS_TWICE));
         }
-        self.on_one_branch(step.span, path.forks.iter());
+        self.on_one_branch(step.span, None, path);
     }
 
     /// For a merge into a counter that no `once` protects: in a rule, or in a flow that has had none yet.
@@ -60,25 +78,44 @@ impl Checker<'_> {
         self.errors.push(error);
     }
 
-    /// Notes that something is run or counted at `here`, which only one branch of each of these forks may do.
-    pub(crate) fn on_one_branch<'f>(&mut self, here: Span, forks: impl Iterator<Item = &'f Fork>) {
-        for fork in forks {
-            let (first_branch, first) = *self.effects.entry(fork.step).or_insert((fork.branch, here));
-            if first_branch == fork.branch {
-                continue;
+    /// A try that went another way must count nothing, or make this very delivery.
+    pub(crate) fn no_other_delivery_on_retry(&mut self, step: &Step, merge: &Merge, path: &Path) {
+        let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
+        let fields = merge.path.iter().filter_map(field).collect();
+        let operands = address(merge).chain([&merge.value]).map(|operand| self.values.number(operand)).collect();
+        self.on_one_branch(step.span, Some(Delivery { state: merge.state, fields, operands }), path);
+    }
+
+    /// Notes that something is run or counted at `here`. Only one branch of each fork on the way may do such things,
+    /// unless they are all one and the same delivery.
+    fn on_one_branch(&mut self, here: Span, delivery: Option<Delivery>, path: &Path) {
+        for fork in &path.forks {
+            let seen = self.effects.entry(fork.step).or_default();
+            let differs = |effect: &&Effect| delivery.is_none() || effect.delivery != delivery;
+            if let Some(other) = seen.iter().filter(differs).find(|effect| effect.branch != fork.branch) {
+                let both_run = delivery.is_none() && other.delivery.is_none();
+                return self.errors.push(on_two_branches(fork, here, other.span, both_run));
             }
-            let error = |title| Diagnostic::new(title, here, "one try can come here").also(first, "and another here");
-            let error = match fork.setting {
-                Some(setting) => error("a setting decides where a request is run or counted")
-                    .also(setting, NEW_SETTING)
-                    .explain("A retry that went the other way would take effect a second time."),
-                None => error("a retry can come to another `once`")
-                    .also(fork.span, "this can go either way")
-                    .explain(RUNS_TWICE),
-            };
-            return self.errors.push(error.hint("put one `once` before the paths part"));
+            // Two that differ are enough, since whatever comes later differs from one of them.
+            if seen.len() < 2 && seen.iter().all(|effect| differs(&effect)) {
+                seen.push(Effect { branch: fork.branch, span: here, delivery: delivery.clone() });
+            }
         }
     }
+}
+
+fn on_two_branches(fork: &Fork, here: Span, other: Span, both_run: bool) -> Diagnostic {
+    let error = |title| Diagnostic::new(title, here, "one try can come here").also(other, "and another here");
+    let race = |title| error(title).also(fork.span, "this can go either way");
+    let error = match fork.setting {
+        Some(setting) => error("a setting decides where a request is run or counted")
+            .also(setting, NEW_SETTING)
+            .explain("A retry that went the other way would take effect a second time."),
+        None if both_run => race("a retry can come to another `once`").explain(RUNS_TWICE),
+        None => race("a retry can count a request twice")
+            .explain("A counter knows a repeat only by its key, identity and amount, so both tries would take effect."),
+    };
+    error.hint("put one `once` before the paths part")
 }
 
 fn decided_by(setting: Span, title: &str, operand: Span) -> Diagnostic {

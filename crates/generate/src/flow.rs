@@ -97,19 +97,20 @@ impl Generator {
     /// Gives nothing if the kind of step that it chose is not allowed here.
     fn any_step(&mut self, path: &mut Path) -> Option<String> {
         let state = self.dice.below(self.states.len());
+        let may_repeat = path.once.is_none() && (path.uses_settings || path.racy && self.has_effect);
         let may_touch = self.states[state].seal().is_none() || path.holds.is_empty();
         match self.dice.below(if path.once.is_some() { 16 } else { 10 }) {
             0 | 1 => Some(self.local_step(path)),
             2..5 => {
                 let is_stale = path.snapshots.iter().any(|&seen| path.once.is_none() || self.reaches(state, seen));
                 let mergeable = !matches!(self.states[state].kind, Kind::Ordered(_));
-                let may_count_twice = path.uses_settings && path.once.is_none() && self.states[state].counts();
+                let may_count_twice = may_repeat && self.states[state].counts();
                 (may_touch && mergeable && !is_stale && !may_count_twice).then(|| self.merge_step(path, state))
             }
             5..8 => may_touch.then(|| self.read(path, state)),
             8 => self.close(path, state),
             9 if path.once.is_some() => self.settle(path),
-            9 if path.uses_settings || path.racy && self.has_once => None,
+            9 if may_repeat => None,
             9 => {
                 let decider = self.decider();
                 Some(self.once(path, decider))
@@ -176,6 +177,7 @@ impl Generator {
     }
 
     fn merge_step(&mut self, path: &mut Path, state: StateId) -> String {
+        self.has_effect |= path.racy && self.states[state].counts();
         let mut step = self.scoped(|this| {
             let mut walk = if this.dice.percent(70) { this.walk_any().unwrap_or_default() } else { Walk::default() };
             walk.clauses.extend(this.dice.percent(25).then(|| this.clauses(&this.key_type(state), 0)));

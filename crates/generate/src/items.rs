@@ -216,7 +216,7 @@ impl Generator {
         let written: Vec<_> = params.iter().map(|(name, ty)| format!("{name}: {}", self.spell(ty))).collect();
         let head = format!("request {name}({}) = {method} \"{route}\"{}", written.join(", "), self.bearer(15));
 
-        self.has_once = false;
+        self.has_effect = false;
         let steps = self.flow(Path::new(params, uses_settings), purpose);
         // Some pipelines are written in two parts.
         let cut = self.dice.below(steps.len() * 4);

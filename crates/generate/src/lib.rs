@@ -50,8 +50,8 @@ struct Generator {
     growing: Vec<(String, Lattice)>,
     /// Inside a recursive rule, which comes to rest only if it computes no new values.
     recursive: bool,
-    /// Whether the request that is being written has a `once` on some path.
-    has_once: bool,
+    /// Whether the request that is being written has a `once` on some path, or counts something after a race.
+    has_effect: bool,
 }
 
 #[derive(Clone)]

@@ -11,7 +11,7 @@ const GLOBAL: &str = "global \"one queue will do\"";
 
 impl Generator {
     pub(crate) fn once(&mut self, path: &mut Path, decider: Decider) -> String {
-        (path.once, self.has_once, self.hidden) = (Some(decider), true, 0);
+        (path.once, self.has_effect, self.hidden) = (Some(decider), true, 0);
         // Mostly every parameter but the keys, so that many events are new and yet some bodies differ.
         let mut identity: Vec<_> = path.params[self.roles.len()..].iter().map(|(name, _)| name.clone()).collect();
         identity.extend(self.dice.percent(50).then(|| self.dice.pick(&path.params).0));

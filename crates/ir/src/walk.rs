@@ -60,14 +60,11 @@ impl Op {
         in_loops.flat_map(Clause::bound).any(|bound| key.value.variables().any(|used| used == bound))
     }
 
-    fn expressions(&self) -> Vec<&Expr> {
+    /// Its outermost expressions.
+    pub fn expressions(&self) -> Vec<&Expr> {
         match self {
             Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => vec![value],
-            Op::Merge(it) => (it.clauses.iter().map(Clause::input))
-                .chain(entry_keys(&it.path))
-                .chain(&it.identity)
-                .chain([&it.value, &it.key.value])
-                .collect(),
+            Op::Merge(merge) => merge.expressions(),
             Op::Read { key, clauses, until, .. } => {
                 clauses.iter().map(Clause::input).chain(until).chain([&key.value]).collect()
             }
@@ -84,6 +81,14 @@ impl Op {
             Op::Commit { holds } => holds.iter().filter_map(|(_, note)| note.as_ref()).collect(),
             Op::Release { .. } => vec![],
         }
+    }
+}
+
+impl Merge {
+    /// Its outermost expressions.
+    pub fn expressions(&self) -> Vec<&Expr> {
+        let inputs = self.clauses.iter().map(Clause::input);
+        inputs.chain(entry_keys(&self.path)).chain(&self.identity).chain([&self.value, &self.key.value]).collect()
     }
 }
 

@@ -9,7 +9,7 @@ mod trend;
 
 use std::collections::HashMap;
 
-use becalm_ir::{BinaryOp, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
+use becalm_ir::{BinaryOp, Builtin, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
 
 pub use shape::Shape;
 pub use trend::{Loss, Trend};
@@ -37,7 +37,7 @@ impl<'a> Growth<'a> {
         }
     }
 
-    /// An analysis in which `if` and `match` count as fixed choices, so that a value moves only if its data does.
+    /// An analysis in which tests, matches and lookups are fixed choices, so that a value moves only if its data does.
     pub fn ignoring_choices(program: &'a Program) -> Self {
         Growth { ignores_choices: true, ..Growth::new(program) }
     }
@@ -71,7 +71,10 @@ impl<'a> Growth<'a> {
             ExprKind::Bool(false) | ExprKind::Int(0) => Shape::Least,
             ExprKind::Int(value) => Shape::Whole { trend: Trend::Fixed, non_negative: *value > 0 },
             ExprKind::Bool(true) | ExprKind::Text(_) | ExprKind::Setting(_) => Shape::FIXED,
-            ExprKind::Format(parts) => Shape::opaque(&self.each(parts), at, "a text is replaced when its parts change"),
+            ExprKind::Format(parts) => {
+                let parts: Vec<_> = parts.iter().map(|part| self.operand(part, part.ty == Type::Bool)).collect();
+                Shape::opaque(&parts, at, "a text is replaced when its parts change")
+            }
             ExprKind::Var(variable) => self.shapes[*variable].clone(),
             ExprKind::Field(record, index) => self.shape(record).field(*index, at),
             ExprKind::Record(fields) => Shape::Parts(self.each(fields)),
@@ -83,6 +86,7 @@ impl<'a> Growth<'a> {
             ExprKind::Variant(index, payload) => self.variant(*index, payload.as_deref(), &expr.ty),
             ExprKind::Not(inner) => self.flipped(inner, at, "this can turn false as more arrives"),
             ExprKind::Negate(inner) => self.flipped(inner, at, "this falls as more arrives"),
+            ExprKind::Binary(..) if self.ignores_choices && expr.ty == Type::Bool => Shape::FIXED,
             ExprKind::Binary(op, left, right) => {
                 let (left, right) = ((self.shape(left), &left.ty), (self.shape(right), &right.ty));
                 operators::binary(*op, &left, &right, expr)
@@ -99,7 +103,9 @@ impl<'a> Growth<'a> {
             }
             ExprKind::Call(function, args) => self.call(*function, args),
             ExprKind::Builtin(builtin, args) => {
-                let args: Vec<_> = args.iter().map(|arg| (self.shape(arg), &arg.ty)).collect();
+                let selects = |index| index == 1 && matches!(builtin, Builtin::Get | Builtin::Tail);
+                let args = args.iter().enumerate().map(|(index, arg)| (self.operand(arg, selects(index)), &arg.ty));
+                let args: Vec<_> = args.collect();
                 operators::builtin(*builtin, &args, at)
             }
             ExprKind::ListOf(item, clauses) => {
@@ -109,6 +115,10 @@ impl<'a> Growth<'a> {
             ExprKind::MapOf(key, value, clauses) => self.grouped(key, value, clauses, operators::extreme, at),
             ExprKind::TallyOf(key, value, clauses) => self.grouped(key, value, clauses, operators::sum, at),
         }
+    }
+
+    fn operand(&mut self, expr: &Expr, only_chooses: bool) -> Shape {
+        if only_chooses && self.ignores_choices { Shape::FIXED } else { self.shape(expr) }
     }
 
     fn each(&mut self, exprs: &[Expr]) -> Vec<Shape> {

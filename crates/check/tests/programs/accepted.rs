@@ -169,6 +169,15 @@ programs! { accept;
           |> if fee == 0 => merge 1 into total[key] by id |> reply 0
           |> merge price into spent[key] by id
           |> reply price"#
+    the_same_delivery_on_each_side_of_a_race: r#"
+        go |> read basket[key] as items else sealed => let same = n |> merge same into total[key] by id |> reply "late"
+           |> merge n into total[key] by id |> reply "early""#
+    deliveries_on_one_side_of_a_race_or_after_once: r#"
+        go |> merge id into basket[key] else sealed => error 409 "sealed" "Too late."
+           |> merge 1 into total[key] by id |> merge 2 into spent[key] by id
+           |> once id at Desk[get([key], n) ?? "main"] ordered "first"
+           |> read basket[key] as items else sealed => merge 1 into units[key] by id |> reply "late"
+           |> merge 2 into units[key] by id |> reply "early""#
     a_once_on_each_side_of_a_plain_test: r#"
         go |> if n > 0 => once id at Desk[key] ordered "first" |> reply 1
            |> once id at Other[key] ordered "first" |> reply 2"#

@@ -136,6 +136,19 @@ programs! { reject;
         setting double: Bool
         go |> if double => merge 2 into total[key] by id |> reply {}
            |> merge 1 into total[key] by id |> reply {}"#
+    race_that_chooses_an_amount: r#"
+        go |> read basket[key] as items else sealed => merge 1 into units[key] by id |> reply "late"
+           |> merge 2 into units[key] by id |> reply "early""#
+    race_that_chooses_an_identity: r#"
+        go |> merge id into basket[key] else sealed => merge 1 into total[key] by { late: id } |> reply "late"
+           |> merge 1 into total[key] by { early: id } |> reply "early""#
+    race_that_chooses_a_counter: r#"
+        go |> close numbers[key] by it => it expecting ids as all ordered "a conflict is counted"
+                else conflict => merge 1 into total[key] by id |> merge 1 into spent[key] by id |> reply 0
+           |> merge 1 into total[key] by id |> merge 1 into scores[key][id] by id |> reply 1"#
+    race_that_chooses_between_a_delivery_and_a_once: r#"
+        go |> read basket[key] as items else sealed => merge 1 into total[key] by id |> reply "late"
+           |> once id at Desk[key] ordered "first" |> merge 2 into total[key] by id |> reply "early""#
     setting_that_chooses_between_a_delivery_and_a_once: r#"
         setting careful: Bool
         go |> if not careful => merge n into total[key] by id |> reply {}
@@ -238,6 +251,13 @@ programs! { reject;
           |> once id at Desk[desk(key)] ordered "the first body counts"
           |> last id into winner[match max(ids) { some(it) => "some", none => "none" }] as latest ordered "any order"
           |> reply latest"#
+    constant_key_behind_a_lookup_or_a_test: r#"
+        go
+          |> once id at Desk[get(["a", "b"], n) ?? "c"] ordered "the first body counts"
+          |> last id into winner[get(["a" => "b"], key) ?? "b"] as one ordered "any order"
+          |> last id into winner["{n > 0}"] as two ordered "any order"
+          |> last id into winner[max(tail(["a", "b"], n)) ?? "c"] as three ordered "any order"
+          |> reply {}"#
     sealing_under_a_choice_of_global_keys: r#"
         go
           |> once id at Desk[if n > 0 then "a" else "b"] global "two queues will do" ordered "the first body counts"

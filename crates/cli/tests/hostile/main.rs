@@ -126,6 +126,31 @@ fn whatever_can_grow_has_a_limit() {
     }
 }
 
+#[test]
+fn what_one_turn_of_a_loop_or_one_call_can_do_has_a_limit() {
+    let sum = |doublings| (0..doublings).fold("x0".to_owned(), |sum, _| format!("({sum} + {sum})"));
+    let states = "role R by k: Int, replicas 3  state s at R: Set<Int>  state t at R: Set<Int>\n";
+    // At `@` each has 511 nodes or 1,023; and at `#` half as many, so that only both together are too many.
+    for (place, what) in [
+        (value("[1 for a in [1] if @ > 0]"), "step"),
+        (request("|> merge 1 into s[1] for a in [1] if # > 0 if # > 1"), "step"),
+        (request("|> if true => reply [@ for a in [1]]"), "answer"),
+        ("fn f(x0: Int) -> Int = @".into(), "function"),
+        ("watch s[k] as all |> each x0 in all |> filter # > 0 |> merge # into t[k]".into(), "rule"),
+        ("state o at R: Ordered<List<Int>> = [@ for x0 in [1]]".into(), "initial value"),
+        (
+            r#"service ask(x0: Int) = POST "http://a.test/" { json { a: @ } retry for 1 day answer 200 yes: {} }"#
+                .into(),
+            "service",
+        ),
+    ] {
+        let with =
+            |doublings| states.to_owned() + &place.replace('@', &sum(doublings)).replace('#', &sum(doublings - 1));
+        assert_eq!(compile(&with(8)), None, "{place}");
+        assert_eq!(compile(&with(9)), Some(format!("this {what} is too large")), "{place}");
+    }
+}
+
 /// `count` copies of `part`, numbered at `#`, with commas between them.
 fn several(part: &str, count: usize) -> String {
     chain(&format!("{part},"), count).replace('\n', "").trim_end_matches(',').to_owned()

@@ -1,0 +1,49 @@
+//! The limit on the size of one piece of code, which makes the budget a bound on time.
+//!
+//! The budget charges the same for each turn of a loop and each call of a function, whatever is in them. A loop lies
+//! within one step, answer, function, rule, service or initial value, so limiting those limits what one charge buys.
+
+use becalm_ir::{End, Expr, Flow, Span, StateKind};
+use becalm_syntax::Diagnostic;
+
+use crate::Checker;
+
+const MAX_NODES: usize = 1_000;
+
+impl Checker<'_> {
+    pub(crate) fn sizes(&mut self) {
+        let program = self.program;
+        program.functions.iter().for_each(|function| self.size("function", function.span, [&function.body]));
+        program.requests.iter().for_each(|request| self.sizes_in(&request.flow));
+        program.rules.iter().for_each(|rule| self.size("rule", rule.span, rule.merge.expressions()));
+        for service in &program.services {
+            let tests = service.answers.iter().filter_map(|answer| answer.condition.as_ref());
+            self.size("service", service.span, tests.chain([&service.url, &service.body]));
+        }
+        for state in &program.states {
+            if let StateKind::Ordered { initial, .. } = &state.kind {
+                self.size("initial value", initial.span, [initial]);
+            }
+        }
+    }
+
+    fn sizes_in(&mut self, flow: &Flow) {
+        for step in &flow.steps {
+            self.size("step", step.span, step.op.expressions());
+            step.arms.iter().for_each(|arm| self.sizes_in(&arm.flow));
+        }
+        let (End::Reply { body: answer, span, .. } | End::Error { detail: answer, span, .. }) = &flow.end;
+        self.size("answer", *span, [answer]);
+    }
+
+    fn size<'e>(&mut self, what: &str, span: Span, exprs: impl IntoIterator<Item = &'e Expr>) {
+        let nodes = exprs.into_iter().flat_map(Expr::subexpressions).count();
+        if nodes > MAX_NODES {
+            let label = format!("it has {nodes} names, literals and operations, and may have {MAX_NODES}");
+            let error = Diagnostic::new(format!("this {what} is too large"), span, label)
+                .explain("The budget counts turns of loops and calls of functions, so each of those must be short.")
+                .hint("move parts of it into functions");
+            self.errors.push(error);
+        }
+    }
+}
