@@ -1,6 +1,7 @@
 //! `becalm explain`: shows where a program runs, what crosses the network, and what is coordinated and why.
 
 use crate::load::load;
+use crate::terminal::printable;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 
@@ -31,7 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args { svg: true, .. } => becalm_plan::diagram(&plan),
         _ => plan.to_string(),
     };
-    match std::io::stdout().write_all(output.as_bytes()) {
+    match std::io::stdout().write_all(printable(&output).as_bytes()) {
         // A reader such as `head` has seen enough.
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         written => Ok(written?),

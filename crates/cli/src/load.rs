@@ -1,7 +1,7 @@
 //! From a path on the command line to a checked program.
 
 use anyhow::{Context, Result, anyhow, bail};
-use becalm_interpret::Scope;
+use becalm_interpret::{Fault, Scope};
 use becalm_ir::{Program, StateKind};
 use becalm_syntax::{Diagnostic, Style, render};
 use std::io::IsTerminal;
@@ -24,24 +24,24 @@ pub fn load(path: &Path) -> Result<Loaded> {
     let source = Source::read(path)?;
     let program = becalm_resolve::resolve(&source.text).map_err(|errors| source.reject(&errors))?;
     let checked = becalm_check::check(&program).map_err(|errors| source.reject(&errors))?;
-    match faulty_initial_values(&program) {
-        errors if errors.is_empty() => Ok(Loaded { source, program, checked }),
-        errors => Err(source.reject(&errors)),
-    }
+    initial_values(&program).map_err(|error| source.reject(&[*error]))?;
+    Ok(Loaded { source, program, checked })
 }
 
-/// Only running them can tell, so the checker does not. They use no variable and no setting.
-fn faulty_initial_values(program: &Program) -> Vec<Diagnostic> {
-    let context = becalm_interpret::Context { program, settings: &[] };
-    let faulty = program.states.iter().filter_map(|state| match &state.kind {
-        StateKind::Ordered { initial, .. } => Scope::new(context).eval(initial).is_err().then_some(initial.span),
-        _ => None,
-    });
-    faulty
-        .map(|span| {
-            Diagnostic::new("this initial value is a fault", span, "it overflows, divides by zero or is over budget")
-        })
-        .collect()
+/// Only running them can tell whether one is a fault, so the checker does not. They use no variable and no setting, and
+/// share one budget, so that having more states does not make this take longer.
+fn initial_values(program: &Program) -> Result<(), Box<Diagnostic>> {
+    let mut scope = Scope::strict(becalm_interpret::Context { program, settings: &[] });
+    for state in &program.states {
+        let StateKind::Ordered { initial, .. } = &state.kind else { continue };
+        let label = match scope.eval(initial) {
+            Ok(_) => continue,
+            Err(Fault::OverBudget) => "it goes over the budget, which all initial values share",
+            Err(_) => "it overflows or divides by zero",
+        };
+        return Err(Diagnostic::new("this initial value is a fault", initial.span, label).into());
+    }
+    Ok(())
 }
 
 impl Loaded {

@@ -19,6 +19,7 @@ mod sim;
 mod start;
 mod status;
 mod stop;
+mod terminal;
 mod up;
 mod versions;
 mod workflows;
@@ -98,7 +99,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", terminal::printable(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

@@ -1,6 +1,7 @@
 //! `becalm status`: asks every node how it is. It fails unless the cluster is healthy.
 
 use crate::cluster::Existing;
+use crate::terminal::printable;
 use anyhow::{Result, ensure};
 use becalm_operate::admin::Admin;
 use becalm_operate::status::{Baseline, Report};
@@ -51,7 +52,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let report = Report::new(&cluster, &answers, baseline.as_ref(), program.as_ref());
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
-    std::io::stdout().write_all(text.as_bytes())?;
+    std::io::stdout().write_all(printable(&text).as_bytes())?;
     ensure!(report.healthy, "the cluster is not healthy");
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! `becalm workflows`: lists the requests that are past their `once` and have no answer yet.
 
 use crate::cluster::Existing;
+use crate::terminal::printable;
 use anyhow::{Result, ensure};
 use becalm_operate::admin::{Admin, PATIENCE};
 use becalm_operate::key;
@@ -36,7 +37,7 @@ pub fn run(args: Args) -> Result<()> {
             let mut row = json!(summary);
             row["node"] = json!(leader.name);
             row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
-            writeln!(out, "{}", if args.json { row.to_string() } else { line(&row) })?;
+            writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
         }
     }
     let leaderless: Vec<_> = leaders.leaderless.iter().map(|node| node.name.as_str()).collect();
@@ -47,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
 fn line(row: &Value) -> String {
     let cell = |column| match (column, &row[column]) {
         ("stuck_call", call) => call["idempotency_key"].as_str().unwrap_or("-").to_owned(),
-        // A client chose the key, so it stays JSON, which has no line breaks and no escape codes for a terminal.
+        // A client chose the key, so it stays JSON, which has no tabs and no line breaks.
         (column, Value::String(text)) if column != "key" => text.clone(),
         (_, other) => other.to_string(),
     };

@@ -53,3 +53,60 @@ fn an_initial_value_must_not_be_a_fault() {
     fs::write(home.path().join("a.calm"), program).unwrap();
     assert!(becalm(home.path(), "check .").unwrap_err().contains("this initial value is a fault"));
 }
+
+#[test]
+fn all_initial_values_share_one_budget() {
+    let home = tempfile::tempdir().unwrap();
+    let ones = ["1"; 40].join(", ");
+    let mut program = format!(
+        "role R by k: Int, replicas 3
+        fn costly() -> Int = let ones = [{ones}]; count([1 for a in ones for b in ones for c in ones if false])\n"
+    );
+    for (name, fits) in [("first", true), ("second", false)] {
+        program += &format!("state {name} at R: Ordered<Int> = costly()\n");
+        fs::write(home.path().join("a.calm"), &program).unwrap();
+        assert_eq!(becalm(home.path(), "check .").is_ok(), fits, "{name}");
+    }
+}
+
+/// The interpreter copies a variable at each use, which an event is not charged for.
+#[test]
+fn an_initial_value_pays_for_every_value_on_the_way() {
+    let home = tempfile::tempdir().unwrap();
+    let program = format!(
+        "role R by k: Int, replicas 3
+        fn square(ones: List<Int>) -> List<Int> = [1 for a in ones for b in ones]
+        state s at R: Ordered<List<Int>> = let many = square([{}]); [count(many) for a in many]",
+        ["1"; 40].join(", ")
+    );
+    fs::write(home.path().join("a.calm"), program).unwrap();
+    assert!(becalm(home.path(), "check .").unwrap_err().contains("goes over the budget"));
+}
+
+#[test]
+fn explain_lets_no_control_character_through() {
+    let home = tempfile::tempdir().unwrap();
+    let program = "role R by k: Int, replicas 3
+        request go(k: Int) = POST \"/\"
+        go |> once k at R[k] ordered \"\u{1b}[2J \u{9b}2J \0 \u{7f} \\r \u{ffff}\" |> reply 1";
+    fs::write(home.path().join("a.calm"), program).unwrap();
+    for args in ["explain .", "explain . --json", "explain . --svg", "explain . --html"] {
+        let output = becalm(home.path(), args).unwrap();
+        assert!(output.contains(r"\u001b[2J \u009b2J"), "{args}");
+        assert_eq!(output.chars().find(|&it| it.is_control() && it != '\n' || it == '\u{ffff}'), None, "{args}");
+    }
+    let plan: serde_json::Value = serde_json::from_str(&becalm(home.path(), "explain . --json").unwrap()).unwrap();
+    assert!(plan["coordination"][0]["reason"].as_str().unwrap().starts_with("\u{1b}[2J \u{9b}2J"));
+}
+
+#[test]
+fn run_refuses_an_empty_secret() {
+    let home = tempfile::tempdir().unwrap();
+    fs::write(home.path().join("a.calm"), "setting token: Secret").unwrap();
+    fs::write(home.path().join("empty"), "\n").unwrap();
+    // The address is taken, so that it ends even if it accepts the secret.
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let args = format!("run . --set-file token=empty --listen {}", taken.local_addr().unwrap());
+    let refusal = becalm(home.path(), &args).unwrap_err();
+    assert!(refusal.contains("token"), "{refusal}");
+}

@@ -24,6 +24,8 @@ pub struct Scope<'p> {
     pub context: Context<'p>,
     /// What is left of it.
     pub budget: usize,
+    /// Whether every expression also costs the size of its value.
+    is_strict: bool,
     variables: BTreeMap<VarId, Value>,
 }
 
@@ -32,7 +34,12 @@ pub(crate) type Visitor<'v, 'p> = dyn FnMut(Result<&mut Scope<'p>, Fault>) -> Re
 
 impl<'p> Scope<'p> {
     pub fn new(context: Context<'p>) -> Scope<'p> {
-        Scope { context, budget: EVENT_BUDGET, variables: BTreeMap::new() }
+        Scope { context, budget: EVENT_BUDGET, is_strict: false, variables: BTreeMap::new() }
+    }
+
+    /// One in which nothing is free, so that the budget bounds the time that this interpreter takes, copies and all.
+    pub fn strict(context: Context<'p>) -> Scope<'p> {
+        Scope { is_strict: true, ..Scope::new(context) }
     }
 
     pub fn bind(&mut self, name: VarId, value: Value) {
@@ -44,6 +51,14 @@ impl<'p> Scope<'p> {
     }
 
     pub fn eval(&mut self, expr: &Expr) -> Result<Value, Fault> {
+        let value = self.value_of(expr)?;
+        if self.is_strict {
+            self.spend(value.size())?;
+        }
+        Ok(value)
+    }
+
+    fn value_of(&mut self, expr: &Expr) -> Result<Value, Fault> {
         Ok(match &expr.kind {
             ExprKind::Bool(bool) => Value::Bool(*bool),
             ExprKind::Int(int) => Value::Int(*int),

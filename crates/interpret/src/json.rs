@@ -82,7 +82,10 @@ impl Value {
             Type::Bool => Value::Bool(read(json).ok_or_else(|| Invalid::expected("true or false"))?),
             Type::Int(range) => int(read(json).and_then(whole), *range)?,
             Type::Text(rule) => text(read::<String>(json).as_deref(), rule.as_ref())?,
-            Type::Secret => text(read::<String>(json).as_deref(), None)?,
+            Type::Secret => match read::<String>(json).as_deref() {
+                Some("") => return Err(Invalid::expected("a secret that is not empty")),
+                secret => text(secret, None)?,
+            },
             Type::Option(_) if json.get() == "null" => Value::NONE,
             Type::Option(item) => Value::option(Some(parse(json, item)?)),
             Type::List(item) => Value::List(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),

@@ -91,6 +91,16 @@ fn without_tls_a_peer_still_needs_the_key_and_data_still_needs_its_seed() {
 }
 
 #[test]
+fn a_client_cannot_send_commands_to_an_operators_terminal() {
+    let fleet = Fleet::running();
+    fleet.client(1).assert_waits(r#"POST /desks/%1B%C2%9B%7F/queue {"id": 1}"#);
+    for command in ["workflows .", "workflows . --json"] {
+        let listed = wait_for(|| Some(fleet.ok(command)).filter(|listed| listed.contains("desk-")));
+        assert!(listed.contains(r#""\u001b\u009b\u007f""#), "{listed:?}");
+    }
+}
+
+#[test]
 fn up_keeps_its_secrets_from_other_users() {
     let folder = tempdir().unwrap();
     let dir = folder.path().join("cluster");
