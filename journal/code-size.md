@@ -14,7 +14,7 @@ The largest in the examples has 21 nodes, and the largest in 8,000 random progra
 
 **A wrong guess.** That limit, with one budget for all initial values, seemed to bound `check`. It did not, because the interpreter copies
 a variable at each use, and a use is free. A 3 KB program that counts a list of 27,000 numbers 256 times in each of 27,000 turns was within
-both. Sharing values would mend it, at about a hundred places in the interpreter and its users. Instead, in initial values alone, every
+both, and was killed after 40 s of CPU. Sharing values would mend it, at about a hundred places in the interpreter and its users. Instead, in initial values alone, every
 subexpression costs the size of its value. That is stricter than what a node charges, so a value that passes cannot fault there.
 
 **What is left.** `becalm run` still makes those copies for a request. A program of many steps, each near the limit, can still take `rustc` long.

@@ -1,5 +1,6 @@
 //! From a path on the command line to a checked program.
 
+use crate::terminal::printable;
 use anyhow::{Context, Result, anyhow, bail};
 use becalm_interpret::{Fault, Scope};
 use becalm_ir::{Program, StateKind};
@@ -69,7 +70,10 @@ impl Source {
     pub fn reject(&self, errors: &[Diagnostic]) -> anyhow::Error {
         let coloured = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
         let path = self.path.display().to_string();
-        eprintln!("{}", render(errors, &path, &self.text, if coloured { Style::Coloured } else { Style::Plain }));
+        let rendered = render(errors, &path, &self.text, if coloured { Style::Coloured } else { Style::Plain });
+        // The renderer replaces the source's own C0 characters, but not C1. The escapes that are left are its colours.
+        let between_colours = rendered.split(|character| coloured && character == '\u{1b}').map(printable);
+        eprintln!("{}", Vec::from_iter(between_colours).join("\u{1b}"));
         anyhow!("{path} has {} error{}", errors.len(), if errors.len() == 1 { "" } else { "s" })
     }
 }

@@ -100,6 +100,14 @@ fn explain_lets_no_control_character_through() {
 }
 
 #[test]
+fn an_error_quotes_no_control_character() {
+    let home = tempfile::tempdir().unwrap();
+    fs::write(home.path().join("a.calm"), "type A = B // \u{1b}[2J \u{9b}2J").unwrap();
+    let errors = becalm(home.path(), "explain .").unwrap_err();
+    assert!(errors.contains("2J") && !errors.contains(['\u{1b}', '\u{9b}']), "{errors:?}");
+}
+
+#[test]
 fn run_refuses_an_empty_secret() {
     let home = tempfile::tempdir().unwrap();
     fs::write(home.path().join("a.calm"), "setting token: Secret").unwrap();
