@@ -17,8 +17,7 @@ All are fixed. A seed repeats a run only at the commit where it was found, since
 | 1 in 3,000 | The same, **caused by that fix** together with relays, which landed beside it. | A repeated request made two relays of one merge. One said `full` while the other passed the limit. | Only the merge's owner decides, and not a leader that inherited it. (79783d0) |
 | 1 in 150,000 | A node voted with an old disk, and raft-rs panicked. | With no anchor to go by, a new life got a lower number than the last. A copy from the last life was then restored, and compared as later than the anchor. | An anchor vouches only for its own life. (94f7cba) |
 
-Still true, and by design: while `max_workflows` workflows wait at thresholds, their shard refuses new ones; and a new
-fact for a full key gets 504 while any one of its replicas is away.
+Still true, and by design: a new fact for a full key gets 504 while any one of its replicas is away.
 
 ## Found by the independent check
 It found no wrong answer. These broke the contract's time limits or its promise 6.
@@ -61,3 +60,50 @@ It found no wrong answer. These broke the contract's time limits or its promise 
 
 Six programs written to be awkward (values of no bytes, roles called `Std` and `Core`, a workflow of 240 steps, types 30
 deep, no roles, no requests) then passed 200 seeds each.
+
+## Found by a review of the first version
+It had passed 100,000 seeds and an audit of 104 million attempts. Nearly every one of these escaped for the same reason: the
+tests had many schedules of the faults that we had thought of, and none of the others.
+
+| What went wrong | Why it escaped | Now |
+| --- | --- | --- |
+| **A double charge** after a setting was changed by a rolling restart. A begun step was not in the journal, so a replay could go another way unnoticed. | No test changed a setting or the code while a workflow was under way. | [Journals](journals.md), [settings](settings.md) |
+| **Stale reads** from a rolled-back machine: replaying its log used up its probation. | Starting took no time in the simulator. | [Coming back](coming-back.md) |
+| **A double charge** by a leader whose clock had stood still, and **stranded payments** under one that had jumped. | Clocks only ever jumped ahead, the provider never forgot a key, and a call that was given up early was settled by hand and never judged. | [Clocks](clocks.md) |
+| One start without its volumes stopped a shard for good. | Only one disk of a shard ever failed, and none was ever put back. | [Coming back](coming-back.md) |
+| A full disk was taken for damage. | Tests injected errors by number, and the store's library drops the number. | [Disk trouble](disk-trouble.md) |
+| A replaced member never caught up if a snapshot outlasted the log. | Snapshots were short, and catching up was judged only after the load had ended. | [Coming back](coming-back.md) |
+| **Answers that the single program could not give,** from steps on several keys. | The oracle's rules had been written from the runtime, and the interpreter's own world was never compared with a cluster. | [Several keys](several-keys.md) |
+| Accepted rules that never came to rest. | The generator wrote only cycles that were safe. | [Coming to rest](coming-to-rest.md) |
+| Five accepted programs that broke a stated guarantee. | The checker's tests were written from its rules, and not from its guarantees. | [Unmarked](unmarked.md) |
+| A lower bound passed for a final answer. | It was allowed by design. | [`so far`](so-far.md) |
+| `run` and `up` differed on odd JSON; a checked program failed in rustc; `check` took 115 s; a role of two words could not be deployed. | Tests sent well-formed JSON, asked only whether a limit fires, and had small programs with one-word roles. | |
+| One request could exhaust each leader in turn, or store a large answer for ever. | Nothing looked at what a request costs. | [The budget](budget.md) |
+| Stuck or waiting workflows filled a shard. | No provider answered 200 without charging. And we knew of the limit, and had called it "by design". | [The shelf](shelf.md) |
+| A web page could settle a payment, and a local user could speak as a peer. | The only strangers in the tests were misconfigured nodes. | [Authentication](authentication.md) |
+| In a shortage of buffers the honest client was cut. | The test's honest request came in one packet, and needed no buffer. | [Hogs](hogs.md) |
+| Secrets in emitted files and command lines. | Only the nodes' own command lines were searched. | [Authentication](authentication.md) |
+| Seven of eight planted bugs passed the tests. | The tests on real processes never checkpointed, `kill -9` keeps the page cache, and three schedules were too rare. | [Crash tests](crash-tests.md), [sequels](sequels.md) |
+
+## Found while mending those
+| What went wrong | Found by | Why not before |
+| --- | --- | --- |
+| After a declined checkout had been answered, its units could still be counted as held. | The oracle, once it judged counts by the reference | It had allowed what the runtime did. |
+| `out_of_stock` could name items that were never short together. | Checking the contract against steps on several keys | `run` made the step atomic. |
+| With two volumes missing, lattices went on from the third replica, which could lack a write. | A scripted relative of the unmounted start | Only one disk ever failed. |
+| A workflow that had answered was replayed under edited code, and could ask for more. | The simulator's edits | There were none. |
+| A read error at start deleted the log's tail or erased the anchor. Bytes cached after a failed sync were believed. Folders left unsynced by a killed process stayed so. | The crash tests | No test failed a read or a sync, or followed a kill with a power cut. |
+| Emitted code skipped the later keys of a `close`'s path, and so missed a fault. | Comparing what the two forms spend | Answers alone rarely differed. |
+| A shelved workflow's call was never retried; late beats deposed a sound leader; a waking leader's call looked old. | The simulator | All three were in the new code. |
+| A malformed snapshot could panic a follower. | A test written for a surviving mutant | Damaged packets had never been snapshots. |
+
+## Found by an independent attack
+| What went wrong | Why it escaped | Now |
+| --- | --- | --- |
+| One request that read 6,000 keys deposed each leader in turn. | We had reasoned that what is read need not be paid for, thinking of one key. | [The budget](budget.md) |
+| Waits on a large key, and bodies that decode to much, took five times a node's memory. | Limits counted events, and every test's events were small. | [Weights](weights.md) |
+| One merge put 8,000 facts under a limit of 4. | The reference and the oracle had the same rule. | Its own facts count. |
+| A call's address could be too long to send, or have `..` for a segment. | The test asked only that the dots be escaped. | It is a fault. |
+| A retry could count twice through a `sealed` arm; three more constant keys passed. | Tests forked deliveries only on settings, and chose constants only by `if` and `match`. | They are rejected. |
+| A large loop body kept `check` busy for minutes. | No test had both many turns and a large body. | [Code size](code-size.md) |
+| `up` used a folder that another user had made; control characters reached the terminal; silent connections hid an admin port. | Tests used their own folders, printable texts, and floods only at the gateway. | Mended. |

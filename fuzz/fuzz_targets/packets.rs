@@ -9,6 +9,7 @@
 #[path = "../../crates/node/tests/protocols/cluster.rs"]
 mod cluster;
 #[path = "../../crates/node/tests/protocols/program.rs"]
+#[allow(dead_code)]
 mod program;
 
 use std::alloc::{GlobalAlloc, Layout, System};
