@@ -76,6 +76,8 @@ pub struct Cluster {
     /// How long each request is said to have waited at the gateway's door.
     pub queueing: Time,
     pub stuck: Option<&'static str>,
+    /// Stuck calls stay in flight for good, where otherwise they fail at once.
+    pub hangs: bool,
     /// May change each packet on its way.
     pub tamper: Option<Tamper>,
 }
@@ -279,7 +281,9 @@ impl Cluster {
                     self.calls.push(idempotency_key);
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
-                    self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
+                    if answered || !self.hangs {
+                        self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
+                    }
                 }
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(_) | Effect::Trace(_) => {}

@@ -117,6 +117,28 @@ fn stuck_calls_keep_their_holds_through_restarts_and_each_takes_effect_once() {
 }
 
 #[test]
+fn retries_that_no_client_asked_for_share_a_window() {
+    let mut cluster = stocked(50);
+    cluster.tune = Some(|tuning| (tuning.max_workflows, tuning.max_requests) = (1024, 1000));
+    cluster.start(GATE);
+    run(&mut cluster, None);
+    cluster.stuck = Some("stuck");
+    (0..40).for_each(|n| _ = cluster.send(&format!("buy stuck{n} 1")));
+    cluster.wait(15 * SECOND);
+
+    cluster.hangs = true;
+    cluster.calls.clear();
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.calls.len(), 16);
+    assert_eq!(cluster.ask("buy k 1"), "sealed ", "a first attempt needs no place");
+
+    cluster.stuck = None;
+    let asked: Vec<_> = (0..40).map(|n| cluster.send(&format!("buy stuck{n} 1"))).collect();
+    let answered = asked.into_iter().filter(|&request| cluster.answer(request) == "sealed ").count();
+    assert_eq!(answered, 40 - 16, "nor does the retry that a client asks for");
+}
+
+#[test]
 fn an_operator_lists_them_and_cancels_those_that_have_not_called() {
     let mut cluster = cramped(1);
     cluster.stuck = Some("stuck");

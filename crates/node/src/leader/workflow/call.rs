@@ -2,6 +2,9 @@
 //!
 //! Once the service may have forgotten the key, another attempt could take effect a second time. So each attempt but the
 //! very first waits for a round of the shard's clocks, two of which must say that the call is still young.
+//!
+//! Retries have a budget, or the calls that a service keeps failing would crowd out those that it would answer. Each
+//! request of a client earns one retry. The others share a window, and one that finds it full backs off again.
 
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,6 +23,16 @@ const FIRST_BACKOFF: Time = 50 * MILLISECOND;
 /// After this long, what the clocks said in a round is out of date.
 const ROUND_LIMIT: Time = SECOND;
 const STUCK_AFTER: Time = 60 * SECOND;
+/// A call in flight takes far more memory than a workflow, so the window has one place for this many of those.
+const WORKFLOWS_PER_RETRY: usize = 64;
+const LEAST_RETRY_WINDOW: usize = 16;
+
+/// An attempt that has been sent.
+pub struct InFlight {
+    workflow: WorkflowId,
+    step: StepId,
+    in_window: bool,
+}
 
 pub struct Calling {
     pub call: Call,
@@ -63,7 +76,7 @@ impl Workflow {
         } else if (matches!(calling.attempt, Attempt::First { .. }) || planted(Bug::RetryByOwnClock))
             && env.clocks.own_age(env.now, &calling.since) < calling.retry_for
         {
-            calling.send(env, shared, self.id, step.id);
+            calling.send(env, shared, InFlight { workflow: self.id, step: step.id, in_window: false });
         } else if env.clocks.age_at_least(env.now, &calling.since) >= calling.retry_for {
             mark("call expired");
             self.back_off(env);
@@ -79,12 +92,19 @@ impl Workflow {
         let Attempt::Timing(round) = calling.attempt else { return false };
         let age = cx.env.clocks.age_at_most(cx.env.now, cx.rounds.readings_since(round), &calling.since);
         let young = cx.env.now < self.wake_at && age < calling.retry_for;
-        if young {
+        if !young {
+            return true;
+        }
+        let in_window = !std::mem::take(&mut self.wait.has_earned_retry);
+        let window = (cx.env.config.tuning.max_workflows / WORKFLOWS_PER_RETRY).max(LEAST_RETRY_WINDOW);
+        if in_window && shared.retries_in_window >= window {
+            self.back_off(cx.env);
+        } else {
             mark("call retried");
             self.wake_at = Time::MAX;
-            calling.send(cx.env, shared, self.id, step.id);
+            calling.send(cx.env, shared, InFlight { workflow: self.id, step: step.id, in_window });
         }
-        !young
+        false
     }
 
     pub fn called(&mut self, cx: &mut Context, shared: &mut Shared, step: StepId, response: Option<(u16, Vec<u8>)>) {
@@ -117,11 +137,12 @@ impl Calling {
         self.attempt == Attempt::First { retimed: false } && env.clocks.greatest_age(env.now, &self.since) > SECOND
     }
 
-    fn send(&mut self, env: &mut Env, shared: &mut Shared, workflow: WorkflowId, step: StepId) {
-        let id = shared.call_id(workflow, step);
+    fn send(&mut self, env: &mut Env, shared: &mut Shared, attempt: InFlight) {
+        let id = shared.call_id(attempt.workflow, attempt.step);
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         self.attempt = Attempt::Sent;
-        shared.calls.insert(id, (workflow, step));
+        shared.retries_in_window += usize::from(attempt.in_window);
+        shared.calls.insert(id, attempt);
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
@@ -137,6 +158,13 @@ impl Calling {
 }
 
 impl Shared {
+    /// Whose attempt has ended, unless an earlier leader made it.
+    pub fn end_attempt(&mut self, call: CallId) -> Option<(WorkflowId, StepId)> {
+        let InFlight { workflow, step, in_window } = self.calls.remove(&call)?;
+        self.retries_in_window -= usize::from(in_window);
+        Some((workflow, step))
+    }
+
     /// A step has one attempt in flight at a time. An attempt from an earlier term may be too, so the id differs by term.
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
         xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term)

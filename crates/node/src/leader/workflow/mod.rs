@@ -10,8 +10,8 @@ mod script;
 mod steps;
 mod waiting;
 
-use call::Calling;
 pub use call::hex;
+use call::{Calling, InFlight};
 use ledger::{Debt, Ledger, Locks};
 pub use script::Script;
 use smallvec::SmallVec;
@@ -27,7 +27,7 @@ use crate::group::journal::{Note, Step};
 use crate::group::{Answer, Change};
 use crate::probe::{Bug, planted};
 use crate::wire::Tag;
-use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, StepId, TableId, Time, Version, WorkflowId};
+use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, TableId, Time, Version, WorkflowId};
 
 /// The earliest are forgotten; they ask again.
 const MAX_CALLERS: usize = 64;
@@ -42,7 +42,9 @@ pub struct Shared {
     locks: Locks,
     pub shelf: Shelf,
     /// The attempts that are in flight.
-    pub calls: HashMap<CallId, (WorkflowId, StepId)>,
+    calls: HashMap<CallId, InFlight>,
+    /// How many of those are retries that no client asked for.
+    retries_in_window: usize,
     /// The workflows whose calls are waiting to hear the clocks.
     pub timing: Vec<WorkflowId>,
 }
@@ -114,7 +116,7 @@ enum Plan {
 impl Shared {
     pub fn new(env: &Env, shard: Shard, term: u64, shelf: Shelf) -> Shared {
         let (locks, calls) = (env.new_map(), env.new_map());
-        Shared { shard, term, last_number: term << 36, locks, shelf, calls, timing: Vec::new() }
+        Shared { shard, term, last_number: term << 36, locks, shelf, calls, retries_in_window: 0, timing: Vec::new() }
     }
 
     pub fn next_number(&mut self) -> u64 {
@@ -180,6 +182,7 @@ impl Workflow {
                 self.callers.remove(0);
             }
             self.callers.push((node, tag));
+            self.wait.has_earned_retry = true;
         }
     }
 

@@ -18,6 +18,8 @@ pub struct Wait {
     failures: u32,
     /// What the last of them cost the shard.
     pub least_pause: Time,
+    /// The next retry of a call needs no place in the shard's window of retries.
+    pub(super) has_earned_retry: bool,
 }
 
 /// Enough to take any backoff to its limit.
@@ -27,7 +29,8 @@ const TIME_TO_READ: Time = 3 * SECOND;
 
 impl Wait {
     pub(super) fn new(now: Time, is_long: bool) -> Wait {
-        Wait { since: now, failures: if is_long { MANY_FAILURES } else { 0 }, least_pause: 0 }
+        let failures = if is_long { MANY_FAILURES } else { 0 };
+        Wait { since: now, failures, least_pause: 0, has_earned_retry: !is_long }
     }
 
     /// Exponential backoff.

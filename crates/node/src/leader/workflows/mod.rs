@@ -159,7 +159,7 @@ impl Workflows {
     }
 
     pub fn called(&mut self, cx: &mut Context, call: CallId, response: Option<(u16, Vec<u8>)>) {
-        let Some((id, step)) = self.shared.calls.remove(&call) else { return };
+        let Some((id, step)) = self.shared.end_attempt(call) else { return };
         self.with_any(cx, id, |workflow, cx, shared| workflow.called(cx, shared, step, response));
     }
 
