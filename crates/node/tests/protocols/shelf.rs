@@ -81,6 +81,20 @@ fn workflows_that_weigh_much_leave_memory_at_once() {
 }
 
 #[test]
+fn the_wait_is_counted_from_the_last_step() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("stuck");
+    cluster.cut_off.extend(UNITS);
+    cluster.send("buy stuck 1");
+    cluster.wait(200 * MILLISECOND);
+    cluster.cut_off.clear();
+    cluster.wait(29 * SECOND);
+    assert_eq!(shelved(&cluster), 0);
+    cluster.wait(6 * SECOND);
+    assert_eq!(shelved(&cluster), 1);
+}
+
+#[test]
 fn a_client_that_asks_again_brings_its_workflow_back() {
     let mut cluster = cramped(0);
     begin(&mut cluster, ["ship k".to_owned()].into_iter());

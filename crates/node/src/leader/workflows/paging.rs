@@ -14,6 +14,8 @@ use crate::{MILLISECOND, SECOND, Time, WorkflowId};
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
 /// With memory this many percent full, workflows go to the shelf as soon as they wait.
 const PRESSED: usize = 75;
+/// Otherwise each is looked at this many times in the time that it may wait, so it stays only a little longer than that.
+const LOOKS: Time = 8;
 /// The sweep visits this many slots, or this much of journals, and then pauses. That is a few percent of a core.
 const SWEEP_SLOTS: usize = 16;
 const SWEEP_BYTES: usize = 128 << 10;
@@ -89,8 +91,8 @@ impl Workflows {
                 continue;
             };
             let pressed = self.is_full(cx.env, PRESSED);
-            if now < seen_at + if pressed { patience.min(SWEEP_PAUSE * 10) } else { patience } || cx.proposer.is_full()
-            {
+            let pause = if pressed { patience.min(SWEEP_PAUSE * 10) } else { patience / LOOKS };
+            if now < seen_at + pause || cx.proposer.is_full() {
                 return;
             }
             self.paging.queue.pop_front();
