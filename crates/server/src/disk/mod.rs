@@ -17,6 +17,7 @@
 
 pub(crate) mod anchor;
 mod blocks;
+mod contents;
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod crashes;
 mod errors;

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::blocks::BLOCK;
 use super::errors::{is_damage, of_reading};
-use super::{News, Shared};
+use super::{News, Shared, contents};
 use crate::os;
 
 const STEP_BYTES: usize = 256 << 10;
@@ -66,7 +66,10 @@ impl Shared {
     }
 }
 
-fn check_blocks(table: &Table) -> lsm_tree::Result<()> {
+pub(super) fn check_blocks(table: &Table) -> lsm_tree::Result<()> {
+    if contents::claims_too_much(&table.path)? {
+        return Err(lsm_tree::Error::Unrecoverable);
+    }
     // Opening it again reads its index and its filter.
     let again =
         Table::recover(table.path.to_path_buf(), table.checksum(), 0, 0, table.cache.clone(), None, true, true)?;

@@ -21,7 +21,7 @@ use super::fetch::Slowness;
 use super::files::{create_folder, sync};
 use super::reaper::Reaper;
 use super::throttle::Throttle;
-use super::{long_keys, manifest};
+use super::{contents, long_keys, manifest};
 
 /// As large as those of a checkpoint, so that the second level has room for the whole of the first.
 const TABLE_BYTES: u64 = 64 << 20;
@@ -58,6 +58,7 @@ impl Tree {
         create_folder(path)?;
         sync(path)?;
         manifest::check(path)?;
+        contents::hide_unreadable(path)?;
         let compaction_rate = Arc::<AtomicU64>::default();
         // Filters and indexes stay in memory: about 4 bytes a key. For the rest there is the system's page cache.
         let config = Config::new(path, Default::default(), Default::default())

@@ -239,12 +239,17 @@ fn a_damaged_store_fails_rather_than_lies() {
     let tree = Tree::open(folder.path(), 1 << 24).unwrap();
     (1..=2).for_each(|position| put(&tree, &mut model, position, 20));
     drop(tree);
+    let (mut opened, proven) = (0, std::cell::Cell::new(0));
     with_each_fault(folder.path(), |victim, offset| {
-        let is_proven = |error: io::Error| is_damage(&error);
+        let is_proven = |error: io::Error| {
+            proven.set(proven.get() + 1);
+            is_damage(&error)
+        };
         let tree = match Tree::open(folder.path(), 1 << 24) {
             Ok(tree) => tree,
             Err(error) => return assert!(is_damage(&error), "{victim:?} at {offset}: {error}"),
         };
+        opened += 1;
         assert_eq!(tree.position(), 2, "{victim:?} at {offset}");
         for (key, value) in &model {
             assert!(
@@ -255,6 +260,46 @@ fn a_damaged_store_fails_rather_than_lies() {
         let all = model.clone().into_iter().collect::<Vec<_>>();
         assert!(scan(&tree, &[], &[255; 9]).map_or_else(is_proven, |found| found == all), "{victim:?} at {offset}");
     });
+    // A table's data is not read at the start, and there are hundreds of bytes of it.
+    assert!(opened > 500 && proven.get() > 500, "{opened} stores opened, and {} reads failed", proven.get());
+}
+
+/// Runs the calling test again in a process with 4 GiB of address space. Whether this is that process.
+#[cfg(target_os = "linux")]
+fn has_little_memory() -> bool {
+    if std::env::var_os("LITTLE_MEMORY").is_some() {
+        return true;
+    }
+    let mut again = std::process::Command::new("sh");
+    again.args(["-c", r#"ulimit -v 4194304 && exec "$@""#, "sh"]).env("LITTLE_MEMORY", "1");
+    again.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
+    let output = again.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+    false
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_table_that_claims_billions_of_sections_is_damage_unless_it_is_unfinished() {
+    if !has_little_memory() {
+        return;
+    }
+    let (folder, mut model) = (scratch(), Model::new());
+    let open = || Tree::open(folder.path(), 1 << 24);
+    put(&open().unwrap(), &mut model, 1, 20);
+    let (path, mut bytes) = snapshot(&folder.path().join("tables")).pop_first().unwrap();
+    let list = bytes.windows(4).rposition(|it| it == b"TOC!").unwrap();
+    bytes[list + 7] ^= 0x80;
+
+    fs::write(path.with_file_name("99"), &bytes).unwrap();
+    let tree = open().unwrap();
+    assert_eq!(scan(&tree, &[], &[255; 9]).unwrap().len(), model.len());
+
+    fs::write(&path, &bytes).unwrap();
+    let scrubbed = scrub::check_blocks(&tree.table(tree.table_ids()[0]).unwrap());
+    assert!(is_damage(&errors::of_reading(scrubbed.unwrap_err())));
+    drop(tree);
+    assert!(is_damage(&open().err().unwrap()));
 }
 
 #[test]
