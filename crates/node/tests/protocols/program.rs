@@ -29,7 +29,8 @@ thread_local! {
 }
 
 pub static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route }, earlier: &[] };
-pub static ROLES: [Program; 3] = [role(0, &[]), role(1, &[(0, buy::<1>), (10, ship), (20, pay)]), role(2, &[])];
+pub static ROLES: [Program; 3] =
+    [role(0, &[]), role(1, &[(0, buy::<1>), (10, ship), (20, pay), (30, order)]), role(2, &[])];
 
 /// An edit that takes two units and not one; by itself, and with the usual program kept beside it.
 pub static GREEDY: Program =
@@ -54,7 +55,8 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         "count" => Op::Peek { table: UNITS, keys: vec![key], may_give_up: false },
         _ => Op::Once { role: 1, key: key.clone(), identity: word.into(), event: key },
     };
-    let step = [("ship", 10), ("pay", 20)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
+    let step =
+        [("ship", 10), ("pay", 20), ("order", 30)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
     let durable = matches!(op, Op::Once { .. });
     Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
 }
@@ -97,6 +99,17 @@ fn ship(cx: Cx, event: &[u8]) -> Flow {
                 outcome => return show(outcome),
             };
         }
+    })
+}
+
+/// Calls out, and then waits until the set has something.
+fn order(cx: Cx, event: &[u8]) -> Flow {
+    let call =
+        Box::new(Call { method: "POST", url: String::new(), bearer: None, content_type: "", body: event.into() });
+    let shipped = ship(cx.clone(), event);
+    Box::pin(async move {
+        cx.perform(31, Op::Call { call, retry_seconds: 100, settles: |status, _| status == 200 }).await;
+        shipped.await
     })
 }
 

@@ -4,6 +4,7 @@ use becalm_node::{Input, MILLISECOND, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::edits::run;
+use crate::program::HASTY;
 use crate::stocked;
 
 /// With room for eight workflows in memory.
@@ -171,6 +172,35 @@ fn an_operator_lists_them_and_cancels_those_that_have_not_called() {
     let [left] = &cluster.workflows(leader)[..] else { panic!("one is left") };
     cluster.settle_by_hand(leader, left.workflow);
     assert_eq!(cluster.ask("buy stuck 1"), "sealed ");
+}
+
+/// A call that is pending keeps its workflow from being cancelled as any effect does. This one is over.
+#[test]
+fn a_workflow_that_has_called_is_not_cancelled_wherever_it_waits_afterwards() {
+    let situations: [fn(&mut Cluster); 5] = [
+        |_| {},
+        |cluster| cluster.cut_off.extend(SETS),
+        |cluster| cluster.wait(50 * SECOND),
+        |cluster| run(cluster, None),
+        |cluster| run(cluster, Some(&HASTY)),
+    ];
+    for situation in situations {
+        let mut cluster = cramped(0);
+        cluster.send("order k");
+        cluster.wait(SECOND);
+        situation(&mut cluster);
+        cluster.wait(SECOND);
+        let leader = cluster.leader(FLOWS);
+        let waiting = cluster.workflows(leader).remove(0);
+        assert!(cluster.calls.len() == 1 && waiting.waits_for != WaitsFor::Call);
+        cluster.input(leader, Input::Cancel { workflow: waiting.workflow });
+        cluster.wait(SECOND);
+
+        cluster.cut_off.clear();
+        run(&mut cluster, None);
+        assert_eq!([cluster.ask("pay k"), cluster.ask("order k")], ["Done", "open paid"]);
+        assert!(!waiting.may_be_cancelled);
+    }
 }
 
 #[test]

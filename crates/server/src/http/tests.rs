@@ -306,6 +306,23 @@ fn a_response_that_can_never_fit_costs_nobody_else_a_connection() {
     assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
 }
 
+/// The node goes on with a request whose connection has been closed, and by its end another client may have the slot.
+#[test]
+fn a_response_reaches_only_the_client_that_asked() {
+    const LATER: &str = "GET /later HTTP/1.1\r\n\r\n";
+    let mut rig = Rig::new(8, 1000);
+    let cut = rig.client(&LATER.repeat(100));
+    assert_eq!(rig.read(&cut, CLOSED), "", "its pipeline is over the limit");
+    let next = rig.client(LATER);
+    rig.run_until(|rig| rig.later.len() == 2);
+    assert_eq!(rig.later[0] as u32, rig.later[1] as u32, "the two have had the same slot");
+
+    rig.server.respond(0, rig.later[0], &Response::json(200, &b"[1]"[..]));
+    rig.server.respond(0, rig.later[1], &Response::json(200, &b"[2]"[..]));
+    let received = rig.read(&next, "]");
+    assert!(received.ends_with("[2]") && !received.contains("[1]"), "{received}");
+}
+
 /// The honest clients are the oldest, so age alone would choose them.
 #[test]
 fn a_flood_of_connections_displaces_only_its_own_kind() {
