@@ -63,4 +63,11 @@ mod tests {
         assert!(!admits(&Key("other".into()), signed()));
         assert_eq!([admits(&key, signed()), admits(&key, signed())], [true, false]);
     }
+
+    /// Whoever listens at a node's address while it is down could otherwise have a command signed for its next start.
+    #[test]
+    fn no_two_starts_begin_with_one_challenge() {
+        let [first, second] = [(); 2].map(|()| Guard::new(Key("key".into()), "a".into()));
+        assert_ne!(first.challenge(), second.challenge());
+    }
 }
