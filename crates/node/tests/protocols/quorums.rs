@@ -3,7 +3,8 @@
 
 use becalm_node::{MILLISECOND, NodeId};
 
-use crate::cluster::{Cluster, Data, GATE, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
+use crate::stocked;
 
 const ROTATIONS: [[NodeId; 3]; 3] = [SETS, [SETS[1], SETS[2], SETS[0]], [SETS[2], SETS[0], SETS[1]]];
 
@@ -89,5 +90,24 @@ fn a_late_acknowledgement_from_a_disk_that_has_been_lost_does_not_count() {
         assert_eq!(cluster.figure(second, "merges"), merges + 1, "one live replica has acknowledged it");
         cluster.deliver_again(late);
         assert_eq!(cluster.answer(add), "504");
+    }
+}
+
+/// The simulator's schedules reach this in too few seeds to rely on.
+#[test]
+fn a_replica_that_is_fenced_while_it_catches_up_still_gets_back_what_it_had_acknowledged() {
+    for [loser, holder, absent] in ROTATIONS {
+        let mut cluster = stocked(1);
+        separate_the_replicas(&mut cluster);
+        add_without(&mut cluster, absent, "add k a");
+        cluster.anchors.remove(&loser);
+        cluster.restart_with(loser, Data::default());
+        cluster.cut_links.extend(FLOWS.map(|flow| (flow, holder)));
+        let buy = cluster.send("buy k 1");
+        cluster.wait(500 * MILLISECOND);
+        assert!(!cluster.status(loser).ready);
+
+        cluster.cut_links.retain(|&(from, to)| from != loser && to != loser);
+        assert_eq!(cluster.answer(buy), "sealed a");
     }
 }
