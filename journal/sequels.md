@@ -23,6 +23,8 @@ and leaves the timing, the victims and the requests to chance. They are in `crat
 - **No call is stranded:** none is shown as expired while it is young, or after ten fair seconds in which it could have
   succeeded. A shard without two sound clocks in reach may be early by as much as one of them has jumped.
 - **Replicas' consensus state is equal** whenever a shard is settled.
+- **A cancelled workflow stops where it was,** gives back what it held, and had neither called nor answered. That theme, in which
+  disks also run low, was added last, and takes a quarter of the seeds that had no sequel.
 - **A new member wastes at most two snapshots.** A deadline would not do, since a snapshot's length varies with the seed.
 
 A node cannot be copied, so a snapshot with its memory is made by giving a new node the same inputs.

@@ -26,6 +26,8 @@ fn quillmart() {
         "turned away by a floor",
         "call retried",
         "call retimed",
+        "cancelled after a seal or a take",
+        "disk nearly full",
         "request refused for its weight",
         "workflow picked up by a new leader",
         "snapshot came in several pieces",

@@ -198,6 +198,8 @@ pub enum Trace {
     Admitted { run: Run, step: StepId, key: Bytes, identity: Bytes, event: Bytes },
     /// The log says that this is the step's outcome, so nothing can undo it. This too comes from each replica.
     Logged { run: Run, step: StepId, outcome: Outcome },
+    /// The log says that an operator has ended the workflow. This too comes from each replica.
+    Cancelled { run: Run },
     /// The workflow has answered, and every counter has heard what became of its takes. A change of leader may undo
     /// this too, and then it is said again.
     Finished { run: Run },

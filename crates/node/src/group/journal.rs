@@ -92,7 +92,8 @@ pub fn trace_notes(env: &mut Env, entry: &[u8]) {
                     env.trace(|| Trace::Admitted { run, step, key, identity, event });
                 }
                 Note::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step: step.id, outcome }),
-                Note::Began(..) | Note::Cancelled | Note::Retimed(_) => {}
+                Note::Cancelled => env.trace(|| Trace::Cancelled { run }),
+                Note::Began(..) | Note::Retimed(_) => {}
             }
         }
     }

@@ -145,6 +145,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         }
         let answer = if faulted { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
         let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id as StepId);
+        let answer = if workflow.cancelled { Some(self.cancellation(workflow, answer)?) } else { answer };
         let stray = workflow.strays.iter().find(|it| Some(it.step) != waits_at);
         require!(stray.is_none(), "a workflow does only what its log accounts for", "some leader began {stray:?}");
         self.enter(run, &workflow.steps, false, if answer.is_some() { workflow.last_logged } else { NEVER });
@@ -154,6 +155,16 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             self.replayed.waiting.push((run, event));
         }
         Ok(answer)
+    }
+
+    /// It stops where it was, and its holds are judged as released there.
+    fn cancellation(&mut self, workflow: &Workflow, answer: Option<Answer>) -> Result<Answer, Violation> {
+        require!(answer.is_none(), "an answer is final", "it was cancelled after {answer:?}");
+        let call = workflow.steps.iter().find(|it| matches!(it.op, Op::Call { .. }));
+        require!(call.is_none(), "nothing is cancelled after a call", "it had done {call:?}");
+        let has_held = workflow.steps.iter().any(|it| matches!(it.op, Op::Seal { .. } | Op::Take { .. }));
+        self.counts.add(if has_held { "workflow: cancelled after a seal or a take" } else { "workflow: cancelled" }, 1);
+        Ok(Answer::problem(409, "cancelled", "An operator cancelled this request while it was waiting."))
     }
 
     fn enter(&mut self, run: Run, steps: &[Performed], refused: bool, answered: Moment) {

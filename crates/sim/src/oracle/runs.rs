@@ -43,6 +43,7 @@ pub struct Workflow<'h> {
     pub strays: Vec<Performed<'h>>,
     /// When a leader last said that it was over.
     pub finished: Moment,
+    pub cancelled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,6 +131,9 @@ impl<'h> Runs<'h> {
                 Entry::Traced(_, Trace::Finished { run }) => {
                     _ = runs.workflows.entry(*run).and_modify(|it| it.finished = moment)
                 }
+                Entry::Traced(_, Trace::Cancelled { run }) => {
+                    _ = runs.workflows.entry(*run).and_modify(|it| (it.cancelled, it.last_logged) = (true, moment))
+                }
                 Entry::Settled => runs.settled.push(moment),
                 Entry::Encore => runs.encore.start = moment,
                 Entry::Sequel => runs.encore.end = moment,
@@ -159,7 +163,7 @@ const ONE_LOG: &str = "replicas apply one log, of steps that were taken";
 impl<'h> Workflow<'h> {
     fn new(admission: Admission<'h>, admitted: Moment) -> Workflow<'h> {
         let (steps, reads, strays) = Default::default();
-        Workflow { admission, admitted, steps, last_logged: admitted, reads, strays, finished: NEVER }
+        Workflow { admission, admitted, steps, last_logged: admitted, reads, strays, finished: NEVER, cancelled: false }
     }
 
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had

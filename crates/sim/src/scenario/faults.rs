@@ -67,6 +67,10 @@ pub enum FaultKind {
     },
     /// The node starts with an empty disk, and must catch up however busy its leader is.
     Replace(NodeId),
+    /// The node is told that its disk is nearly full.
+    DiskRunsLow(NodeId),
+    /// An operator asks to cancel some of the victim's workflows, whether or not that is allowed.
+    Cancel(Victim),
 }
 
 /// It lasts until the fault is over, and through any restart before then.

@@ -28,7 +28,9 @@ struct Plot<'p> {
 pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
-    if shards.is_empty() || random.chance(0.4) {
+    let is_spare = random.chance(0.4);
+    // One theme takes a share of the seeds that the others leave, so that theirs stay as they were.
+    if shards.is_empty() || is_spare && !scenario.seed.is_multiple_of(4) {
         return None;
     }
     let (start_latency, skew) = (random.pick(&[0, 50 * MILLISECOND, SECOND]), scenario.storm.climate.skew);
@@ -52,7 +54,11 @@ pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
         (1, Plot::interrupt_a_snapshot),
     ];
     let (_, theme) = themes[plot.random.weighted(&themes.map(|(weight, _)| weight))];
-    theme(&mut plot);
+    if is_spare {
+        plot.meddle()
+    } else {
+        theme(&mut plot)
+    }
     Some(plot.storm)
 }
 
@@ -71,6 +77,21 @@ impl Plot<'_> {
                 let lasts = self.random.span(10 * MILLISECOND, SECOND);
                 self.add(at, lasts, FaultKind::Deploy(node, release));
             }
+        }
+    }
+
+    /// Disks run low, and an operator cancels workflows wherever they happen to be.
+    fn meddle(&mut self) {
+        self.requests(SECOND, 4 * SECOND, None);
+        self.background();
+        let replicas = self.some_replicas();
+        let (at, lasts) = (self.moment(), self.random.span(100 * MILLISECOND, 2 * SECOND));
+        for &node in &replicas[..self.random.below(replicas.len() + 1)] {
+            self.add(at, lasts, FaultKind::DiskRunsLow(node));
+        }
+        for _ in 0..40 {
+            let (at, shard) = (self.moment(), self.random.pick(&self.shards));
+            self.add(at, 0, FaultKind::Cancel(Victim::Leader(shard)));
         }
     }
 

@@ -20,6 +20,7 @@ pub struct Flows {
     limits: Limits,
     /// Calls that workflows have begun. They tell which service a call is for.
     pub calls: Vec<BegunCall>,
+    cancelled: BTreeSet<Run>,
 }
 
 /// A call, as it was first begun.
@@ -41,6 +42,11 @@ impl Flows {
         match trace {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
             Trace::Ended { .. } | Trace::Finished { .. } => {}
+            Trace::Cancelled { run } if !self.cancelled.insert(*run) => return false,
+            Trace::Cancelled { run } => {
+                self.waiting.remove(run);
+                self.progress += 1;
+            }
             Trace::Admitted { run, .. } if self.logged.contains_key(run) => return false,
             Trace::Admitted { run, .. } => {
                 self.logged.insert(*run, BTreeMap::new());
@@ -65,6 +71,7 @@ impl Flows {
         match (run, op) {
             (Run::Request(attempt), Op::Once { .. }) => _ = self.handed_on.insert(attempt),
             (Run::Request(_), Op::Again) => _ = self.waiting.insert(run, step),
+            (_, Op::Again) if self.cancelled.contains(&run) => {}
             (_, Op::Again) if self.logged.get(&run).is_some_and(is_at_step) => _ = self.waiting.insert(run, step),
             (_, Op::Call { call, .. })
                 if self.calls.iter().any(|it| (it.run, it.step) == (run, step) && it.call == **call) => {}

@@ -4,6 +4,7 @@ use becalm_node::{Input, NodeId, Run, SECOND, StuckCall, Time};
 
 use super::World;
 use crate::Violation;
+use crate::random::Random;
 
 /// Enough for the workflows that one version can finish to do so.
 const BETWEEN_DEPLOYMENTS: Time = 8 * SECOND;
@@ -26,6 +27,15 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {
+        let machine = &mut self.machines[node as usize];
+        let (clock, is_awake) = (machine.clock.read(self.now), machine.paused_until <= self.now);
+        let page = machine.node.as_mut().filter(|_| is_awake).and_then(|node| node.workflows(clock, 0, 100));
+        for listed in page.into_iter().flat_map(|page| page.workflows).filter(|_| random.chance(0.5)) {
+            self.handle(node, Input::Cancel { workflow: listed.workflow });
+        }
     }
 
     /// A parked workflow goes on when the code that began it is back.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Anchor, MILLISECOND, NodeId, SECOND, Shard, Time};
+use becalm_node::{Anchor, Input, MILLISECOND, NodeId, SECOND, Shard, Time};
 
 use super::disk::Backup;
 use super::network::Barrier;
@@ -56,10 +56,14 @@ impl World<'_> {
             | FaultKind::Pause(victim)
             | FaultKind::Isolate { victim, .. }
             | FaultKind::ClockJump(victim, _)
+            | FaultKind::Cancel(victim)
             | FaultKind::DiskFails(victim)
             | FaultKind::DiskStalls(victim) => Some(self.find(random, victim)),
             FaultKind::WrongClock(victim, _) => Some(self.clock_that_may_be_wrong(self.find(random, victim))),
-            FaultKind::Deploy(node, _) | FaultKind::RollBack { node, .. } | FaultKind::Replace(node) => Some(node),
+            FaultKind::Deploy(node, _)
+            | FaultKind::RollBack { node, .. }
+            | FaultKind::Replace(node)
+            | FaultKind::DiskRunsLow(node) => Some(node),
             _ => None,
         };
         if !matches!(fault.kind, FaultKind::WrongClock(..)) {
@@ -80,6 +84,7 @@ impl World<'_> {
         match &fault.kind {
             FaultKind::Unmount(nodes) => self.mount(random, nodes),
             FaultKind::RollBack { witnesses, .. } => self.roll_back(random, node, witnesses),
+            FaultKind::DiskRunsLow(_) => self.handle(node, Input::DiskSpace { low: false }),
             _ => self.mend_clock(random, node),
         }
     }
@@ -122,6 +127,15 @@ impl World<'_> {
                 self.damage(index, node, Damage::Empty, true);
                 self.replacement = Some(Replacement::of(node));
                 "fault: replica replaced under load"
+            }
+            FaultKind::DiskRunsLow(_) => {
+                self.handle(node, Input::DiskSpace { low: true });
+                self.schedule(until, Happening::Lift(index, node));
+                "fault: disk nearly full"
+            }
+            FaultKind::Cancel(_) => {
+                self.cancel_some(random, node);
+                "fault: an operator cancels workflows"
             }
             FaultKind::DiskFails(_) if machine.is_up() => {
                 machine.disk_fails = true;
