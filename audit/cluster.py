@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import select
+import shutil
 import signal
 import socket
 import subprocess
@@ -28,6 +29,7 @@ class Node:
         self.door = urlsplit(entry["http"] or entry["admin"])
         self.process = os.pidfd_open(entry["pid"])  # Unlike a pid, it can never come to mean another process.
         self.child = None
+        self.environment = {}
 
     def signal(self, number):
         with contextlib.suppress(ProcessLookupError):
@@ -42,7 +44,8 @@ class Node:
             self.child.wait()
         argv, self.restored = self.argv + ["--restored"] * self.restored, False
         with open(self.log, "a") as log:
-            self.child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True)
+            self.child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True,
+                                          env={**os.environ, **self.environment})
         self.process = os.pidfd_open(self.child.pid)
 
     def metric(self, name):
@@ -71,6 +74,8 @@ class Cluster:
         self.down, self.unsure, self.cuts, self.one_way = set(), set(), [], False
         self.damaged = set()  # Nodes that may rightly stop, because their files are corrupt.
         self.states, self.troubles, self.notes = [], [], []
+        self.wanted = ["cards that needed authentication"]  # What the record must show, or a fault had no effect.
+        self.editions, self.parking, self.mounts, self.polls = {}, False, [], []
 
     def launch(self, program, port, provider_url, options):
         command = [self.becalm, "up", program, "--dir", self.folder, "--listen", f"127.0.0.1:{port}",
@@ -104,18 +109,21 @@ class Cluster:
 
     def state(self, name):
         return {"name": name, "from": time.monotonic(), "to": float("inf"), "down": sorted(self.down),
-                "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way}
+                "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way,
+                "parking": self.parking, "corrupted": sorted(self.damaged)}
 
     @contextlib.contextmanager
-    def change(self, name, then_wait=0):
+    def change(self, name, then_wait=0, **marks):
+        """The marks are `well`, which is what `status` must say, and `only_a_delay`, if no checkout may be turned away."""
         self.states[-1]["to"] = time.monotonic()
         yield
-        self.states.append(self.state(name))
+        self.states.append({**self.state(name), **marks})
         time.sleep(then_wait)
 
     def timeline(self):
         return {"roles": {name: node.role for name, node in self.nodes.items()}, "shards": self.shards,
-                "states": self.states, "troubles": self.troubles, "notes": self.notes}
+                "states": self.states, "troubles": self.troubles, "notes": self.notes, "wanted": self.wanted,
+                "polls": self.polls}
 
     def pause(self, names):
         for name in names:
@@ -172,25 +180,59 @@ class Cluster:
         with open(self.nodes[name].log, errors="replace") as log:
             return log.read()[-400:]
 
-    def healthy(self):
+    def status(self):
         status = subprocess.run([self.becalm, "status", self.folder, "--json", "--timeout", "2"], capture_output=True)
-        return bool(status.stdout) and json.loads(status.stdout)["healthy"]
+        said = json.loads(status.stdout or '{"healthy": false, "problems": [], "shards": [], "stuck_calls": []}')
+        problems = {problem["name"]: [name for name, _ in problem["nodes"]] for problem in said["problems"]}
+        return {**said, "problems": problems, "exit": status.returncode}
+
+    def healthy(self):
+        return self.status()["healthy"]
+
+    def watch_status(self, stop):
+        while not stop.wait(1):
+            start, said = time.monotonic(), self.status()
+            self.polls.append({"t0": start, "t1": time.monotonic(), "exit": said["exit"], "healthy": said["healthy"],
+                               "problems": said["problems"]})
+
+    def workflows(self):
+        listed = subprocess.run([self.becalm, "workflows", self.folder, "--json"], capture_output=True, text=True)
+        if listed.returncode:
+            self.troubles.append(f"workflows could not be listed: {listed.stderr[-300:]}")
+        return [json.loads(line) for line in listed.stdout.splitlines()]
+
+    def command(self, verb, *arguments):
+        command = [self.becalm, verb, self.folder / "cluster.toml", *map(str, arguments)]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    def mount(self, folder):
+        os.mkdir(folder)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "becalm-audit", folder], check=True)
+        self.mounts.append(folder)
 
     def refound(self, name):
-        command = [self.becalm, "refound", self.folder / "cluster.toml", name, "--accept-loss"]
-        return subprocess.run(command, capture_output=True).returncode == 0
+        return self.command("refound", name, "--accept-loss")
 
     def connection_limit(self):
         memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]
         return int(memory[:-3]) * {"MiB": 128, "GiB": 128 * 1024}[memory[-3:]]
 
+    def clear_damage(self):
+        """A node sets damaged data aside, and `status` fails until that is deleted. Only corrupted nodes may have any."""
+        for name in self.damaged:
+            aside = f"{self.nodes[name].data}/damaged"
+            if os.path.isdir(aside) and name in self.status()["problems"].get("disk_damaged", ()):
+                self.notes.append(f"{name} set its damaged data aside, and status said so")
+                shutil.rmtree(aside)
+
     def wait_until_healthy(self, tend=lambda: None):
         deadline = time.monotonic() + 60
         while not self.healthy():
             if time.monotonic() > deadline:
-                self.troubles.append(f"not healthy within a minute, at {time.monotonic():.1f}")
+                self.troubles.append(f"not healthy within a minute, at {time.monotonic():.1f}: {self.status()['problems']}")
                 return False
             tend()
+            self.clear_damage()
             time.sleep(0.2)
         return True
 
@@ -199,6 +241,8 @@ class Cluster:
             self.filter([])
         finally:
             self.kill(list(self.nodes))
+            for folder in self.mounts:
+                subprocess.run(["umount", folder])
             if self.up:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(self.up.pid, signal.SIGINT)

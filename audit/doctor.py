@@ -3,6 +3,8 @@
 from math import inf
 
 from client import NOT_FINAL
+from conduct import called, should_be_well
+from timing import quiet_reads
 
 LIES = []
 
@@ -236,3 +238,73 @@ def acknowledged_by_one(history, ledger):
 def never_settles(history, ledger):
     next(a for a in history.attempts if a["status"] in NOT_FINAL)["last_try"] = True
     return True
+
+
+def paid(history):
+    return (checkout for cart in history.carts.values() for checkout in cart.checkouts.values() if checkout.calls)
+
+
+@lie("charged-once")
+def confirmed_without_authentication(history, ledger):
+    checkout = next(c for c in paid(history) if c.finals and "pm_authenticate" in c.calls[0]["form"]["payment_method"])
+    for a in checkout.finals:
+        a["reply"] = {"status": "confirmed", "id": checkout.id, "lines": [], "total_cents": 0, "charge_id": "pi_0"}
+    return not checkout.cart.orders
+
+
+@lie("one-address")
+def retried_elsewhere(history, ledger):
+    next(calls for calls in map(called, paid(history)) if len(calls) > 1)[-1]["door"] = 2
+    return True
+
+
+@lie("one-version")
+def finished_by_another_version(history, ledger):
+    for checkout in paid(history):
+        if checkout.reply.keys() == {"status", "id", "reason"} and not history.world.parked(checkout.start, checkout.end):
+            checkout.reply["edition"] = 2
+            return True
+
+
+@lie("retry-for")
+def retried_when_forgotten(history, ledger):
+    call = called(next(paid(history)))[0]
+    ledger.append({**call, "t": call["t"] + 36})
+    return history.world.retry_for
+
+
+@lie("stranded")
+def given_up_at_once(history, ledger):
+    ledger.append({**next(calls for calls in map(called, paid(history)) if len(calls) == 1)[0], "event": "looked_up"})
+    return history.world.retry_for
+
+
+@lie("only-a-delay")
+def turned_away_by_a_restart(history, ledger):
+    def gentle(checkout):
+        return all(state.get("only_a_delay") for state in history.world.during(checkout.start - 1, checkout.end))
+
+    return reword(history, "unavailable", gentle)
+
+
+@lie("stock-exact")
+def count_is_off_in_a_partition(history, ledger):
+    for item in history.items.values():
+        for a, _ in quiet_reads(item):
+            if a["status"] == 200 and history.world.at(a["t0"])["cuts"]:
+                a["reply"]["available"] += 1
+                return True
+
+
+def false_status(healthy):
+    def plant(history, ledger):
+        poll = next(p for p in history.world.polls if p["healthy"] == should_be_well(history.world, p) != healthy)
+        poll.update(healthy=healthy, exit=int(not healthy), problems={})
+        return True
+
+    plant.__name__ = f"falsely_{'healthy' if healthy else 'unhealthy'}"
+    return plant
+
+
+for healthy in True, False:
+    lie("status")(false_status(healthy))

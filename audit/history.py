@@ -145,6 +145,7 @@ class World:
     def __init__(self, timeline):
         self.roles, self.shards, self.states = timeline["roles"], timeline["shards"], timeline["states"]
         self.starts = [state["from"] for state in self.states]
+        self.retry_for, self.polls = timeline.get("retry_for"), timeline.get("polls", [])
 
     def at(self, t):
         return self.states[max(0, bisect.bisect(self.starts, t) - 1)]
@@ -196,6 +197,10 @@ class World:
         state = self.steady(start, end)
         return (bool(state) and bool(state["down"] or state["cuts"])
                 and all(map(of_hubs, self.during(start - RECOVERY, end))))
+
+    def parked(self, start, end):
+        """Whether a version that had admitted workflows was missing from some node's build, at any of these times."""
+        return any(state.get("parking") for state in self.during(start, end))
 
     def had_quiet_spell(self, start, end):
         return any(state["name"] == "calm" and min(end, state["to"]) - max(start, state["from"]) >= RECOVERY

@@ -1,50 +1,106 @@
 """A payment provider that is slow, fails before and after charging, and writes every call to a ledger."""
 
 import asyncio
+import functools
+import itertools
 import json
+import multiprocessing
 import random
 import time
+from math import inf
 from urllib.parse import parse_qsl
 
-KEY = "sk_audit"
+KEY, NEW_KEY = "sk_audit", "sk_audit_new"
+
+
+class Controls:
+    """How the faults steer the provider, which is another process."""
+
+    def __init__(self, listeners, remembers=inf):
+        self.listeners, self.remembers = listeners, remembers
+        self.urls = ["http://%s:%d" % listener.getsockname() for listener in listeners]
+        self.share, self.released = multiprocessing.RawValue("d"), multiprocessing.RawValue("d")
+        self.spans = multiprocessing.RawArray("d", 3)
+
+    def withhold(self, share, *spans):
+        """This share of new keys get no outcome for one of these spans of seconds. Half are charged all the same."""
+        self.spans[:] = (list(spans or [0]) * 3)[:3]
+        self.share.value = share
+
+    def release(self):
+        self.share.value, self.released.value = 0, time.monotonic()
 
 
 class Provider:
-    def __init__(self, seed, ledger):
+    def __init__(self, seed, ledger, controls):
         self.rng = random.Random(f"{seed}/provider")
         self.ledger = ledger
-        self.by_key = {}
+        self.controls, self.numbers = controls, itertools.count()
+        self.by_key = {}  # For each address and key: the outcome, until it is forgotten.
+        self.met = {}  # For each address and key: when it was first met, or first met again.
+        self.withheld = {}  # For each key: from when, until when, and whether it is decided meanwhile.
+        self.books = {}  # For each key: its fields and its outcome, for good.
 
     def note(self, event, key, form, **more):
         entry = {"event": event, "t": time.monotonic(), "key": key, "form": form, **more}
         self.ledger.write(json.dumps(entry) + "\n")
 
-    def decide(self, key, form):
-        """The outcome for this key. Only its first call can move money."""
-        if key not in self.by_key:
+    def decide(self, door, key, form):
+        """The outcome for this key. Only its first call to an address can move money, until that forgets it."""
+        if (door, key) not in self.by_key:
             method = form.get("payment_method", "")
+            intent = {"id": f"pi_{next(self.numbers)}", "status": "succeeded", "amount": int(form["amount"])}
             if method.startswith("pm_declined"):
-                self.by_key[key] = 402, {"error": {"type": "card_error"}}
-                self.note("declined", key, form)
+                outcome = 402, {"error": {"type": "card_error"}}
             elif method.startswith("pm_invalid"):
-                self.by_key[key] = 400, {"error": {"type": "invalid_request_error"}}
-                self.note("declined", key, form)
+                outcome = 400, {"error": {"type": "invalid_request_error"}}
+            elif method.startswith("pm_authenticate"):
+                outcome = 200, {**intent, "status": self.rng.choice(["requires_action", "requires_payment_method"])}
             else:
-                charge = f"pi_{len(self.by_key)}"
-                self.by_key[key] = 200, {"id": charge, "status": "succeeded", "amount": int(form["amount"])}
-                self.note("charged", key, form, charge=charge)
-        return self.by_key[key]
+                outcome = 200, intent
+            if outcome[1] is intent:
+                self.note("charged", key, form, charge=intent["id"])
+            else:
+                self.note("declined", key, form)
+            self.by_key[door, key], self.books[key] = outcome, (form, outcome)
+        return self.by_key[door, key]
 
-    async def answer(self, line, headers, form):
+    def look_up(self, key):
+        """What an operator is told. A payment that never went through is given as declined."""
+        form, outcome = self.books[key]
+        if not outcome:
+            self.note("declined", key, form)
+        self.note("looked_up", key, form)
+        return 200, outcome or (402, {"error": {"type": "card_error"}})
+
+    def meet(self, door, key, form):
+        now, controls = time.monotonic(), self.controls
+        if key not in self.books:
+            self.books[key] = form, None
+            if controls.share.value and self.rng.random() < controls.share.value:
+                self.withheld[key] = now, now + self.rng.choice(controls.spans), self.rng.random() < 0.5
+        if now - self.met.setdefault((door, key), now) > controls.remembers:
+            self.met[door, key] = now
+            self.by_key.pop((door, key), None)
+
+    async def answer(self, door, line, headers, form):
         """A status and a body, or None to hang up."""
-        key = headers.get("idempotency-key")
-        proper = line.startswith("POST /v1/payment_intents ") and headers.get("authorization") == f"Bearer {KEY}"
-        self.note("called", key, form, proper=proper)
+        if line.startswith("GET /books/"):
+            return self.look_up(line.split()[1].removeprefix("/books/"))
+        key, secret = headers.get("idempotency-key"), headers.get("authorization")
+        proper = line.startswith("POST /v1/payment_intents ") and secret in (f"Bearer {KEY}", f"Bearer {NEW_KEY}")
+        self.note("called", key, form, proper=proper, door=door, new_secret=secret == f"Bearer {NEW_KEY}")
+        self.meet(door, key, form)
         luck = self.rng.random()
         await asyncio.sleep(min(self.rng.lognormvariate(-2.5, 1.1), 3))
+        since, until, decided = self.withheld.get(key, (0, 0, False))
+        if since > self.controls.released.value and time.monotonic() < until:
+            if decided:
+                self.decide(door, key, form)
+            return self.misleading()
         if luck < 0.04:
             return self.misleading()
-        outcome = self.decide(key, form)
+        outcome = self.decide(door, key, form)
         if luck < 0.10:
             return self.misleading()
         if luck < 0.11:
@@ -63,15 +119,16 @@ class Provider:
             (409, {"error": {"type": "idempotency_error"}}),
             (400, {"error": {"type": "idempotency_error"}}),
             (202, {"id": "pi_pending", "status": "succeeded", "amount": 1}),
+            (200, {"id": "pi_pending", "status": "processing", "amount": 1}),
         ])
 
-    async def connection(self, reader, writer):
+    async def connection(self, door, reader, writer):
         try:
             while True:
                 line, *fields = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
                 headers = {name.lower(): value.strip() for name, value in (f.split(":", 1) for f in fields)}
                 body = await reader.readexactly(int(headers.get("content-length", 0)))
-                answer = await self.answer(line, headers, dict(parse_qsl(body.decode())))
+                answer = await self.answer(door, line, headers, dict(parse_qsl(body.decode())))
                 if answer is None:
                     break
                 text = json.dumps(answer[1])
@@ -82,10 +139,12 @@ class Provider:
         writer.close()
 
 
-def serve(listener, seed, path):
+def serve(controls, seed, path):
     async def main():
         with open(path, "w", buffering=1) as ledger:
-            server = await asyncio.start_server(Provider(seed, ledger).connection, sock=listener, backlog=4096)
-            await server.serve_forever()
+            provider = Provider(seed, ledger, controls)
+            servers = [await asyncio.start_server(functools.partial(provider.connection, door), sock=listener, backlog=4096)
+                       for door, listener in enumerate(controls.listeners)]
+            await asyncio.gather(*(server.serve_forever() for server in servers))
 
     asyncio.run(main())

@@ -6,13 +6,14 @@ from collections import Counter, defaultdict
 from multiprocessing import Pool
 
 import answers
+import conduct
 import timing
 from doctor import LIES
 from history import History, read_lines
 
 
 def load(folder, name):
-    """One load process's record, with its part of the ledger. The first also answers for calls that are nobody's."""
+    """One load process's record, with its part of the ledger. The first also answers for calls that are nobody's, and `status`."""
     names = {path.stem for path in folder.glob("w*.jsonl")}
 
     def owner(call):
@@ -20,11 +21,12 @@ def load(folder, name):
         return prefix if prefix in names else "w0"
 
     ledger = [call for call in read_lines(folder / "ledger.jsonl") if owner(call) == name]
-    return read_lines(folder / f"{name}.jsonl"), ledger, json.loads((folder / "timeline.json").read_text())
+    timeline = json.loads((folder / "timeline.json").read_text())
+    return read_lines(folder / f"{name}.jsonl"), ledger, timeline if name == "w0" else {**timeline, "polls": []}
 
 
 def findings_in(history):
-    return [*answers.check(history), *timing.check(history)]
+    return [*answers.check(history), *timing.check(history), *conduct.check(history)]
 
 
 def check_record(folder, name):
@@ -36,7 +38,7 @@ def check_record(folder, name):
         sizes["writes only ever refused"] += len({
             answers.fact_of(a) for a in cart.attempts if a["op"] in ("add", "remove")} - set(cart.possible))
     sizes["cart_sealed"] = sizes.pop(409, 0)
-    return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls]
+    return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], conduct.effects(history)
 
 
 def count_after_lie(folder, number):
@@ -84,6 +86,9 @@ def report(folder, with_doctor):
         print("\n" + ", ".join(f"{name}: {count}" for name, count in sorted(sizes.items())))
         print(f"own scheduling delay: worst {max(stalls, default=0):.2f} s, {sum(s > 0.1 for s in stalls)} over 0.1 s; "
               f"slowest fsync beside the nodes: {timeline['slowest_fsync']:.2f} s")
+        effects = sum((r[3] for r in results), Counter())
+        print(", ".join(f"{name}: {count}" for name, count in sorted(effects.items())))
+        timeline["troubles"] += [f"the record has no {name}" for name in timeline.get("wanted", ()) if not effects[name]]
         wrong = [finding for finding in findings if not finding.timed]
         show("wrong answers", wrong)
         show("timed findings", [finding for finding in findings if finding.timed])

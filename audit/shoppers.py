@@ -78,7 +78,7 @@ class Shoppers:
 
     def order(self, rng, seen=None, declines=0.2, id=None):
         """Each body has a payment method of its own, so the ledger tells which body counted."""
-        kind = rng.choice(["declined", "declined", "invalid"]) if rng.random() < declines else "good"
+        kind = rng.choice(["declined", "authenticate", "invalid"]) if rng.random() < declines else "good"
         body = {"id": id or f"k{next(self.numbers)}", "payment_method": f"pm_{kind} &=+%é{next(self.numbers)}"}
         return body if seen is None else {**body, "seen": seen}
 

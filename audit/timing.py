@@ -124,8 +124,8 @@ def without_hubs(history):
                 yield timed(history, "hubs", a, f"{a['op']} failed, though only hubs were failing")
 
 
-def counts(history, sku, item):
-    """Reads of an item about which everything was answered at least 5 s before."""
+def quiet_reads(item):
+    """Reads of an item about which everything was answered at least 5 s before, each with the time of the last answer."""
     spans = [(checkout.start, checkout.end) for checkout, _ in item.claims]
     spans += [(since, item.known[op].get(fact, inf))
               for op in item.possible for fact, since in item.possible[op].items()]
@@ -134,6 +134,11 @@ def counts(history, sku, item):
             continue
         if any(start < a["t1"] and end > a["t0"] - 5 for start, end in reversed(spans)):
             continue
+        yield a, max((end for start, end in spans if start < a["t1"]), default=-inf)
+
+
+def counts(history, sku, item):
+    for a, _ in quiet_reads(item):
         price = item.known_price(a["t0"])
         exact = price and {"price_cents": price[1], "available": item.least_restocked(a["t0"]) - item.sold(a["t0"])}
         if exact != (a["reply"] if a["status"] == 200 else None):

@@ -1,0 +1,380 @@
+"""Faults that an operator has a hand in. Each is dealt only when named, and shows that it took effect."""
+
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import time
+from datetime import datetime
+from math import inf
+from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
+
+from clocks import Clock, compile_preload
+from cluster import ROLES
+from faults import Faults
+from programs import MARGIN, RETRY_FOR
+from provider import NEW_KEY
+
+DAY = 86400
+WRONG_CLOCKS = {
+    "a day ahead": {"wall": DAY},
+    "a day behind": {"wall": -DAY},
+    "a day ahead, the monotonic clock too": {"wall": DAY, "leap": DAY},
+    "at half speed": {"rate": 0.5},
+    "at a twentieth of its speed": {"rate": 0.05},
+    "stopped": {"rate": 0},
+    "ten times too fast": {"rate": 10},
+}
+
+
+class Operations(Faults):
+    def __init__(self, cluster, seed, provider):
+        super().__init__(cluster, seed)
+        self.provider = provider
+
+    def expect(self, holds, what):
+        (self.cluster.notes if holds else self.cluster.troubles).append(what if holds else f"not so: {what}")
+        return holds
+
+    def soon(self, test, what, seconds=20):
+        deadline = time.monotonic() + seconds
+        while not (holds := test()) and time.monotonic() < deadline:
+            time.sleep(0.2)
+        return self.expect(holds, what)
+
+    def raised(self, metric, names):
+        """Those of these nodes on which the metric is not 0."""
+        def value(name):
+            with contextlib.suppress(OSError):
+                return self.cluster.nodes[name].metric(f"{metric} ")
+
+        return [name for name in names if value(name)]
+
+    def restart(self, why, names, meanwhile, **marks):
+        c = self.cluster
+        with c.change(f"{why}: some killed", 1.2, **marks):
+            c.kill(names)
+            for name in names:
+                meanwhile(c.nodes[name])
+        with c.change(f"{why}: restarted", 1.5, **marks):
+            c.revive(names)
+
+    def roll(self, why, meanwhile=lambda node: None, parks=False):
+        """A column and a gateway at a time. Parked workflows keep `status` from succeeding, so `parks` waits for less."""
+        c = self.cluster
+        for n, column in enumerate(self.columns()):
+            self.restart(why, column + c.gateways[n::3] + c.hubs[n::3], meanwhile, only_a_delay=True)
+            if parks:
+                self.soon(lambda: len(self.raised("becalm_ready", c.nodes)) == len(c.nodes), "every node is ready again")
+            else:
+                c.wait_until_healthy()
+
+    def new_settings(self):
+        """Another address and key for the provider. What one address knows of a key, the other does not."""
+        c, file = self.cluster, self.cluster.folder / "cluster.toml"
+        c.wanted += ["calls at the new address", "calls with the new secret", "calls that kept their address"]
+        self.provider.withhold(0.05, inf)
+        time.sleep(3)
+        text = re.sub(r"(?m)^payments_url = .*", f'payments_url = "{self.provider.urls[1]}"', file.read_text())
+        file.write_text(re.sub(r"(?m)^(batch_ms = .*\n)?memory = .*", 'batch_ms = 2\nmemory = "256MiB"', text))
+        (c.folder / "secrets/payments_key").write_text(NEW_KEY)
+        self.roll("new settings")
+        with c.change("new settings everywhere", 4, only_a_delay=True):
+            self.provider.release()
+
+    def edition(self, number):
+        def install(node):
+            node.argv[0] = str(self.cluster.editions[number] / Path(node.argv[0]).name)
+
+        return install
+
+    def new_program(self):
+        """The second edition keeps the first. The first, to which it then goes back, knows nothing of the second."""
+        c, checkouts = self.cluster, self.cluster.of("checkout")
+        c.wanted += ["payments finished by an earlier edition", "payments of the second edition"]
+        self.provider.withhold(0.05, inf)
+        time.sleep(3)
+        self.roll("an edit, the old version kept", self.edition(2))
+        with c.change("the second edition everywhere", 5, only_a_delay=True):
+            self.provider.release()
+        self.soon(lambda: not self.raised("becalm_parked_workflows", checkouts), "nothing is parked with its version kept", 0)
+        self.provider.withhold(0.05, inf)
+        time.sleep(3)
+        c.parking = True
+        self.roll("an edit, the old version not kept", self.edition(1), parks=True)
+        self.provider.release()
+        self.soon(lambda: self.raised("becalm_parked_workflows", checkouts), "the metric counts parked workflows")
+        with c.change("workflows are parked", 6, well=False, only_a_delay=True):
+            parked = [w for w in c.workflows() if w["waits_for"] == "program"]
+        self.expect(parked, f"{len(parked)} workflows are listed as parked")
+        self.expect("parked_workflows" in c.status()["problems"], "status says that some are parked")
+        called = [w for w in parked if not w["may_be_cancelled"]][:5]
+        self.expect(called and not any(c.command("cancel", w["node"], w["workflow"]) for w in called),
+                    "a parked workflow that has made its call cannot be cancelled")
+        self.roll("their version is back", self.edition(2), parks=True)
+        self.half_upgraded()
+        self.soon(lambda: not self.raised("becalm_parked_workflows", checkouts), "none is parked once its version is back")
+        with c.change("the second edition everywhere", 5):
+            pass
+        c.parking = False
+        c.wait_until_healthy()
+
+    def half_upgraded(self):
+        """The lead passes to and fro between the editions, as when nodes fail in the middle of a rolling restart."""
+        column = self.columns()[0]
+        self.restart("one column on the first edition", column, self.edition(1))
+        self.provider.withhold(0.05, 6)
+        for to_lead in True, False, True, False:
+            self.expect(self.elect(column, to_lead), f"the {'first' if to_lead else 'second'} edition took the lead")
+            time.sleep(3)
+        self.provider.release()
+        self.restart("that column on the second edition", column, self.edition(2))
+
+    def status_tells(self):
+        """One node alone fails in each way, and then all is well for long enough that `status` must say so."""
+        c = self.cluster
+        c.wanted += ["status due to be healthy", "status due to be unhealthy"]
+        for role in *ROLES, "gateway":
+            name = self.rng.choice(c.of(role))
+            for how, harm, seconds in (("killed", c.kill, 3), ("paused", c.pause, 6),
+                                       ("cut off", lambda side: c.cut((side, self.others(side))), 8)):
+                with c.change(f"one {role} node {how}", seconds):
+                    harm([name])
+                self.heal(0)
+            time.sleep(8)
+
+    def stuck_payments(self):
+        """Some payments get no answer for 80 s, and their leader dies meanwhile. The provider then settles them."""
+        c = self.cluster
+        c.wanted.append("payments that settled after over a minute")
+        with c.change("payments withheld, for less than a minute", 50, well=True, only_a_delay=True):
+            self.provider.withhold(0.03, inf)
+        with c.change("payments withheld for about a minute", 16, only_a_delay=True):
+            pass
+        with c.change("payments stuck", 6, well=False, only_a_delay=True):
+            stuck = c.status()["stuck_calls"]
+        self.expect(stuck and self.raised("becalm_stuck_calls", c.of("checkout")), f"{len(stuck)} stuck calls are listed")
+        self.restart("payments stuck", self.leaders("checkout"), lambda node: None, only_a_delay=True)
+        self.soon(lambda: c.status()["stuck_calls"], "the next leader lists them too", 5)
+        with c.change("payments released", only_a_delay=True):
+            self.provider.release()
+        c.wait_until_healthy()
+
+    def leaders(self, *roles):
+        return [shard["leader"] for shard in self.cluster.status()["shards"]
+                if shard["leader"] and self.cluster.nodes[shard["leader"]].role in roles]
+
+    def elect(self, names, to_lead):
+        """Cuts off leaders until these nodes lead their shards, or until none of them does."""
+        c, shards = self.cluster, self.cluster.shards["checkout"] + self.cluster.shards["stock"]
+        for _ in range(8):
+            leaders = self.leaders("checkout", "stock")
+            if len(leaders) == len(shards):
+                if not (unwanted := [name for name in leaders if (name in names) != to_lead]):
+                    return True
+                # A rival that has missed the latest writes cannot win.
+                rivals = [name for shard in shards if to_lead and set(shard) & set(unwanted)
+                          for name in shard if name not in names + unwanted]
+                for who, side, seconds in ("rivals", rivals, 0.7), ("leaders", unwanted, 2.5):
+                    if side:
+                        with c.change(f"{who} cut off, for an election", seconds):
+                            c.cut((side, self.others(side)))
+                with c.change("an election is over"):
+                    c.cut()
+            time.sleep(1.5)
+        return False
+
+    def logged_time(self, name):
+        """By how much the time on the node's latest start is ahead of the truth."""
+        lines = Path(self.cluster.nodes[name].log).read_text().splitlines()
+        stamp = next(line for line in reversed(lines) if " started " in line).split()[0]
+        return datetime.fromisoformat(stamp).timestamp() - time.time()
+
+    def wrong_clocks(self, to_lead):
+        """Always the same column, since a clock that has lost time is wrong about every call then under way."""
+        c, column, library = self.cluster, self.columns()[0], compile_preload(self.cluster.folder)
+        clocks = [Clock(library, c.folder / f"{name}.clock") for name in column]
+        for name, clock in zip(column, clocks):
+            c.nodes[name].environment = clock.environment
+        c.wanted += ["calls retried to the end of their time", "calls settled by the operator"]
+        self.restart("clocks that can be set", column, lambda node: None)
+        self.provider.withhold(0.02, 8, 8, RETRY_FOR + MARGIN + 25)
+
+        def set_clocks(name, seconds, **how):
+            before = [clock.readings() for clock in clocks]
+            with c.change(f"a column's clocks {name}", seconds):
+                for clock in clocks:
+                    clock.set(**how)
+            return all(clock.readings() > count for clock, count in zip(clocks, before))
+
+        who = "leaders'" if to_lead else "followers'"
+        for name, how in self.rng.sample(list(WRONG_CLOCKS.items()), len(WRONG_CLOCKS)):
+            self.expect(self.elect(column, to_lead) and set_clocks(name, 16, **how), f"the {who} clocks were {name}")
+            if name == "stopped" and to_lead:
+                self.expect(not set(column) & set(self.leaders("checkout", "stock")), "no stopped clock leads")
+            c.notes.append(f"{name}: becalm_clock_is_slow on {self.raised('becalm_clock_is_slow', column)}")
+            set_clocks("mended", 3, wall=0)
+        elected = self.elect(column, to_lead)
+        read = [set_clocks("stepping", 1, wall=self.rng.uniform(-100, 100), leap=self.rng.choice([0, 7])) for _ in range(10)]
+        self.expect(elected and all(read), f"the {who} clocks were stepped to and fro")
+        for wall in -DAY, DAY:
+            set_clocks("a day out", 1, wall=wall)
+            self.restart("clocks a day out", column, lambda node: None)
+            self.expect(all(abs(self.logged_time(name) - wall) < 600 for name in column), f"logs are out by {wall} s")
+            self.expect(self.elect(column, to_lead) and set_clocks("a day out, since a restart", 12),
+                        f"the {who} clocks were out by {wall} s across a restart")
+        set_clocks("mended", 0, wall=0)
+        self.provider.withhold(0)
+        self.settle_what_is_stuck()
+
+    def settle_what_is_stuck(self):
+        """A minute on, only calls that are no longer retried are left. Each must be listed, and can be settled."""
+        c, opener = self.cluster, build_opener(ProxyHandler({}))
+        time.sleep(66)
+        since = {w["workflow"] for w in c.workflows()}
+        for workflow in c.workflows():
+            if (call := workflow["stuck_call"]) and call["expired"]:
+                key = call["idempotency_key"]
+                with opener.open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
+                    status, body = json.load(page)
+                if not c.command("settle", key, "--status", status, "--body", json.dumps(body)):
+                    c.troubles.append(f"the call {key} could not be settled")
+        self.soon(lambda: not since & {w["workflow"] for w in c.workflows()}, "no workflow is stranded", 45)
+        c.wait_until_healthy()
+
+    def wrong_leaders(self):
+        self.wrong_clocks(to_lead=True)
+
+    def wrong_followers(self):
+        self.wrong_clocks(to_lead=False)
+
+    def no_volumes(self):
+        """One, two and three replicas of every shard start on empty folders, with their anchors; and then on their own."""
+        c = self.cluster
+
+        def unmount(node):
+            Path(node.data).rename(node.data + ".volume")
+            Path(node.data).mkdir(mode=0o700)
+
+        def mount(node):
+            shutil.rmtree(node.data)
+            Path(node.data + ".volume").rename(node.data)
+
+        for count in 1, 2, 3:
+            names = sum([self.bad_disks, *self.good_disks()][:count], [])
+            with c.change(f"{count} of 3 started without their volumes", 6):
+                c.kill(names)
+                for name in names:
+                    unmount(c.nodes[name])
+                c.revive(names)
+                # One catches up. More must count for nothing, so every rule about a lost majority applies.
+                (c.unsure if count == 1 else c.down).update(names)
+            if count == 1:
+                self.expect(c.wait_until_healthy(), "one replica without its volume catches up")
+            else:
+                self.expect(self.raised("becalm_awaits_data", names) == names, f"{count} of 3 await their data")
+                self.expect("awaits_data" in c.status()["problems"], "status says it is missing")
+            with c.change(f"{count} of 3 started with their volumes again"):
+                c.kill(names)
+                for name in names:
+                    mount(c.nodes[name])
+                c.unsure.update(names)
+                c.revive(names)
+            if not self.heal(4):
+                return
+
+    def silent_rollback(self):
+        """Data and anchor go back to a snapshot, and nobody says so. The replica in reach is stale, but remembers more."""
+        c, bad = self.cluster, self.bad_disks
+        for stop, when in (c.kill, "a stopped"), (c.pause, "a running"):
+            anchors = {}
+            with c.change("a column held for a snapshot"):
+                stop(bad)
+                time.sleep(0.3)
+                for node in map(c.nodes.get, bad):
+                    shutil.copytree(node.data, node.data + ".old")
+                    anchors[node] = Path(node.anchor).read_bytes()
+            self.heal(0)
+            c.wait_until_healthy()
+            time.sleep(2)
+            moved = []
+
+            def restore(node):
+                shutil.rmtree(node.data)
+                shutil.move(node.data + ".old", node.data)
+                moved.append(Path(node.anchor).read_bytes() != anchors[node])
+                Path(node.anchor).write_bytes(anchors[node])
+
+            self.amnesia(f"{when} machine's snapshot,", restore)
+            self.expect(all(moved), f"the snapshot of {when} machine was out of date")
+            self.expect(not self.raised("becalm_ready", bad), f"none counts that went back to the snapshot of {when} machine")
+            if not self.heal(2.2):
+                return
+
+    def long_partitions(self):
+        """Each lasts until items whose last checkout was answered during it have been quiet for 5 s, and are read."""
+        c = self.cluster
+        checkout, stock = c.of("checkout"), c.of("stock")
+        c.wanted.append("exact counts within a partition")
+        side = self.leaders("checkout", "stock") + [self.gateway()]
+        for name, pair, one_way in (("leaders and a gateway cut off", (side, self.others(side)), False),
+                                    ("checkout and stock cut apart", (checkout, stock), False),
+                                    ("stock is not heard by checkout", (stock, checkout), True),
+                                    ("checkout is not heard by stock", (checkout, stock), True)):
+            # So that many hold units when the cut comes, and learn what became of their payment only after it.
+            self.provider.withhold(0.5, 2)
+            time.sleep(2)
+            self.provider.withhold(0)
+            with c.change(name, 20):
+                c.cut(pair, one_way=one_way)
+            self.heal(4)
+
+    def full_disks(self):
+        """Each replica's data moves to a small tmpfs, which shrinks around it: on one column, on all, and then to nothing."""
+        c, columns = self.cluster, self.columns()
+        everyone = c.of(*ROLES)
+        c.wanted += ["writes refused for want of room", "reads served for want of room"]
+
+        def resize(names, free):
+            for name in names:
+                folder = c.nodes[name].data
+                # A node may take more between the two steps, and a tmpfs cannot be smaller than what it holds.
+                while subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(folder).used + free}", folder],
+                                     capture_output=True).returncode and not c.nodes[name].exited():
+                    free += 4096
+
+        def move(node):
+            Path(node.data).rename(node.data + ".moved")
+            c.mount(node.data)
+            shutil.copytree(node.data + ".moved", node.data, dirs_exist_ok=True)
+
+        def low():
+            return self.raised("becalm_disk_low", everyone)
+
+        for column in columns:
+            self.restart("a move to small disks", column, move)
+            c.wait_until_healthy()
+        for name, names, free in (("one column's disks nearly full", columns[0], None),
+                                  ("every disk nearly full", everyone, None),
+                                  ("one column's disks full", columns[1], 0), ("every disk full", everyone, 0)):
+            with c.change(f"{name}, not yet noticed"):
+                c.unsure.update(names)
+                for node in names:
+                    # The margin is at most half of the disk, so less must be free than is used.
+                    Path(c.nodes[node].data, "ballast").write_bytes(bytes(48 << 20))
+                resize(names, 24 << 20 if free is None else free)
+            self.soon(lambda: set(low()) == set(names), f"{name}: becalm_disk_low is raised on just those")
+            with c.change(name, 8, well=False):
+                pass
+            with c.change("room again"):
+                resize(names, 1 << 30)
+                for node in names:
+                    Path(c.nodes[node].data, "ballast").unlink()
+            self.soon(lambda: not low() and not self.raised("becalm_disk_failed", everyone), f"{name}: they resume")
+            if not self.heal(4):
+                return
+
+    ALL = [*Faults.ALL, new_settings, new_program, stuck_payments, wrong_leaders, wrong_followers, no_volumes,
+           silent_rollback, long_partitions, full_disks, status_tells]
