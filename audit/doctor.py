@@ -246,10 +246,11 @@ def paid(history):
 
 @lie("charged-once")
 def confirmed_without_authentication(history, ledger):
-    checkout = next(c for c in paid(history) if c.finals and "pm_authenticate" in c.calls[0]["form"]["payment_method"])
+    checkout = next(c for c in paid(history)
+                    if c.finals and not c.cart.orders and "pm_authenticate" in c.calls[0]["form"]["payment_method"])
     for a in checkout.finals:
         a["reply"] = {"status": "confirmed", "id": checkout.id, "lines": [], "total_cents": 0, "charge_id": "pi_0"}
-    return not checkout.cart.orders
+    return True
 
 
 @lie("one-address")

@@ -12,6 +12,7 @@ from cluster import ROLES
 
 def corrupt(rng, folder):
     files = sorted(path for path in Path(folder).rglob("*") if path.is_file() and path.stat().st_size > 64)
+    files = [path for path in files if Path(folder, "damaged") not in path.parents]  # No node reads what it set aside.
     logs = [path for path in files if path.suffix == ".log"]
     path, how = rng.choice(rng.choice([files, logs or files])), rng.choice(["flip", "zero", "truncate", "delete"])
     content = bytearray(path.read_bytes())

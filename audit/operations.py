@@ -145,6 +145,25 @@ class Operations(Faults):
                 self.heal(0)
             time.sleep(8)
 
+    def damage_told(self):
+        """A column finds every file damaged, and catches up. `status` must fail until what was set aside is deleted."""
+        c, bad = self.cluster, self.bad_disks
+        with c.change("a column's files all damaged"):
+            c.kill(bad)
+            for name in bad:
+                for path in filter(Path.is_file, Path(c.nodes[name].data).rglob("*")):
+                    path.write_bytes(self.noise.randbytes(path.stat().st_size))
+            c.unsure.update(bad)
+            c.revive(bad)
+        self.soon(lambda: self.raised("becalm_ready", bad) == bad, "the damaged nodes catch up", 60)
+        self.expect(self.raised("becalm_disk_damaged", bad) == bad, "becalm_disk_damaged is raised")
+        with c.change("damaged data set aside", 6, well=False):
+            pass
+        with c.change("damaged data deleted"):
+            for name in bad:
+                shutil.rmtree(Path(c.nodes[name].data, "damaged"), ignore_errors=True)
+        self.soon(lambda: not self.raised("becalm_disk_damaged", bad), "becalm_disk_damaged falls once that is deleted")
+
     def stuck_payments(self):
         """Some payments get no answer for 80 s, and their leader dies meanwhile. The provider then settles them."""
         c = self.cluster
@@ -377,4 +396,4 @@ class Operations(Faults):
                 return
 
     ALL = [*Faults.ALL, new_settings, new_program, stuck_payments, wrong_leaders, wrong_followers, no_volumes,
-           silent_rollback, long_partitions, full_disks, status_tells]
+           silent_rollback, long_partitions, full_disks, status_tells, damage_told]
