@@ -231,9 +231,9 @@ class Operations(Faults):
         who = "leaders'" if to_lead else "followers'"
         for name, how in self.rng.sample(list(WRONG_CLOCKS.items()), len(WRONG_CLOCKS)):
             self.expect(self.elect(column, to_lead) and set_clocks(name, 16, **how), f"the {who} clocks were {name}")
-            if name == "stopped" and to_lead:
+            if name == "stopped":
                 self.expect(not set(column) & set(self.leaders("checkout", "stock")), "no stopped clock leads")
-            c.notes.append(f"{name}: becalm_clock_is_slow on {self.raised('becalm_clock_is_slow', column)}")
+                self.expect(set(c.status()["problems"].get("clock_is_slow", ())) == set(column), "status names the stopped clocks")
             set_clocks("mended", 3, wall=0)
         elected = self.elect(column, to_lead)
         read = [set_clocks("stepping", 1, wall=self.rng.uniform(-100, 100), leap=self.rng.choice([0, 7])) for _ in range(10)]
