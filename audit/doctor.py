@@ -193,7 +193,8 @@ def unit_leaks(history, ledger):
 @lie("deadline")
 def slow_answer(history, ledger):
     for _, a in attempts(history, "add"):
-        if history.world.calm(a["t0"], a["t1"] + 3):
+        # Where the recorder was itself a second behind, the answer would not be late, and so this would be no lie.
+        if history.world.calm(a["t0"], a["t1"] + 3) and history.own_delay(a["t0"], a["t1"] + 3) < 1:
             a["t1"] += 3
             return True
 
