@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import select
-import shutil
 import signal
 import socket
 import subprocess
@@ -110,7 +109,7 @@ class Cluster:
     def state(self, name):
         return {"name": name, "from": time.monotonic(), "to": float("inf"), "down": sorted(self.down),
                 "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way,
-                "parking": self.parking, "corrupted": sorted(self.damaged)}
+                "parking": self.parking}
 
     @contextlib.contextmanager
     def change(self, name, then_wait=0, **marks):
@@ -217,14 +216,6 @@ class Cluster:
         memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]
         return int(memory[:-3]) * {"MiB": 128, "GiB": 128 * 1024}[memory[-3:]]
 
-    def clear_damage(self):
-        """A node sets damaged data aside, and `status` fails until that is deleted. Only corrupted nodes may have any."""
-        for name in self.damaged:
-            aside = f"{self.nodes[name].data}/damaged"
-            if os.path.isdir(aside) and name in self.status()["problems"].get("disk_damaged", ()):
-                self.notes.append(f"{name} set its damaged data aside, and status said so")
-                shutil.rmtree(aside)
-
     def wait_until_healthy(self, tend=lambda: None):
         deadline = time.monotonic() + 60
         while not self.healthy():
@@ -232,7 +223,6 @@ class Cluster:
                 self.troubles.append(f"not healthy within a minute, at {time.monotonic():.1f}: {self.status()['problems']}")
                 return False
             tend()
-            self.clear_damage()
             time.sleep(0.2)
         return True
 

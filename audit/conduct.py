@@ -43,7 +43,7 @@ def should_be_well(world, poll):
     """What the documents have `status` say, or None if they leave it open."""
     if not (state := world.steady(poll["t0"], poll["t1"])):
         return None
-    if state["down"] or set(poll["problems"].get("disk_damaged", ())) & set(state["corrupted"]):
+    if state["down"]:
         return False
     if state.get("well") is not None:
         return state["well"]

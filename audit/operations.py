@@ -146,7 +146,7 @@ class Operations(Faults):
             time.sleep(8)
 
     def damage_told(self):
-        """A column finds every file damaged, and catches up. `status` must fail until what was set aside is deleted."""
+        """A column finds every file damaged, and catches up. `status` must then pass, and name those nodes."""
         c, bad = self.cluster, self.bad_disks
         with c.change("a column's files all damaged"):
             c.kill(bad)
@@ -157,8 +157,11 @@ class Operations(Faults):
             c.revive(bad)
         self.soon(lambda: self.raised("becalm_ready", bad) == bad, "the damaged nodes catch up", 60)
         self.expect(self.raised("becalm_disk_damaged", bad) == bad, "becalm_disk_damaged is raised")
-        with c.change("damaged data set aside", 6, well=False):
-            pass
+        c.wait_until_healthy()
+        with c.change("damaged data set aside", 6, well=True):
+            said = subprocess.run([c.becalm, "status", c.folder], capture_output=True, text=True).stdout
+        told = " ".join(part for part in said.split("\n\n") if "damaged" in part.lower())
+        self.expect({name for name in c.nodes if name in told} == set(bad), "status names just the damaged nodes")
         with c.change("damaged data deleted"):
             for name in bad:
                 shutil.rmtree(Path(c.nodes[name].data, "damaged"), ignore_errors=True)
