@@ -39,8 +39,12 @@ Probation remains, for callers that are no witnesses. It counts five calls on th
 node's own disk lets those calls out.
 
 What is left: a machine that resumes with its memory can answer a caller that is no witness until a witness's next packet,
-at most a heartbeat later, and it is missed altogether if it has by then written past all that any witness saw. To close that
-would take leases, and so right clocks.
+at most a heartbeat later. To close that would take leases, and so right clocks.
+
+At first it was also missed altogether if it had by then written past all that any witness saw. We took that for too rare to
+mend, until one seed in 10,000 (oddments, 21,573) left a leader with another log than its followers, for good. A replica whose
+clock leaps now speaks as a new process, so witnesses compare what they saw with where it was when it woke. That still misses
+one whose clock goes back with it, and is not set right before it writes.
 
 ## A volume that is not mounted
 One start with three empty volumes used to wedge a shard for good. Each node took a new life at once and wrote it to its

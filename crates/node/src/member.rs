@@ -100,6 +100,10 @@ impl Member {
         self.follow_leadership(env, client);
     }
 
+    pub fn wake_from_absence(&mut self, now: Time) {
+        self.life.begin_stretch(now, &self.disk);
+    }
+
     pub fn header(&self, env: &Env) -> Header {
         Header {
             lives: self.life.identity.lives,

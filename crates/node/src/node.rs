@@ -4,6 +4,7 @@ use crate::bytes::encode;
 use crate::client::{Client, Owner, Reply};
 use crate::env::Env;
 use crate::gateway::Gateway;
+use crate::life::LONGEST_REST;
 use crate::member::Member;
 use crate::wire::{Header, Message, close_packet, open_packet};
 use crate::witness::Witness;
@@ -38,8 +39,17 @@ impl Node {
         Node { client: Client::new(&mut env), witness, env, kind, disk_failed: false }
     }
 
-    pub fn handle(&mut self, now: Time, input: Input) {
+    fn set_time(&mut self, now: Time) {
+        if let Kind::Member(member) = &mut self.kind
+            && now > self.env.now + LONGEST_REST
+        {
+            member.wake_from_absence(now);
+        }
         self.env.now = now;
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        self.set_time(now);
         let (env, client) = (&mut self.env, &mut self.client);
         match (input, &mut self.kind) {
             _ if self.disk_failed => {}
@@ -134,7 +144,7 @@ impl Node {
     /// Ends a batch of inputs: fires timers, and turns what has built up into packets and an `Append`. Call it after
     /// one or more inputs, and at `next_timer`. The more inputs between calls, the cheaper each is.
     pub fn flush(&mut self, now: Time) {
-        self.env.now = now;
+        self.set_time(now);
         if self.disk_failed {
             return;
         }
@@ -191,7 +201,7 @@ impl Node {
 
     /// Up to `limit` of a leader's workflows, from 0 or from the `next` of the page before. `None` unless it leads.
     pub fn workflows(&mut self, now: Time, from: u64, limit: usize) -> Option<WorkflowPage> {
-        self.env.now = now;
+        self.set_time(now);
         let Kind::Member(member) = &mut self.kind else { return None };
         member.lead(&mut self.env, &mut self.client, |leader, parts| leader.list(parts, from, limit))
     }

@@ -11,7 +11,7 @@ use crate::{NodeId, Position};
 /// How far a replica's log is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
-    /// Tells one process from another.
+    /// Tells one process from another. One that has been paused for a while counts as new.
     #[serde(with = "postcard::fixint::le")]
     pub boot: u32,
     /// Where that process found the log.

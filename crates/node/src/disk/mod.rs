@@ -124,6 +124,11 @@ impl Disk {
         self.position + u64::from(!self.batch.is_empty())
     }
 
+    /// Of the last batch that has been handed to the host.
+    pub fn appended(&self) -> Position {
+        self.position
+    }
+
     pub fn synced(&self) -> Position {
         self.synced
     }

@@ -71,3 +71,23 @@ fn a_snapshot_that_includes_memory_is_exposed_too() {
     cluster.cut_off = [SETS[1]].into();
     assert_eq!(cluster.ask("read k"), "503");
 }
+
+#[test]
+fn even_if_it_writes_past_what_was_seen_before_it_hears_of_that() {
+    let (mut earlier, mut cluster) = (Cluster::new(), Cluster::new());
+    cluster.cut_off.insert(SETS[2]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(SECOND);
+    cluster.swap(SETS[0], earlier.swap(SETS[0], None));
+    cluster.put_data(SETS[0], earlier.data(SETS[0]));
+    cluster.start(GATE);
+    cluster.cut_off.clear();
+    cluster.cut_from_gateway.insert(SETS[1]);
+    cluster.cut_links.extend([(SETS[1], SETS[0]), (SETS[1], SETS[2])]);
+    let life = cluster.anchors[&SETS[0]].life;
+    (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
+    cluster.wait(SECOND);
+    cluster.cut_links.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.anchors[&SETS[0]].life > life);
+}
