@@ -37,7 +37,7 @@ def arguments(description, name, cores=8):
     return parser
 
 
-def main(args, measure, draw):
+def main(args, measure, draw=None):
     """`measure` gives the results, in which `violations` counts the wrong answers, and `draw` gives their figure."""
     path = RESULTS / f"{args.name}.json"
     if not args.draw:
@@ -48,13 +48,18 @@ def main(args, measure, draw):
         RESULTS.mkdir(exist_ok=True)
         path.write_text(json.dumps(results, separators=(",", ":")) + "\n")
     results = json.loads(path.read_text())
+    if draw:
+        plot(results, draw, path.with_suffix(".png"))
+    sys.exit(results["violations"] > 0)
+
+
+def plot(results, draw, path):
     try:
         from matplotlib import pyplot
     except ImportError:
         print("no plot, since matplotlib is not installed", file=sys.stderr)
     else:
-        draw(results, pyplot).savefig(path.with_suffix(".png"), dpi=100, bbox_inches="tight")
-    sys.exit(results["violations"] > 0)
+        draw(results, pyplot).savefig(path, dpi=100, bbox_inches="tight")
 
 
 @contextmanager
@@ -99,9 +104,9 @@ class Shop:
             if follow(fill, watch):
                 sys.exit("the fill failed")
 
-    def run(self, rate, warm_up, seconds, *options, watch=None):
+    def run(self, rate, warm_up, seconds, *options, watch=None, threads=None):
         """A checked run's report. `watch` is called about ten times a second while it lasts."""
-        report, threads = self.folder / "run.json", min(8, len(self.load_cores))
+        report, threads = self.folder / "run.json", threads or min(8, len(self.load_cores))
         options = ["--rate", rate, "--warm-up", warm_up, "--seconds", seconds, "--threads", threads, *options]
         options += ["--provider", self.provider, "--cores", len(self.cores), "--json", report, "--quiet"]
         with self.load("run", *options) as run:
@@ -149,6 +154,10 @@ class Shop:
             status = json.load(answer)
             return {**dict(status.pop("counters") + status.pop("gauges")), **status}
         return {}
+
+    def leader(self, role):
+        """Of a role with one shard. None during an election."""
+        return next((name for name in self.named(role) if self.status(name).get("leader")), None)
 
     def total(self, role, counter):
         return sum(self.status(name).get(counter, 0) for name in self.named(role))

@@ -32,6 +32,8 @@ use ledger::{Intent, Ledger};
 
 /// A payment with this method gets errors until it is unstuck.
 pub const STUCK_METHOD: &str = "pm_card_stuck";
+/// A call with this method is never answered, unless it is made after the payment is unstuck.
+const SILENT_METHOD: &str = "pm_card_silent";
 const DECLINED_METHOD: &str = "pm_card_chargeDeclined";
 /// Payments with these methods get a 200, but are not charged. Each has the status that says why.
 const UNFINISHED_METHODS: [(&str, &str); 2] =
@@ -193,7 +195,8 @@ impl State {
     async fn pay(&self, key: &str, intent: Intent) -> Reply {
         let arrived = Instant::now();
         let behaviour = *self.behaviour.read().expect("no panics");
-        let stuck = &*intent.method == STUCK_METHOD
+        let silent = &*intent.method == SILENT_METHOD;
+        let stuck = (silent || &*intent.method == STUCK_METHOD)
             && !self.unstuck.read().expect("no panics").iter().any(|tag| intent.has_tag(tag));
         let unfinished = UNFINISHED_METHODS.iter().find(|it| it.0 == &*intent.method).map(|(_, status)| status);
         let luck: f64 = rand::random();
@@ -211,6 +214,9 @@ impl State {
         let Some((decision, ready)) = self.ledger.begin(key, intent, decision, arrived, behaviour.delay()) else {
             return error(400, "idempotency_error");
         };
+        if silent && stuck {
+            return std::future::pending().await;
+        }
         if ready > arrived {
             tokio::time::sleep_until(ready.into()).await;
             self.ledger.spent(key, arrived, Instant::now());
