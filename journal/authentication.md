@@ -31,6 +31,9 @@ request signs a challenge, for one more round trip. With that, "only from the no
 each new field public by default. `/metrics` and `/ready` stay open, and are kept from web pages by `Host` and `Origin`.
 `Sec-Fetch-Site` was the first idea, but browsers do not send it over plain HTTP to another host, which is what rebinding uses.
 
+**Under load.** Beside 90,000 requests a second, [22,194 forged commands, as many forged peers and as many bare LFs](../bench/README.md#hostile-clients-results)
+were all refused in 111 s, and shoppers stayed within their limits. That cluster had one shard of each role, so aiming keys was not tried.
+
 **The cost.** The machine had no instruction counters, and a load average of 90 to 180 on 32 cores. So a cluster from before
 and one from after ran side by side, each at 20,000 requests a second, and all their nodes' CPU was read over 15 s. In ten such
 pairs a request took 91.0 µs before and 91.4 after, and a pair's difference was between −1.7% and +3.6%. That includes the search

@@ -36,8 +36,8 @@ just within that took 180 ms. Incremental rules would be the real cure.
 | before | 6,277 | 3,829 | 6,686 | 825,689 | 34,346 |
 | after | 6,305 | 3,847 | 7,013 | 879,547 | 36,311 |
 
-In the standard mix that is about 250 instructions a request. A request takes some 28 µs of CPU in all, so this should be under 0.5%,
-though that was not timed. The worst of nine costly programs, at ten sizes each, ran for 5 ms on a busy machine.
+In the standard mix that is about 250 instructions a request. A request takes some 28 µs of CPU in all, so we expected under 0.5%.
+The timings below do not confirm that. The worst of nine costly programs, at ten sizes each, ran for 5 ms on a busy machine.
 
 On real processes both requests above now get 422, and no election follows. What the runtime then does with the largest step that is
 allowed is not as quick: with a 10 MB answer of escaped text, a fold to 2 MiB, or a take from 14,000 keys, other requests to the shard
@@ -45,6 +45,19 @@ waited 300 to 400 ms, on a machine with five times as much work as cores. Lower 
 
 A cart of 1,024 lines with the longest ids spends 1.4 MB of its 8.4 at the worst step of a checkout. Racing writers could leave three
 times as many lines, which still check out. The view of a sealed cart shows its lines twice, so it would fault from about 2,950.
+
+**Timed** in turn, at 90,000 requests a second on 8 cores, for 15 s each ([results](../bench/results/siege.json)):
+
+| | CPU µs a request | p99, ms |
+| --- | --- | --- |
+| before the budget, `4644ae0` | 50.4, 50.5 | 6.5, 7.2 |
+| with it, `d15f072` | 52.9, 52.1 | 6.7, 6.5 |
+| before all the defences, `fbb993e` | 49.3, 49.6 | 6.1, 6.1 |
+| with the budget, the shelf, authentication and the retry window | 47.6, 50.7 | 6.4, 6.5 |
+
+So the budget's commit took 3% and 5% more, and **a cost under 2% has not been shown**. Yet two runs of one commit differ by 6%, the
+cart nodes, which run no flows, rose as much as the rest, and all the changes together cost nothing that shows. A third round is void: the
+host starved the machine, and all four missed. Beside that traffic, 20 of the requests above each second left shoppers within their limits.
 
 **Tests.** `crates/emit-tests` compares what the two forms have spent at every step, to the byte. With both
 budgets lowered to 1,500 bytes, so that half of all answers were faults, 60 random programs passed 20 seeds each in the simulator.

@@ -31,11 +31,34 @@ that is in flight does not keep it in memory: the response finds it on the shelf
 nothing, so a shard with stuck calls and no traffic logs only its clock.
 
 The sweep takes at most 1,600 workflows or 13 MB a second, with at most 1,024 back in memory at once. So a provider that is
-down is not flooded, and 100,000 calls take about a minute to drain when it is back. A client that asks again does not wait
+down is not flooded, and 100,000 calls take a minute or two to drain when it is back. A client that asks again does not wait
 for the sweep.
 
 A shard can still be full: of workflows that are writing to a shard that is down. They are bounded as before, and `status`
 says so.
+
+## Under load
+`bench/siege.py stuck` leaves 100,000 checkouts of one item stuck in one shard, beside 90,000 requests a second. The first run showed
+that the sweep bounds only the retries of what is *on* the shelf. The tens of thousands still in memory were each tried every 2 s, and each
+attempt holds a connection. They also stayed for 60 s and not 30, because they were looked at only once in 30 s, just too early.
+
+So retries now have a budget. Each request of a client earns one, and all others share a window of one place for each 64 workflows
+that fit in memory: 937 in 1 GiB. Shelving a call after a few failures would still have let through seven attempts for each, and a
+window for every retry would have put an honest shopper's lost reply behind the stuck ones. Neither was built.
+
+| Checkouts' p99, ms | while they arrive | while all are stuck | while they drain | the leader's peak, of 1,024 MiB |
+| --- | --- | --- | --- | --- |
+| before, with a second cluster on the machine | 2,654 | 123 | 103 | 1,605 |
+| after, alone | 58 | 40 | 43 | 1,035 |
+
+The second cluster by itself raised that p99 to 111 ms, so only the first and last columns show the change. The leader has 27 MiB before any
+traffic, and about 600 under the standard traffic alone. It is **still 1% over its budget**. In both runs the leader was killed while all were stuck. The
+backlog then drained in 133 s, each checkout had one key and one decision in the provider's ledger, every answer agreed with it, and the
+stock was exact.
+
+**A provider that hangs is worse.** With 10,000 such calls, before the window and beside the second cluster, each was also decided once.
+But the leader reached 1,088 MiB and its successor 1,327, and while they arrived over 1% of all kinds of request had no answer, for a
+reason that was not found. That has not been measured again. First attempts are still bounded only by the number of open files.
 
 ## Wrong guesses
 - That a workflow could be put back whenever it was waiting. A read, or a round of the clocks, starts again at each visit,
