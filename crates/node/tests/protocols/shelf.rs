@@ -96,6 +96,16 @@ fn the_wait_is_counted_from_the_last_step() {
 }
 
 #[test]
+fn clients_that_keep_asking_do_not_stop_the_sweep() {
+    let mut cluster = cramped(0);
+    begin(&mut cluster, (0..5).map(|n| format!("ship k{n}")));
+    (0..4).for_each(|n| _ = cluster.send(&format!("ship k{n}")));
+    cluster.ask("pay k4");
+    cluster.wait(3 * SECOND);
+    assert_eq!(shelved(&cluster), 4);
+}
+
+#[test]
 fn a_client_that_asks_again_brings_its_workflow_back() {
     let mut cluster = cramped(0);
     begin(&mut cluster, ["ship k".to_owned()].into_iter());

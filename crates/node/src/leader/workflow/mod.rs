@@ -77,7 +77,7 @@ pub struct Journal {
 pub struct Footprint {
     pub journal: usize,
     pub weight: usize,
-    /// How many are still on the shelf too.
+    /// How many the sweep has brought. One that a client has asked for stays longer, and must not take their places.
     pub visiting: usize,
 }
 
@@ -188,7 +188,8 @@ impl Workflow {
 
     pub fn footprint(&self) -> Footprint {
         let weight = if let Script::Flow(flow) = &self.script { flow.weight() } else { 0 };
-        Footprint { journal: self.journal.bytes, weight, visiting: usize::from(self.journal.shelved) }
+        let visiting = usize::from(self.journal.shelved && self.callers.is_empty());
+        Footprint { journal: self.journal.bytes, weight, visiting }
     }
 
     /// Adds an encoded [`Note`] to the journal.
