@@ -64,7 +64,8 @@ reason that was not found. That has not been measured again. First attempts are 
 - That a workflow could be put back whenever it was waiting. A read, or a round of the clocks, starts again at each visit,
   so with a round trip longer than a visit it never ended. The simulator found that within 50 seeds.
 - That whatever was back from the shelf should count against the sweep's limit. A workflow whose client asks again stays for 30 s,
-  so enough such clients stopped the sweep, and with it everyone else's retries. It showed in 3 of 15,000 seeds.
+  so enough such clients stopped the sweep, and with it everyone else's retries. It showed in 3 of 15,000 seeds. The first fix
+  changed a workflow behind the back of that count, and 79 of 30,000 seeds failed; an assertion now checks the count.
 - That a limit on the *number* of attempts bounds their cost. An independent attack left 2,000 workflows waiting on one key of
   1 MB. They caused 11 elections in three minutes, and the leader grew to 1.2 GiB. There were three causes. Each read the whole
   key again whatever its size; they now share 16 MB a second. Emitted code kept the value that had fallen short through the

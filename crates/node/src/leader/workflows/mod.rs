@@ -80,8 +80,8 @@ impl Workflows {
     /// Gives the answer if it is known already.
     pub fn admit(&mut self, cx: &mut Context, from: NodeId, tag: Tag, admission: Admission) -> Option<Outcome> {
         let name = name_of(cx, &admission);
-        if let Some(workflow) = self.by_name.get(&name).and_then(|id| self.running.get_mut(id)) {
-            workflow.add_caller(from, tag);
+        if let Some(&id) = self.by_name.get(&name) {
+            self.with(cx, id, |workflow, _, _| workflow.add_caller(from, tag));
             return None;
         }
         match stored_answer(cx, &name).filter(|_| !planted(Bug::AnswerForgotten)) {

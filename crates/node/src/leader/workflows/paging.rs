@@ -60,6 +60,8 @@ impl Workflows {
 
     /// `resident` has the committed journals.
     pub fn page(&mut self, cx: &mut Context, resident: &Resident) {
+        let Footprint { journal, weight, visiting } = self.paging.total;
+        assert!(!self.running.is_empty() || journal + weight + visiting == 0, "each change of a footprint is counted");
         self.evict(cx, resident);
         if cx.env.now >= self.next_sweep() {
             self.paging.sweep_at = cx.env.now + SWEEP_PAUSE;
