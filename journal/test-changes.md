@@ -186,3 +186,26 @@ that needs its clock to go back too. In the simulator it leaps by over a second,
 | `shelve_after` | Yes. No draw moves, and 3,000 seeds of Quillmart pass with the usual value too. |
 | `planted.rs` skips `StaleSnapshotPiece` | Yes. The bug is new, and `late.rs` plants and catches it. |
 | Marks, secrets, fixtures, the generator, `stuck` as a prefix | Yes. Each follows the language or the commands. Rejected programs keep their errors, the generator its coverage, and no old test has a key that the prefix newly matches. |
+
+## A fifth review, from 486583e to b8b9052
+By the independent checker, who wrote none of these changes, from their diffs and the audit's kept records. No test was deleted.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The fourth review's four narrowings: `was_committed`, `unopposed_jumps`, `runners`, `Unaware` | Too wide | **Stricter.** Each only adds a condition to an excuse. `Unaware` drops fewer packets, one way only, and for no longer. |
+| `may_rebuff` | The language changed: `limit` counts a merge's own facts | Yes. For one fact it excuses no more than before, and for several just what the new wording allows. |
+| `".."` in `meaning.rs` and `costs.calm` | The language changed: that address is a fault | Yes. `"..."` still tests the escaping and reaches the call, and the fault has new tests, in both forms. |
+| `flow_bytes` | Only an addition | Yes. No judgement and no draw changes. It alters the course of one seed in 36, so `tests/examples.rs` was run without it too, and passes. |
+| `meddle`, and cancelled workflows | Only an addition | Yes. It follows seeds that had no sequel, and 409 is accepted only if the log has the cancellation. "Nothing is cancelled after a call" sees only calls that ended; one in flight is left to "each call takes effect once". |
+| The generator | The checker now rejects counting on both sides of a race | Yes. It also avoids the one such shape that is accepted, the same delivery on each side, which only the checker's tests now have. |
+| `slow_answer` | Yes. Three seconds are not late where the recorder was 1.8 s behind. | Yes. No rule changed. The other lie that moved is now planted more often. |
+| Corruption spares `DATA/damaged` | Yes. A blow there was no fault at all. | Stricter: every blow lands on live data. |
+| The audit's `status` rule, before its first commit | Yes. It wanted a `problem` with every failure, but a node that is down is not listed as one. All 73 findings were of that kind. | Yes, in when `status` must fail or pass. Nothing checks that it names the node that is down. |
+| `damage_told` | See below | **It demands something else**, and as exactly. |
+
+**Damaged data.** The manual said that "the first eight metrics" make `status` fail, and two rows were later put among those
+eight. That was a slip: it also pushed out stuck calls, which do make it fail. The audit held `status` to those words, and failed.
+The harm that it found was real, since nobody was told of a disk that had returned wrong bytes, and that was mended in the system.
+Passing is right, because the manual makes a passing `status` the sign that the next replica may be touched, and a node that has
+caught up is safe. So this is a fair mend, but **the written promise did get smaller after a test of it failed**: whoever watches
+only the exit code, or the `problems` of `--json`, is still not told, and must watch `becalm_disk_damaged`. Only the audit tests the new line.
