@@ -1,10 +1,10 @@
 //! `operated.calm` on three machines with TLS, set up by the commands that an operator would use. Each machine is a
 //! loopback address and a folder.
 
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU8, Ordering};
 
 use becalm_cluster::{AdminRequest, Cluster};
 use serde_json::Value;
@@ -31,6 +31,16 @@ pub struct Fleet {
     pub dir: TempDir,
     /// The first three numbers of each address.
     network: String,
+    _claim: TcpListener,
+}
+
+/// A network is taken by listening on its last address, so no other fleet has it, in this process or in another.
+fn claim_network() -> (String, TcpListener) {
+    // The search starts from the process's id, to keep clear of any nodes that a killed test has left behind.
+    let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
+    let claim =
+        |network: String| Some((network.clone(), TcpListener::bind(format!("{network}.254:{PEER_PORT}")).ok()?));
+    networks.filter_map(claim).next().expect("a free loopback network")
 }
 
 pub fn printed(output: &Output) -> String {
@@ -45,9 +55,8 @@ impl Fleet {
 
     /// With more options for `becalm cluster`.
     pub fn plan_with(options: &str) -> Fleet {
-        static FLEETS: AtomicU8 = AtomicU8::new(0);
-        let network = format!("127.{}.{}", 1 + std::process::id() % 250, FLEETS.fetch_add(1, Ordering::Relaxed));
-        let fleet = Fleet { dir: tempfile::tempdir().unwrap(), network };
+        let (network, _claim) = claim_network();
+        let fleet = Fleet { dir: tempfile::tempdir().unwrap(), network, _claim };
         let machines = MACHINES.map(|machine| format!("{} zone-{machine}\n", fleet.address(machine)));
         std::fs::write(fleet.path("machines"), machines.concat()).unwrap();
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
