@@ -2,7 +2,7 @@
 
 use becalm_node::{MILLISECOND, SECOND};
 
-use crate::cluster::{Cluster, SETS};
+use crate::cluster::{Cluster, SETS, UNITS};
 
 /// With 3 MiB, a node is overloaded at 1 MiB of changes that wait for a checkpoint, and ignores the network at 2 MiB.
 fn with_small_caches() -> Cluster {
@@ -56,4 +56,20 @@ fn a_write_on_an_idle_node_is_one_batch_of_its_log() {
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.wait(MILLISECOND);
     assert_eq!(cluster.figure(SETS[0], "log_batches"), before + 1);
+}
+
+#[test]
+fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
+    let mut cluster = crate::stocked(1);
+    let [leader, peers @ ..] = UNITS;
+    cluster.cut(&peers, &[leader]);
+    (0..12).for_each(|n| _ = cluster.send(&format!("deliver u {n}{}", "x".repeat(1_000_000))));
+    cluster.wait(MILLISECOND);
+    cluster.cut_from_gateway.extend(UNITS);
+    cluster.cut_links.clear();
+    cluster.deliver_lost(peers[0], leader);
+    cluster.wait(3 * SECOND);
+    cluster.cut_from_gateway.clear();
+    // Two entries are in flight, and five deliveries take the waiting ones past 4 MiB.
+    assert_eq!(cluster.ask("count u"), "Units([8])");
 }

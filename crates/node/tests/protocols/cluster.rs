@@ -68,6 +68,8 @@ pub struct Cluster {
     pub lost: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// Nodes whose checkpoints never finish.
     pub hung_stores: BTreeSet<NodeId>,
+    /// Nodes whose logs are synced only by [`Cluster::sync_one`], and the batches that wait for that.
+    pub hung_logs: BTreeMap<NodeId, VecDeque<(Anchor, Vec<u8>)>>,
     /// Every packet ever delivered.
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
@@ -214,6 +216,18 @@ impl Cluster {
         self.wait(SECOND);
     }
 
+    /// Delivers what one link has lost so far, though it stays cut.
+    pub fn deliver_lost(&mut self, from: NodeId, to: NodeId) {
+        let packets: Vec<_> = self.lost.extract_if(.., |packet| (packet.0, packet.1) == (from, to)).collect();
+        packets.iter().for_each(|(.., bytes)| self.input(to, Input::Packet { from, bytes }));
+        self.run_until(|cluster| cluster.network.is_empty());
+    }
+
+    /// Loses every packet from one of `senders` to one of `receivers`.
+    pub fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
+        self.cut_links.extend(senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))));
+    }
+
     pub fn wait(&mut self, span: Time) {
         let end = self.now + span;
         self.run_until(|cluster| cluster.now >= end);
@@ -263,14 +277,17 @@ impl Cluster {
             match effect {
                 Effect::Send { to, packet } => self.network.push_back((node, to, packet)),
                 Effect::Respond { id, reply } => _ = self.replies.insert(id, reply),
-                Effect::Append { anchor, batch } => {
-                    disk.borrow_mut().log.insert(anchor.position, batch);
-                    self.anchors.insert(node, anchor);
-                    self.input(node, Input::Synced(anchor.position));
-                }
+                Effect::Append { anchor, batch } => match self.hung_logs.get_mut(&node) {
+                    Some(waiting) => waiting.push_back((anchor, batch)),
+                    None => self.sync(node, anchor, batch),
+                },
                 Effect::Checkpoint(_) if self.hung_stores.contains(&node) => {}
                 Effect::Checkpoint(checkpoint) => {
                     let mut data = disk.borrow_mut();
+                    assert!(
+                        data.log.contains_key(&checkpoint.position),
+                        "a checkpoint came before its batch was synced"
+                    );
                     data.store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
                     data.log.retain(|&position, _| position > checkpoint.position);
                     data.checkpoint = checkpoint.position;
@@ -289,6 +306,18 @@ impl Cluster {
                 Effect::Notice(_) | Effect::Trace(_) => {}
             }
         }
+    }
+
+    fn sync(&mut self, node: NodeId, anchor: Anchor, batch: Vec<u8>) {
+        self.disks[&node].0.borrow_mut().log.insert(anchor.position, batch);
+        self.anchors.insert(node, anchor);
+        self.input(node, Input::Synced(anchor.position));
+    }
+
+    /// Syncs the oldest batch of a hung log. Whether there was one.
+    pub fn sync_one(&mut self, node: NodeId) -> bool {
+        let oldest = self.hung_logs.get_mut(&node).unwrap().pop_front();
+        oldest.map(|(anchor, batch)| self.sync(node, anchor, batch)).is_some()
     }
 
     pub fn settle_by_hand(&mut self, node: NodeId, workflow: u64) {

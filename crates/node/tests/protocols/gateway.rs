@@ -1,6 +1,6 @@
 //! What a gateway tells its balancer and its operator.
 
-use becalm_node::SECOND;
+use becalm_node::{NodeId, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 
@@ -61,4 +61,24 @@ fn reads_that_wait_for_a_second_replica_hold_only_so_much() {
     cluster.cut_off.clear();
     reads.into_iter().for_each(|read| assert_eq!(cluster.answer(read).len(), "open ".len() + 10_000));
     assert_eq!(cluster.figure(GATE, "bytes_gathered"), 0);
+}
+
+#[test]
+fn a_gateway_is_ready_at_once_with_a_majority_of_each_shard_and_a_leader_where_one_is_needed() {
+    let is_ready_without = |absent: &[NodeId]| {
+        let mut cluster = Cluster::new();
+        absent.iter().for_each(|&node| cluster.kill(node));
+        cluster.start(GATE);
+        cluster.wait(SECOND / 10);
+        cluster.status(GATE).ready
+    };
+    assert!(is_ready_without(&[SETS[0], FLOWS[1], UNITS[2]]));
+    assert!(!is_ready_without(&SETS[1..]));
+
+    let mut cluster = Cluster::new();
+    cluster.cut(&UNITS, &UNITS);
+    cluster.wait(3 * SECOND);
+    cluster.start(GATE);
+    cluster.wait(SECOND);
+    assert!(!cluster.status(GATE).ready, "every replica answers, and none knows of a leader");
 }

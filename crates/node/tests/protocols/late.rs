@@ -2,7 +2,7 @@
 
 use becalm_node::{MILLISECOND, NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, GATE, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, UNITS};
 use crate::stocked;
 
 #[test]
@@ -76,4 +76,20 @@ fn replace_up_to_the_first_piece(cluster: &mut Cluster, leader: NodeId, new: Nod
     let is_piece = |(from, to, packet): &(_, _, Vec<u8>)| (*from, *to) == (leader, new) && packet.len() > 300;
     cluster.run_until(|cluster| cluster.history.last().is_some_and(is_piece));
     cluster.history.pop().unwrap()
+}
+
+#[test]
+fn a_take_that_comes_again_after_its_marker_has_gone_holds_nothing() {
+    let mut cluster = stocked(2);
+    cluster.stuck = Some("k");
+    cluster.history.clear();
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    let mut take = cluster.history.clone();
+    take.retain(|(from, to, _)| FLOWS.contains(from) && UNITS.contains(to));
+    cluster.stuck = None;
+    assert_eq!(cluster.answer(buy), "sealed ");
+    cluster.settle();
+    cluster.deliver_again(take);
+    assert_eq!((cluster.ask("count u"), cluster.figure(UNITS[0], "markers")), ("Units([1])".into(), 0));
 }

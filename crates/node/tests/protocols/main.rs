@@ -5,6 +5,7 @@ mod clocks;
 mod cluster;
 mod damage;
 mod edits;
+mod elections;
 mod gateway;
 mod late;
 mod program;
@@ -14,6 +15,7 @@ mod rollback;
 mod routes;
 mod shelf;
 mod snapshots;
+mod syncs;
 mod volumes;
 
 use becalm_node::SECOND;
@@ -148,6 +150,18 @@ fn a_workflow_does_not_answer_until_what_it_gives_back_is_back() {
     assert_eq!(["buy k 1", "count u", "add k a"].map(|it| cluster.ask(it)), ["504", "Units([0])", "Done"]);
     cluster.cut_links.clear();
     assert_eq!([cluster.ask("buy k 1"), cluster.ask("count u")], ["Unavailable", "Units([1])"]);
+}
+
+#[test]
+fn an_answer_waits_a_second_for_a_counter_to_hear_of_the_commit_and_no_longer() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("k");
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.cut(&FLOWS, &UNITS);
+    cluster.stuck = None;
+    assert_eq!(cluster.answer(buy), "sealed ");
+    assert!((SECOND..SECOND * 11 / 10).contains(&(cluster.now - cluster.last_call)));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! What a caller makes of replies that differ. Packets here take no time, so a request that needed a resend is one
 //! whose first round went wrong, even if its answer came out right.
 
-use becalm_node::{MILLISECOND, NodeId};
+use becalm_node::{MILLISECOND, NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
 
 const ROTATIONS: [[NodeId; 3]; 3] = [SETS, [SETS[1], SETS[2], SETS[0]], [SETS[2], SETS[0], SETS[1]]];
@@ -109,5 +109,25 @@ fn a_replica_that_is_fenced_while_it_catches_up_still_gets_back_what_it_had_ackn
 
         cluster.cut_links.retain(|&(from, to)| from != loser && to != loser);
         assert_eq!(cluster.answer(buy), "sealed a");
+    }
+}
+
+/// Anti-entropy would take some hundred milliseconds.
+#[test]
+fn a_replica_that_missed_a_release_is_thawed_by_the_first_request_that_needs_it() {
+    for [frozen, open, dead] in ROTATIONS {
+        let mut cluster = Cluster::new();
+        cluster.ask("add k a");
+        cluster.cut(&FLOWS, &UNITS);
+        let buy = cluster.send("buy k 1");
+        cluster.wait(SECOND);
+        cluster.cut_links.clear();
+        cluster.cut(&FLOWS, &[frozen]);
+        assert!(cluster.answer(buy).starts_with("Short"));
+        cluster.kill(dead);
+        let began = cluster.now;
+        assert_eq!(cluster.ask("add k b"), "Done");
+        assert!((MILLISECOND..10 * MILLISECOND).contains(&(cluster.now - began)));
+        assert_eq!(cluster.status(frozen).digest, cluster.status(open).digest);
     }
 }

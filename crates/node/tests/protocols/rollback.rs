@@ -91,3 +91,17 @@ fn even_if_it_writes_past_what_was_seen_before_it_hears_of_that() {
     cluster.wait(SECOND);
     assert!(cluster.anchors[&SETS[0]].life > life);
 }
+
+#[test]
+fn a_beat_from_the_peer_that_knows_less_does_not_end_the_wait_for_the_other() {
+    let mut cluster = roll_back(|cluster| {
+        cluster.start(GATE);
+        cluster.cut_from_gateway.insert(SETS[1]);
+        cluster.cut_links.insert((SETS[1], SETS[0]));
+    });
+    let read = cluster.send("read k");
+    cluster.wait(150 * MILLISECOND);
+    assert_eq!([SETS[0], SETS[2]].map(|node| cluster.status(node).ready), [false, true]);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(read), "open a");
+}

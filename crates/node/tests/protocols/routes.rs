@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{MILLISECOND, NodeId, SECOND};
+use becalm_node::{Input, MILLISECOND, NodeId, SECOND};
 
-use crate::cluster::{Cluster, FLOWS, GATE};
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 
 /// The nodes that hear from the gateway while `during` runs.
 fn called(cluster: &mut Cluster, during: impl FnOnce(&mut Cluster)) -> Vec<NodeId> {
@@ -63,4 +63,72 @@ fn a_question_is_repeated_only_to_the_leader_while_that_is_answering_others() {
     });
     assert!(cluster.figure(GATE, "resends") >= 3);
     assert_eq!(called, [cluster.leader(FLOWS)]);
+}
+
+#[test]
+fn a_read_goes_to_two_replicas_and_reads_together_use_all_three() {
+    let mut cluster = Cluster::new();
+    let pairs = (0..6).map(|_| called(&mut cluster, |cluster| assert_eq!(cluster.ask("read k"), "open ")));
+    let pairs: BTreeSet<_> = pairs.collect();
+    assert_eq!(pairs, [vec![SETS[0], SETS[1]], vec![SETS[0], SETS[2]], vec![SETS[1], SETS[2]]].into());
+}
+
+#[test]
+fn one_read_goes_around_a_dead_replica_in_a_few_milliseconds_and_the_next_ones_avoid_it() {
+    for dead in SETS {
+        let mut cluster = Cluster::new();
+        cluster.kill(dead);
+        let began = cluster.now;
+        (0..12).for_each(|_| assert_eq!(cluster.ask("read k"), "open "));
+        assert_eq!(cluster.figure(GATE, "resends"), 1);
+        assert!((MILLISECOND..10 * MILLISECOND).contains(&(cluster.now - began)));
+    }
+}
+
+#[test]
+fn a_request_that_lacks_a_majority_backs_off_and_one_for_a_frozen_key_polls() {
+    let resends_in_a_second = |mut cluster: Cluster, request| {
+        let before = cluster.figure(GATE, "resends");
+        cluster.send(request);
+        cluster.wait(SECOND);
+        cluster.figure(GATE, "resends") - before
+    };
+    for request in ["add k a", "read k"] {
+        let mut cluster = Cluster::new();
+        cluster.ask("add j a");
+        cluster.cut_off.extend(&SETS[1..]);
+        // A read's first pair of replicas may be the two that are away, so that it hears nothing at all.
+        assert!((3..=6).contains(&resends_in_a_second(cluster, request)), "{request}");
+
+        let mut cluster = crate::stocked(1);
+        cluster.stuck = Some("k");
+        cluster.send("buy k 1");
+        cluster.wait(SECOND);
+        assert!((25..=40).contains(&resends_in_a_second(cluster, request)), "{request}");
+    }
+}
+
+#[test]
+fn a_leader_asks_for_a_lost_round_again_but_not_at_every_turn() {
+    let mut cluster = crate::stocked(1);
+    let [leader, peers @ ..] = UNITS;
+    cluster.cut(&[leader], &peers);
+    let count = cluster.send("count u");
+    cluster.wait(MILLISECOND);
+    cluster.cut_from_gateway.insert(leader);
+    let before = cluster.figure(leader, "messages_sent");
+    for _ in 0..20 {
+        cluster.input(leader, Input::DiskSpace { low: false });
+    }
+    assert_eq!(cluster.figure(leader, "messages_sent"), before);
+
+    // The gateway's resends would each begin a round of their own.
+    cluster.cut_from_gateway.clear();
+    cluster.cut_links.clear();
+    cluster.cut(&[GATE], &UNITS);
+    assert_eq!(cluster.answer(count), "Units([1])");
+    cluster.wait(SECOND);
+    let before = cluster.figure(leader, "messages_sent");
+    cluster.wait(SECOND);
+    assert!(cluster.figure(leader, "messages_sent") - before <= 30, "only 10 heartbeats and 4 beats to each peer");
 }

@@ -1,6 +1,6 @@
 //! A member that needs a snapshot gets one, however much is written meanwhile.
 
-use becalm_node::SECOND;
+use becalm_node::{SECOND, Time};
 
 use crate::cluster::{Cluster, Data, UNITS};
 
@@ -22,4 +22,23 @@ fn a_replaced_member_catches_up_although_the_snapshot_outlasts_the_retained_log(
         assert_eq!(cluster.ask(&format!("deliver u{} x{n}", n % 10)), "Done");
     }
     (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("count u{n}")), "Units([200])"));
+}
+
+/// The other members got their first state as a snapshot, and for a while the leader keeps its log from there.
+const FOUNDING_PINS: Time = 6 * SECOND;
+
+#[test]
+fn the_log_in_memory_keeps_what_fits_its_budget() {
+    let mut cluster = crate::stocked(50);
+    cluster.wait(FOUNDING_PINS);
+    // The budget is 1,000 bytes, and an entry costs about 200.
+    UNITS.into_iter().for_each(|node| assert!((4..=5).contains(&cluster.figure(node, "log_entries"))));
+}
+
+#[test]
+fn a_leader_keeps_only_ten_thousand_entries_that_every_member_has() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.retained_bytes, tuning.log_bytes) = (1 << 30, 1 << 30));
+    (0..10_500).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    cluster.wait(FOUNDING_PINS);
+    assert_eq!(cluster.figure(cluster.leader(UNITS), "log_entries"), 10_000);
 }
