@@ -21,6 +21,8 @@ pub struct Data {
     log: BTreeMap<Position, Vec<u8>>,
     /// Whether the store says that a read would wait for the disk.
     pub slow: bool,
+    /// The memory that the store says its index takes.
+    pub index_bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -37,6 +39,10 @@ impl Store for Shared {
 
     fn is_slow(&self) -> bool {
         self.0.borrow().slow
+    }
+
+    fn index_bytes(&self) -> usize {
+        self.0.borrow().index_bytes
     }
 }
 
@@ -220,7 +226,18 @@ impl Cluster {
     pub fn deliver_lost(&mut self, from: NodeId, to: NodeId) {
         let packets: Vec<_> = self.lost.extract_if(.., |packet| (packet.0, packet.1) == (from, to)).collect();
         packets.iter().for_each(|(.., bytes)| self.input(to, Input::Packet { from, bytes }));
+        self.drain();
+    }
+
+    /// Delivers what is on its way, and all that follows from it, while the time stands still.
+    pub fn drain(&mut self) {
         self.run_until(|cluster| cluster.network.is_empty());
+    }
+
+    /// The sizes of the packets in the history that went from one of `senders` to one of `receivers`.
+    pub fn packets(&self, senders: &[NodeId], receivers: &[NodeId]) -> Vec<usize> {
+        let between = self.history.iter().filter(|(from, to, _)| senders.contains(from) && receivers.contains(to));
+        between.map(|(.., packet)| packet.len()).collect()
     }
 
     /// Loses every packet from one of `senders` to one of `receivers`.
@@ -288,6 +305,9 @@ impl Cluster {
                         data.log.contains_key(&checkpoint.position),
                         "a checkpoint came before its batch was synced"
                     );
+                    // The host paces itself by this. The few keys of two bytes are the node's own, and are not counted.
+                    let cached = checkpoint.entries().filter(|(key, _)| key.len() > 2);
+                    assert!(checkpoint.bytes() >= cached.map(|(key, value)| key.len() + value.len()).sum());
                     data.store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
                     data.log.retain(|&position, _| position > checkpoint.position);
                     data.checkpoint = checkpoint.position;

@@ -1,11 +1,12 @@
 //! A small, fixed share of what `fuzz/fuzz_targets/packets.rs` does: a peer's damaged packet never stops a node.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use becalm_node::SECOND;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::{FLOWS, UNITS};
+use crate::cluster::{Cluster, FLOWS, UNITS};
 use crate::stocked;
 
 #[test]
@@ -32,4 +33,37 @@ fn no_node_panics_at_a_damaged_packet_or_at_what_it_logged_from_one() {
         _ = ["buy j 1", "count u"].map(|request| cluster.send(request));
         cluster.wait(SECOND / 2);
     }
+}
+
+/// Runs `scene` once for each way of damaging one byte of one packet: the first that has `marker` in it.
+fn with_each_byte_damaged(prepare: fn() -> Cluster, marker: &'static [u8], scene: fn(&mut Cluster)) {
+    for at in 0.. {
+        let is_struck = Rc::new(Cell::new(false));
+        for damage in [|_| 0, |byte: u8| byte.wrapping_add(1)] {
+            let (mut cluster, is_struck, mut is_first) = (prepare(), is_struck.clone(), true);
+            cluster.tamper = Some(Box::new(move |packet| {
+                let messages = packet.len() - 1 - usize::from(packet[packet.len() - 1]);
+                if packet.windows(marker.len()).any(|it| it == marker) && std::mem::take(&mut is_first) && at < messages
+                {
+                    packet[at] = damage(packet[at]);
+                    is_struck.set(true);
+                }
+            }));
+            scene(&mut cluster);
+        }
+        if !is_struck.get() {
+            return assert!(at > marker.len(), "no packet had the marker");
+        }
+    }
+}
+
+#[test]
+fn no_member_panics_at_an_ordered_value_with_any_byte_of_its_entry_damaged() {
+    // The stored value: its length, and in that the word's length and the word.
+    with_each_byte_damaged(Cluster::new, b"\x05\x04word", |cluster| {
+        cluster.ask("say word");
+        cluster.kill(UNITS[0]);
+        cluster.send("hear word");
+        cluster.wait(2 * SECOND);
+    });
 }

@@ -2,11 +2,19 @@
 
 use becalm_node::{MILLISECOND, SECOND};
 
-use crate::cluster::{Cluster, FLOWS, SETS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 
 #[test]
 fn a_member_that_restarts_between_two_candidates_does_not_vote_for_both() {
-    let mut cluster = Cluster::new();
+    vote_and_restart(Cluster::tuned(|tuning| tuning.log_bytes = 1 << 30));
+}
+
+#[test]
+fn a_vote_outlasts_a_checkpoint_that_is_taken_before_its_term_has_an_entry() {
+    vote_and_restart(Cluster::tuned(|tuning| tuning.log_bytes = 0));
+}
+
+fn vote_and_restart(mut cluster: Cluster) {
     let [voter, first, second] = UNITS;
     cluster.cut(&UNITS, &UNITS);
     cluster.wait(3 * SECOND);
@@ -55,4 +63,37 @@ fn a_leader_that_steps_down_drops_the_work_of_its_workflows() {
     cluster.cut(&FLOWS, &[old]);
     cluster.wait(3 * SECOND);
     assert_eq!((cluster.status(old).leader, cluster.figure(old, "jobs")), (false, 0));
+}
+
+/// Raft cannot stand for election on a snapshot that is not yet durable.
+#[test]
+fn a_new_member_may_lose_its_peers_and_its_syncs_at_any_step_of_joining() {
+    for step in 0..30 {
+        let (mut cluster, new) = (crate::stocked(2), UNITS[0]);
+        cluster.kill(new);
+        cluster.wait(2 * SECOND);
+        cluster.history.clear();
+        cluster.restart_with(new, Data::default());
+        cluster.run_until(|cluster| cluster.packets(&UNITS, &[new]).len() == step);
+        cluster.hung_logs.entry(new).or_default();
+        cluster.run_until(|cluster| cluster.packets(&UNITS, &[new]).len() == step + 1);
+        cluster.cut_off.insert(new);
+        cluster.wait(2 * SECOND);
+        while cluster.sync_one(new) {}
+        cluster.hung_logs.clear();
+        cluster.cut_off.clear();
+        cluster.settle();
+        assert_eq!(cluster.ask("count u"), "Units([2])");
+    }
+}
+
+#[test]
+fn a_leader_is_not_settled_while_a_read_waits_for_its_peers() {
+    let mut cluster = Cluster::new();
+    let [leader, peers @ ..] = UNITS;
+    cluster.cut(&peers, &[leader]);
+    assert!(cluster.status(leader).settled);
+    cluster.send("count u");
+    cluster.drain();
+    assert!(!cluster.status(leader).settled);
 }

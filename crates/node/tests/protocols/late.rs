@@ -2,7 +2,7 @@
 
 use becalm_node::{MILLISECOND, NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, FLOWS, GATE, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
 
 #[test]
@@ -92,4 +92,21 @@ fn a_take_that_comes_again_after_its_marker_has_gone_holds_nothing() {
     cluster.settle();
     cluster.deliver_again(take);
     assert_eq!((cluster.ask("count u"), cluster.figure(UNITS[0], "markers")), ("Units([1])".into(), 0));
+}
+
+#[test]
+fn a_replica_that_is_catching_up_does_not_take_one_peers_answer_for_the_others() {
+    let mut cluster = Cluster::new();
+    let [new, behind, ahead] = SETS;
+    cluster.cut(&[GATE, ahead], &[behind]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| !cluster.status(new).awaits_data);
+    cluster.cut(&[ahead], &[new]);
+    cluster.history.clear();
+    cluster.wait(SECOND);
+    cluster.deliver_again(cluster.history.clone());
+    cluster.cut_off.insert(ahead);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("read k"), "503");
 }

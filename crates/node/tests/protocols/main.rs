@@ -3,6 +3,7 @@
 mod backpressure;
 mod clocks;
 mod cluster;
+mod costs;
 mod damage;
 mod edits;
 mod elections;

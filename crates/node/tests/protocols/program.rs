@@ -6,6 +6,7 @@ use becalm_node::*;
 
 const SETS: TableId = 0;
 const UNITS: TableId = 1;
+const WORDS: TableId = 2;
 
 static SCHEMA: Schema = Schema {
     name: "test",
@@ -20,6 +21,7 @@ static SCHEMA: Schema = Schema {
     tables: &[
         Table { name: "sets", role: 0, kind: TableKind::Lattice { limit: Some(3) } },
         Table { name: "units", role: 2, kind: TableKind::Bounded },
+        Table { name: "words", role: 2, kind: TableKind::Ordered },
     ],
 };
 
@@ -30,7 +32,7 @@ thread_local! {
 
 pub static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route }, earlier: &[] };
 pub static ROLES: [Program; 3] =
-    [role(0, &[]), role(1, &[(0, buy::<1>), (10, ship), (20, pay), (30, order)]), role(2, &[])];
+    [role(0, &[]), role(1, &[(0, buy::<1>), (10, ship), (20, pay), (30, order), (40, say)]), role(2, &[])];
 
 /// An edit that takes two units and not one; by itself, and with the usual program kept beside it.
 pub static GREEDY: Program =
@@ -41,7 +43,11 @@ pub static HASTY: Program =
     Program { part: role(1, &[(0, |_, _| Box::pin(async { show(Outcome::Done) }))]).part, ..GREEDY };
 
 const fn role(role: RoleId, workflows: &'static [(StepId, WorkflowFn)]) -> Program {
-    Program { schema: &SCHEMA, part: Part::Role { role, workflows, folds: &[], rules: &[] }, earlier: &[] }
+    Program {
+        schema: &SCHEMA,
+        part: Part::Role { role, workflows, folds: &[(41, |_, event| Some(event.into()))], rules: &[] },
+        earlier: &[],
+    }
 }
 
 fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
@@ -53,10 +59,11 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         "read" => Op::Read { table: SETS, keys: items(&key).map(Bytes::from).collect(), may_give_up: false },
         "deliver" => Op::Deliver { table: UNITS, deliveries: vec![Delivery { key, identity: word.into(), amount: 1 }] },
         "count" => Op::Peek { table: UNITS, keys: vec![key], may_give_up: false },
+        "hear" => Op::Peek { table: WORDS, keys: vec![key], may_give_up: false },
         _ => Op::Once { role: 1, key: key.clone(), identity: word.into(), event: key },
     };
     let step =
-        [("ship", 10), ("pay", 20), ("order", 30)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
+        [("ship", 10), ("pay", 20), ("order", 30), ("say", 40)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
     let durable = matches!(op, Op::Once { .. });
     Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
 }
@@ -128,4 +135,10 @@ fn show(outcome: Outcome) -> Reply {
         other => format!("{other:?}"),
     };
     Reply { status: 200, body: text.into_bytes().into() }
+}
+
+/// Stores the key as its own ordered value.
+fn say(cx: Cx, event: &[u8]) -> Flow {
+    let fold = Op::Fold { table: WORDS, key: event.into(), event: event.into() };
+    Box::pin(async move { show(cx.perform(41, fold).await) })
 }

@@ -81,7 +81,7 @@ fn one_read_goes_around_a_dead_replica_in_a_few_milliseconds_and_the_next_ones_a
         let began = cluster.now;
         (0..12).for_each(|_| assert_eq!(cluster.ask("read k"), "open "));
         assert_eq!(cluster.figure(GATE, "resends"), 1);
-        assert!((MILLISECOND..10 * MILLISECOND).contains(&(cluster.now - began)));
+        assert!((4 * MILLISECOND..5 * MILLISECOND).contains(&(cluster.now - began)));
     }
 }
 
@@ -131,4 +131,22 @@ fn a_leader_asks_for_a_lost_round_again_but_not_at_every_turn() {
     let before = cluster.figure(leader, "messages_sent");
     cluster.wait(SECOND);
     assert!(cluster.figure(leader, "messages_sent") - before <= 30, "only 10 heartbeats and 4 beats to each peer");
+}
+
+#[test]
+fn replies_that_settle_nothing_do_not_put_off_a_resend() {
+    let mut cluster = crate::stocked(1);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.cut(&[SETS[0]], &[GATE]);
+    cluster.send("add k a");
+    cluster.drain();
+    let (from, _, frozen) = cluster.lost.pop().unwrap();
+    let before = cluster.figure(GATE, "resends");
+    for _ in 0..2 {
+        cluster.now += 20 * MILLISECOND;
+        cluster.input(GATE, Input::Packet { from, bytes: &frozen });
+    }
+    assert_eq!(cluster.figure(GATE, "resends"), before + 1, "a frozen key is polled every 30 ms");
 }

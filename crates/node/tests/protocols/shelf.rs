@@ -226,3 +226,29 @@ fn a_shard_that_is_full_of_work_says_so_and_refuses_more() {
     cluster.cut_off.clear();
     cluster.settle();
 }
+
+#[test]
+fn a_workflow_whose_read_waits_for_a_shard_that_is_down_leaves_memory_too() {
+    let mut cluster = cramped(0);
+    cluster.ask("add k a");
+    cluster.cut_off.extend(SETS);
+    begin(&mut cluster, ["ship k".to_owned()].into_iter());
+    assert_eq!(shelved(&cluster), 1);
+    cluster.cut_off.clear();
+    cluster.settle();
+    assert_eq!(cluster.ask("ship k"), "open a");
+}
+
+#[test]
+fn a_workflow_is_listed_by_its_key_and_identity_and_is_not_cancelled_in_the_middle_of_an_effect() {
+    let mut cluster = stocked(1);
+    let leader = cluster.leader(FLOWS);
+    cluster.cut(&UNITS, &FLOWS);
+    let buy = cluster.send("buy key 12");
+    cluster.wait(SECOND);
+    let [listed] = &cluster.workflows(leader)[..] else { panic!("there is one") };
+    assert_eq!((&*listed.key, &*listed.identity, listed.may_be_cancelled), ("6b6579", "3132", false));
+    cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(buy), "sealed ");
+}

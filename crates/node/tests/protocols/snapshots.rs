@@ -1,5 +1,7 @@
 //! A member that needs a snapshot gets one, however much is written meanwhile.
 
+use std::ops::Range;
+
 use becalm_node::{SECOND, Time};
 
 use crate::cluster::{Cluster, Data, UNITS};
@@ -41,4 +43,31 @@ fn a_leader_keeps_only_ten_thousand_entries_that_every_member_has() {
     (0..10_500).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
     cluster.wait(FOUNDING_PINS);
     assert_eq!(cluster.figure(cluster.leader(UNITS), "log_entries"), 10_000);
+}
+
+#[test]
+fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_few_pieces() {
+    for (pause, is_kept) in [(SECOND, true), (6 * SECOND, false)] {
+        let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = 2);
+        let [leader, new, _] = UNITS;
+        let deliver = |cluster: &mut Cluster, numbers: Range<u32>| {
+            numbers.for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"))
+        };
+        // A piece is known by its size.
+        let pieces = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+        deliver(&mut cluster, 0..100);
+        cluster.wait(FOUNDING_PINS);
+        cluster.history.clear();
+        cluster.restart_with(new, Data::default());
+        cluster.run_until(|cluster| pieces(cluster) == 3);
+        cluster.cut_off.insert(new);
+        deliver(&mut cluster, 100..300);
+        cluster.wait(pause);
+        assert_eq!(cluster.figure(leader, "log_entries") >= 200, is_kept);
+
+        cluster.cut_off.clear();
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.status(new).ready);
+        assert!(cluster.packets(&[leader], &[new]).len() < 15, "{:?}", cluster.packets(&[leader], &[new]));
+    }
 }

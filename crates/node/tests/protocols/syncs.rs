@@ -48,12 +48,14 @@ fn writes_are_refused_while_16_mib_wait_for_a_sync_and_are_taken_again_afterward
     assert_eq!(cluster.ask("add k a"), "Done");
     SETS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());
     // The answer to a read waits for no sync, and tells the gateway how the replica is.
-    let mut add_and_look = |keys: std::ops::Range<usize>| {
+    let add_and_look = |cluster: &mut Cluster, keys: std::ops::Range<usize>| {
         keys.for_each(|n| _ = cluster.send(&format!("add k{n} {fact}")));
         (0..3).for_each(|_| assert_eq!(cluster.ask("read k"), "open a"));
         cluster.ask("add k a")
     };
-    assert_eq!([add_and_look(0..15), add_and_look(15..17)], ["Done", "503"]);
+    assert_eq!([add_and_look(&mut cluster, 0..15), add_and_look(&mut cluster, 15..17)], ["Done", "503"]);
+    SETS.into_iter().for_each(|node| assert!(cluster.sync_one(node)));
+    assert_eq!(add_and_look(&mut cluster, 0..0), "503", "16 of the 17 are still waiting");
     SETS.into_iter().for_each(|node| while cluster.sync_one(node) {});
     cluster.hung_logs.clear();
     cluster.wait(MILLISECOND);

@@ -2,7 +2,7 @@
 
 use becalm_node::{Input, NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
 
 fn with_a_sale() -> Cluster {
@@ -99,4 +99,22 @@ fn a_shard_that_is_nearly_full_refuses_new_writes_and_goes_on_with_the_rest() {
     );
     set_low(&mut cluster, &[SETS, FLOWS, UNITS], 2, false);
     assert_eq!(refused.map(|it| cluster.ask(it)), ["Done", "Done", "sealed ab"]);
+}
+
+#[test]
+fn a_peer_that_is_still_catching_up_does_not_count_as_one_that_has_its_data() {
+    let mut cluster = Cluster::new();
+    let [lost, unmounted, behind] = SETS;
+    cluster.cut(&[GATE, lost, unmounted], &[behind]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.cut_links.clear();
+    let volume = cluster.data(unmounted);
+    cluster.restart_with(lost, Data::default());
+    cluster.run_until(|cluster| !cluster.status(lost).awaits_data);
+
+    restart_all_with(&mut cluster, &[unmounted], [Data::default()]);
+    assert!(cluster.status(unmounted).awaits_data);
+    assert_eq!(cluster.ask("read k"), "503");
+    restart_all_with(&mut cluster, &[unmounted], [volume]);
+    assert_eq!(cluster.ask("read k"), "open a");
 }

@@ -107,4 +107,11 @@ mod tests {
         };
         assert_eq!([after(100), after(10), after(100)], [false, true, false]);
     }
+
+    #[test]
+    fn a_few_slow_reads_in_a_row_do_not_make_a_store_slow() {
+        let slowness = Slowness::default();
+        let mut after_each = (0..20).map(|_| slowness.note(2 * SLOW_READ)).map(|()| slowness.is_slow());
+        assert_eq!(after_each.position(|is_slow| is_slow), Some(8));
+    }
 }

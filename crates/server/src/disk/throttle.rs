@@ -69,3 +69,17 @@ impl CompactionFilter for Throttle {
         Ok(Verdict::Keep)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A busy machine can only make it slower.
+    #[test]
+    fn writing_goes_no_faster_than_its_rate() {
+        let began = Instant::now();
+        let mut throttle = Throttle::new(Path::new("nowhere"), Arc::new((2 * SLOWEST).into()));
+        (0..SLOWEST / 4096).for_each(|_| throttle.spend(4096));
+        assert!(began.elapsed() >= Duration::from_millis(500));
+    }
+}

@@ -1,0 +1,95 @@
+//! What the work in the background costs. It gives the same answers when it is wasteful, so these count and measure.
+
+use becalm_node::{SECOND, Tuning};
+
+use crate::cluster::{Cluster, Data, SETS, UNITS};
+
+/// The usual sizes, in place of the tiny ones of the other tests.
+fn roomy(tuning: &mut Tuning) {
+    *tuning = Tuning { bucket_bits: 14, ..Tuning::default() };
+}
+
+fn add(cluster: &mut Cluster, keys: usize, bytes: usize) {
+    (0..keys).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} {}", "x".repeat(bytes))), "Done"));
+}
+
+#[test]
+fn a_checkpoint_is_taken_when_the_log_is_three_quarters_to_all_of_its_budget() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 100_000);
+    add(&mut cluster, 1000, 1000);
+    assert!((10..=14).contains(&cluster.figure(SETS[0], "checkpoints")));
+}
+
+#[test]
+fn the_cache_gives_way_to_the_stores_index_but_keeps_a_quarter_of_its_budget() {
+    // A checkpoint is due when a quarter to a third of the cache is new, and these writes take 2.2 MB.
+    for (index_bytes, checkpoints) in [(0, 5..=7), (600_000, 10..=14), (5_000_000, 21..=29)] {
+        let mut cluster = Cluster::tuned(|tuning| (tuning.cache_bytes, tuning.log_bytes) = (1_200_000, 1 << 30));
+        let mut data = cluster.data(SETS[0]);
+        data.index_bytes = index_bytes;
+        cluster.put_data(SETS[0], data);
+        add(&mut cluster, 2000, 1020);
+        let taken = cluster.figure(SETS[0], "checkpoints");
+        assert!(checkpoints.contains(&taken), "{taken} with an index of {index_bytes} bytes");
+    }
+}
+
+#[test]
+fn replicas_compare_digests_a_few_times_a_second_and_not_after_every_write() {
+    let mut cluster = Cluster::tuned(roomy);
+    cluster.history.clear();
+    add(&mut cluster, 100, 1);
+    assert!(cluster.packets(&[SETS[0]], &[SETS[1]]).len() < 5);
+}
+
+#[test]
+fn scattered_keys_are_repaired_some_dozens_at_a_time() {
+    let mut cluster = Cluster::tuned(roomy);
+    cluster.cut_off.insert(SETS[2]);
+    add(&mut cluster, 300, 10);
+    cluster.wait(SECOND);
+    cluster.cut_off.clear();
+    cluster.history.clear();
+    cluster.settle();
+    let packets = cluster.packets(&[SETS[0]], &[SETS[2]]).len();
+    assert!((15..50).contains(&packets), "{packets}");
+}
+
+#[test]
+fn a_replica_catches_up_in_small_packets_from_what_its_peers_have_in_their_stores() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.bucket_bits, tuning.chunk_bytes) = (8, 10_000));
+    add(&mut cluster, 300, 1000);
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.history.clear();
+    cluster.restart_with(SETS[0], Data::default());
+    cluster.settle();
+    let longest = cluster.packets(&SETS, &[SETS[0]]).into_iter().max().unwrap();
+    assert!((10_000..20_000).contains(&longest), "{longest} bytes");
+}
+
+#[test]
+fn a_write_costs_a_leader_one_message_to_each_follower_and_the_answer() {
+    let mut cluster = crate::stocked(1);
+    cluster.wait(SECOND);
+    cluster.ask("deliver u a");
+    cluster.drain();
+    let before = cluster.figure(UNITS[0], "messages_sent");
+    assert_eq!(cluster.ask("deliver u b"), "Done");
+    cluster.drain();
+    assert_eq!(cluster.figure(UNITS[0], "messages_sent"), before + 3);
+}
+
+#[test]
+fn a_follower_that_missed_many_small_entries_is_sent_them_together() {
+    let mut cluster = Cluster::tuned(roomy);
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(UNITS[1]);
+    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    cluster.drain();
+    cluster.cut_off.clear();
+    let before = cluster.figure(UNITS[0], "messages_sent");
+    cluster.run_until(|cluster| cluster.figure(UNITS[1], "consensus_entries") > 200);
+    let sent = cluster.figure(UNITS[0], "messages_sent") - before;
+    assert!(sent < 30, "{sent}");
+}
