@@ -11,6 +11,8 @@ from collections import defaultdict
 from pathlib import Path
 
 SWITCH = (Path(__file__).parent / "switch.rs").read_text()
+# `cargo check` does not run these lints, so a mutant that trips one would pass it and then stop the build.
+ALLOWED = b"\n#![allow(unconditional_panic, arithmetic_overflow)]\n"
 
 
 def write_if_changed(path, data):
@@ -81,7 +83,7 @@ def plant(sources, tree, mutants):
         files[name] = rewrite(sources[name].decode(), [it for it in mutants if it["file"] == name]).encode()
     for crate in {mutant["file"].split("/src/")[0] for mutant in mutants}:
         files[f"{crate}/src/switch.rs"] = SWITCH.encode()
-        files[f"{crate}/src/lib.rs"] += b"mod switch;\n"
+        files[f"{crate}/src/lib.rs"] = files[f"{crate}/src/lib.rs"].replace(b"\n\n", ALLOWED, 1) + b"mod switch;\n"
     for stale in tree.glob("crates/**/*"):
         if stale.is_file() and str(stale.relative_to(tree)) not in files:
             stale.unlink()
