@@ -81,6 +81,7 @@ pub struct Cluster {
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
     pub calls: Vec<String>,
     pub last_call: Time,
+    pub notices: Vec<(NodeId, String)>,
     /// How long each request is said to have waited at the gateway's door.
     pub queueing: Time,
     pub stuck: Option<&'static str>,
@@ -323,7 +324,8 @@ impl Cluster {
                     }
                 }
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
-                Effect::Notice(_) | Effect::Trace(_) => {}
+                Effect::Notice(text) => self.notices.push((node, text)),
+                Effect::Trace(_) => {}
             }
         }
     }

@@ -1,8 +1,8 @@
 //! What the work in the background costs. It gives the same answers when it is wasteful, so these count and measure.
 
-use becalm_node::{SECOND, Tuning};
+use becalm_node::{MILLISECOND, SECOND, Tuning};
 
-use crate::cluster::{Cluster, Data, SETS, UNITS};
+use crate::cluster::{Cluster, Data, GATE, SETS, UNITS};
 
 /// The usual sizes, in place of the tiny ones of the other tests.
 fn roomy(tuning: &mut Tuning) {
@@ -38,8 +38,12 @@ fn the_cache_gives_way_to_the_stores_index_but_keeps_a_quarter_of_its_budget() {
 fn replicas_compare_digests_a_few_times_a_second_and_not_after_every_write() {
     let mut cluster = Cluster::tuned(roomy);
     cluster.history.clear();
-    add(&mut cluster, 100, 1);
-    assert!(cluster.packets(&[SETS[0]], &[SETS[1]]).len() < 5);
+    for n in 0..100 {
+        assert_eq!(cluster.ask(&format!("add k{n} a")), "Done");
+        cluster.now += 10 * MILLISECOND;
+    }
+    let packets = cluster.packets(&[SETS[0]], &[SETS[1]]).len();
+    assert!(packets <= 20, "{packets}: a second has 4 beats, 5 offers and 5 answers");
 }
 
 #[test]
@@ -92,4 +96,23 @@ fn a_follower_that_missed_many_small_entries_is_sent_them_together() {
     cluster.run_until(|cluster| cluster.figure(UNITS[1], "consensus_entries") > 200);
     let sent = cluster.figure(UNITS[0], "messages_sent") - before;
     assert!(sent < 30, "{sent}");
+}
+
+#[test]
+fn the_pauses_between_the_attempts_of_a_call_double_up_to_two_seconds() {
+    let mut cluster = crate::stocked(1);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(600 * MILLISECOND);
+    assert_eq!(cluster.figure(GATE, "resends"), 0, "the gateway is patient with a workflow");
+    cluster.wait(7500 * MILLISECOND);
+    // At 0, 0.05, 0.15, 0.35, 0.75, 1.55, 3.15, 5.15 and 7.15 s.
+    assert_eq!(cluster.calls.len(), 9);
+}
+
+#[test]
+fn a_store_that_is_quick_is_read_on_the_nodes_own_thread() {
+    let mut cluster = crate::stocked(1);
+    assert_eq!([cluster.ask("add k a"), cluster.ask("count u")], ["Done", "Units([1])"]);
+    assert_eq!([SETS[0], UNITS[0]].map(|node| cluster.figure(node, "fetches")), [0, 0]);
 }

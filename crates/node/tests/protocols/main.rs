@@ -16,6 +16,7 @@ mod rollback;
 mod routes;
 mod shelf;
 mod snapshots;
+mod status;
 mod syncs;
 mod volumes;
 
@@ -163,6 +164,8 @@ fn an_answer_waits_a_second_for_a_counter_to_hear_of_the_commit_and_no_longer() 
     cluster.stuck = None;
     assert_eq!(cluster.answer(buy), "sealed ");
     assert!((SECOND..SECOND * 11 / 10).contains(&(cluster.now - cluster.last_call)));
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.figure(FLOWS[0], "workflows_under_way"), 1, "it still owes the counter its word");
 }
 
 #[test]

@@ -131,3 +131,23 @@ fn a_replica_that_missed_a_release_is_thawed_by_the_first_request_that_needs_it(
         assert_eq!(cluster.status(frozen).digest, cluster.status(open).digest);
     }
 }
+
+#[test]
+fn a_cut_has_what_any_majority_has() {
+    for absent in SETS {
+        let mut cluster = crate::stocked(1);
+        separate_the_replicas(&mut cluster);
+        add_without(&mut cluster, absent, "add k a");
+        assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    }
+}
+
+#[test]
+fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_cut_missed() {
+    let mut cluster = crate::stocked(1);
+    cluster.ask("add k a");
+    separate_the_replicas(&mut cluster);
+    cluster.cut_from_gateway.extend(&SETS[..2]);
+    assert_eq!(cluster.ask("add k b"), "504");
+    assert_eq!([cluster.ask("buy k 1"), cluster.ask("read k")], ["sealed a"; 2]);
+}

@@ -252,3 +252,17 @@ fn a_workflow_is_listed_by_its_key_and_identity_and_is_not_cancelled_in_the_midd
     cluster.cut_links.clear();
     assert_eq!(cluster.answer(buy), "sealed ");
 }
+
+#[test]
+fn while_there_is_room_a_workflow_stays_in_memory_until_it_has_got_nowhere_for_30_seconds() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("k");
+    cluster.cut(&FLOWS, &UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(2 * SECOND);
+    cluster.cut_links.clear();
+    cluster.wait(29 * SECOND);
+    assert_eq!(shelved(&cluster), 0);
+    cluster.wait(31 * SECOND);
+    assert_eq!(shelved(&cluster), 1);
+}

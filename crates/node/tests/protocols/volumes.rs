@@ -118,3 +118,12 @@ fn a_peer_that_is_still_catching_up_does_not_count_as_one_that_has_its_data() {
     restart_all_with(&mut cluster, &[unmounted], [volume]);
     assert_eq!(cluster.ask("read k"), "open a");
 }
+
+#[test]
+fn a_leader_with_room_refuses_for_its_followers_that_have_none() {
+    let mut cluster = stocked(1);
+    let [_, followers @ ..] = UNITS;
+    followers.into_iter().for_each(|node| cluster.input(node, Input::DiskSpace { low: true }));
+    cluster.wait(SECOND);
+    assert_eq!([cluster.ask("count u"), cluster.ask("deliver u a")], ["Units([1])", "503"]);
+}

@@ -74,12 +74,12 @@ impl CompactionFilter for Throttle {
 mod tests {
     use super::*;
 
-    /// A busy machine can only make it slower.
+    /// A busy machine can only make it slower. The numbers are so large that a pause which is far too long never ends.
     #[test]
     fn writing_goes_no_faster_than_its_rate() {
         let began = Instant::now();
-        let mut throttle = Throttle::new(Path::new("nowhere"), Arc::new((2 * SLOWEST).into()));
-        (0..SLOWEST / 4096).for_each(|_| throttle.spend(4096));
+        let mut throttle = Throttle::new(Path::new("nowhere"), Arc::new((1 << 40).into()));
+        (0..4).for_each(|_| throttle.spend(1 << 37));
         assert!(began.elapsed() >= Duration::from_millis(500));
     }
 }

@@ -1,0 +1,69 @@
+//! What a node tells its operator.
+
+use becalm_node::{MILLISECOND, SECOND};
+
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
+use crate::stocked;
+
+#[test]
+fn a_peer_is_called_lagging_once_it_has_been_silent_for_a_second() {
+    let mut cluster = Cluster::new();
+    cluster.wait(SECOND);
+    cluster.kill(SETS[1]);
+    cluster.wait(500 * MILLISECOND);
+    assert_eq!(cluster.status(SETS[0]).lagging, []);
+    cluster.wait(600 * MILLISECOND);
+    assert_eq!(cluster.status(SETS[0]).lagging, [SETS[1]]);
+}
+
+#[test]
+fn a_follower_is_called_lagging_when_it_is_ten_thousand_entries_behind() {
+    let mut cluster = Cluster::new();
+    cluster.cut(&[UNITS[0]], &[UNITS[1]]);
+    for (deliveries, lagging) in [(0..9_990, vec![]), (9_990..10_010, vec![UNITS[1]])] {
+        deliveries.for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+        assert_eq!(cluster.status(UNITS[0]).lagging, lagging);
+    }
+}
+
+#[test]
+fn a_call_is_a_problem_after_a_minute_even_if_its_workflow_is_in_memory() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.shelve_after = 1000 * SECOND);
+    cluster.ask("deliver u 1");
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    for (pause, expected) in [(59 * SECOND, vec![]), (2 * SECOND, vec![("stuck_calls", 1)])] {
+        cluster.wait(pause);
+        let problems = cluster.status(cluster.leader(FLOWS)).problems();
+        assert_eq!(Vec::from_iter(problems.into_iter().filter(|problem| problem.1 > 0)), expected);
+    }
+}
+
+#[test]
+fn the_figures_follow_the_work() {
+    let mut cluster = stocked(1);
+    let cached = cluster.figure(SETS[0], "cache_bytes");
+    cluster.ask(&format!("add k {}", "x".repeat(10_000)));
+    assert!((10_000..11_000).contains(&(cluster.figure(SETS[0], "cache_bytes") - cached)));
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    assert_eq!((cluster.figure(GATE, "requests_under_way"), cluster.figure(UNITS[0], "takes")), (1, 1));
+}
+
+#[test]
+fn a_replica_says_that_it_has_a_bad_disk_unless_it_is_new() {
+    let mut cluster = Cluster::new();
+    let said = |cluster: &mut Cluster| {
+        let own = cluster.notices.drain(..).filter(|notice| notice.0 == SETS[0]);
+        own.map(|notice| notice.1).collect::<Vec<_>>().join("\n")
+    };
+    assert_eq!(said(&mut cluster), "caught up with its peers");
+    cluster.anchors.remove(&SETS[0]);
+    cluster.start(SETS[0]);
+    cluster.settle();
+    assert!(said(&mut cluster).starts_with("the data is not known to be all"));
+    cluster.restart_with(SETS[0], Data::default());
+    cluster.settle();
+    assert!(said(&mut cluster).starts_with("the data is not all"));
+}
