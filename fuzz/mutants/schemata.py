@@ -62,8 +62,10 @@ def constant(text, mutant):
 
 def rewrite(text, mutants):
     sites, result = defaultdict(list), text
-    for mutant in mutants:
-        sites[site(text, mutant)].append(mutant)
+    places = [site(text, mutant) for mutant in mutants]
+    for mutant, (start, end) in zip(mutants, places):
+        # A function within another that is mutated too is copied along with it.
+        sites[min(place for place in places if place[0] <= start and end <= place[1])].append(mutant)
     for (start, end), here in sorted(sites.items(), reverse=True):
         body = text[start:end]
         for mutant in here:
