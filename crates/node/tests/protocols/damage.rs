@@ -6,7 +6,7 @@ use std::rc::Rc;
 use becalm_node::SECOND;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::{Cluster, FLOWS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, UNITS};
 use crate::stocked;
 
 #[test]
@@ -55,6 +55,22 @@ fn with_each_byte_damaged(prepare: fn() -> Cluster, marker: &'static [u8], scene
             return assert!(at > marker.len(), "no packet had the marker");
         }
     }
+}
+
+#[test]
+fn no_member_panics_at_a_snapshot_with_any_byte_damaged_or_when_it_comes_to_lead() {
+    let prepare = || {
+        let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 10_000);
+        assert_eq!(cluster.ask("deliver u marker"), "Done");
+        cluster
+    };
+    with_each_byte_damaged(prepare, b"marker", |cluster| {
+        cluster.restart_with(UNITS[1], Data::default());
+        cluster.wait(2 * SECOND);
+        cluster.kill(UNITS[0]);
+        cluster.send("count u");
+        cluster.wait(2 * SECOND);
+    });
 }
 
 #[test]
