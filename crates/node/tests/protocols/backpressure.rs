@@ -2,7 +2,7 @@
 
 use becalm_node::{MILLISECOND, SECOND};
 
-use crate::cluster::{Cluster, SETS, UNITS};
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 
 /// With 3 MiB, a node is overloaded at 1 MiB of changes that wait for a checkpoint, and ignores the network at 2 MiB.
 fn with_small_caches() -> Cluster {
@@ -72,4 +72,32 @@ fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
     cluster.cut_from_gateway.clear();
     // Two entries are in flight, and five deliveries take the waiting ones past 4 MiB.
     assert_eq!(cluster.ask("count u"), "Units([8])");
+}
+
+#[test]
+fn a_leader_that_cannot_reach_its_peers_holds_only_a_few_mib_of_reads() {
+    let mut cluster = Cluster::new();
+    let [leader, peers @ ..] = UNITS;
+    cluster.cut(&peers, &[leader]);
+    (0..12).for_each(|n| _ = cluster.send(&format!("count {n}{}", "x".repeat(1_000_000))));
+    cluster.drain();
+    cluster.deliver_lost(peers[0], leader);
+    assert_eq!(cluster.figure(GATE, "requests_under_way"), 12 - 5);
+}
+
+#[test]
+fn a_shard_is_full_with_20_mib_of_journals_in_memory_until_their_workflows_end() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.max_requests, tuning.log_bytes) = (100, 1 << 30));
+    let leader = cluster.leader(FLOWS);
+    cluster.cut(&FLOWS, &SETS);
+    for (workflows, is_full) in [(0..19, false), (19..21, true)] {
+        for n in workflows {
+            cluster.send(&format!("pay k{n} {}", "x".repeat(1 << 20)));
+            cluster.drain();
+        }
+        assert_eq!(cluster.status(leader).full, is_full);
+    }
+    cluster.cut_links.clear();
+    cluster.settle();
+    assert!(!cluster.status(leader).full);
 }

@@ -225,3 +225,20 @@ fn late_beats_do_not_make_a_leader_think_that_its_clock_is_slow() {
         assert!(cluster.status(FLOWS[0]).leader);
     }
 }
+
+#[test]
+fn a_replica_that_was_away_when_a_call_began_does_not_think_it_as_old_as_its_absence() {
+    let mut cluster = stocked(1);
+    cluster.wait(SECOND);
+    cluster.kill(FLOWS[2]);
+    cluster.wait(90 * SECOND);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.start(FLOWS[2]);
+    cluster.wait(SECOND);
+    cluster.kill(FLOWS[1]);
+    cluster.wait(40 * SECOND);
+    cluster.stuck = None;
+    assert_eq!(cluster.ask("buy k 1"), "sealed ");
+}

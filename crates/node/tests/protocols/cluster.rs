@@ -176,6 +176,11 @@ impl Cluster {
         self.nodes[&node].status(self.clock(node))
     }
 
+    #[cfg(feature = "sim")]
+    pub fn group_digest(&self, node: NodeId) -> Option<(u64, u64)> {
+        self.nodes[&node].group_digest()
+    }
+
     /// A counter or a gauge.
     pub fn figure(&self, node: NodeId, name: &str) -> u64 {
         let status = self.status(node);

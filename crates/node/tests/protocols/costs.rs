@@ -116,3 +116,44 @@ fn a_store_that_is_quick_is_read_on_the_nodes_own_thread() {
     assert_eq!([cluster.ask("add k a"), cluster.ask("count u")], ["Done", "Units([1])"]);
     assert_eq!([SETS[0], UNITS[0]].map(|node| cluster.figure(node, "fetches")), [0, 0]);
 }
+
+#[test]
+fn the_messages_of_one_turn_share_a_packet() {
+    let mut cluster = Cluster::new();
+    cluster.history.clear();
+    assert_eq!(cluster.ask("add_to_each a,b,c,d x"), "Done");
+    assert_eq!(cluster.packets(&[GATE], &[SETS[0]]).len(), 1);
+}
+
+#[test]
+fn many_writes_that_wait_for_a_sign_of_life_share_one_ping() {
+    let mut cluster = Cluster::new();
+    cluster.cut(&[GATE], &SETS);
+    cluster.wait(2 * SECOND);
+    cluster.lost.clear();
+    (0..10).for_each(|n| _ = cluster.send(&format!("add k{n} a")));
+    cluster.drain();
+    assert_eq!(cluster.lost.len(), SETS.len());
+}
+
+#[test]
+fn a_leader_stops_sending_entries_to_a_follower_that_does_not_answer() {
+    let mut cluster = Cluster::new();
+    cluster.wait(SECOND);
+    cluster.cut(&[UNITS[1]], &[UNITS[0]]);
+    cluster.drain();
+    cluster.history.clear();
+    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    assert_eq!(cluster.packets(&[UNITS[0]], &[UNITS[1]]).len(), 64);
+}
+
+#[test]
+fn a_restarted_replica_offers_a_long_list_of_buckets_without_the_usual_pauses() {
+    let mut cluster = Cluster::tuned(|tuning| *tuning = Tuning { bucket_bits: 18, ..Tuning::default() });
+    add(&mut cluster, 20_000, 1);
+    cluster.settle();
+    cluster.start(SETS[0]);
+    cluster.wait(100 * MILLISECOND);
+    // Two offers of 8,192 have gone to each peer, and the rest is left for the next tick.
+    assert!(cluster.figure(SETS[0], "unconfirmed_buckets") < 2 * 8192);
+}

@@ -110,3 +110,42 @@ fn a_replica_that_is_catching_up_does_not_take_one_peers_answer_for_the_others()
     cluster.cut_links.clear();
     assert_eq!(cluster.ask("read k"), "503");
 }
+
+#[test]
+fn a_fence_of_a_round_that_is_over_gets_no_answer() {
+    let mut cluster = Cluster::new();
+    cluster.cut(&FLOWS, &SETS);
+    let buy = cluster.send("buy k 1");
+    cluster.drain();
+    let fences = std::mem::take(&mut cluster.lost);
+    cluster.cut_links.clear();
+    assert!(cluster.answer(buy).starts_with("Short"));
+    cluster.settle();
+    cluster.history.clear();
+    cluster.deliver_again(fences);
+    assert_eq!((cluster.packets(&FLOWS, &SETS).len(), cluster.packets(&SETS, &FLOWS).len()), (3, 0));
+}
+
+#[test]
+fn a_replica_that_is_catching_up_takes_new_facts_but_none_that_its_last_life_refused() {
+    let mut cluster = Cluster::new();
+    let [new, first, second] = SETS;
+    let keys = Vec::from_iter((0..50).map(|n| format!("k{n}"))).join(",");
+    ["a", "b", "c"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add_to_each {keys} {fact}")), "Done"));
+    cluster.settle();
+    cluster.history.clear();
+    assert_eq!(cluster.ask(&format!("add_to_each {keys} d")), "Full");
+    let (refused, digest) = (cluster.history.clone(), cluster.status(first).digest);
+
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| !cluster.status(new).awaits_data);
+    cluster.cut(&[first, second], &[new]);
+    cluster.deliver_again(refused);
+    cluster.cut_links.remove(&(first, new));
+    cluster.wait(SECOND);
+    assert_eq!((cluster.status(new).digest, cluster.status(new).ready), (digest, false));
+
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.drain();
+    assert_eq!(cluster.status(new).digest, cluster.status(first).digest);
+}

@@ -96,6 +96,19 @@ fn a_read_of_several_keys_is_abandoned_when_they_hold_too_much() {
 }
 
 #[test]
+fn a_merge_into_several_keys_is_done_only_if_none_is_full() {
+    let mut cluster = Cluster::new();
+    ["a", "b", "c"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add k {fact}")), "Done"));
+    let answers = ["k,j", "j,k", "i,j"].map(|keys| cluster.ask(&format!("add_to_each {keys} d")));
+    assert_eq!(answers, ["Full", "Full", "Done"]);
+}
+
+#[test]
+fn a_read_of_no_counters_gives_an_empty_list_of_units() {
+    assert_eq!(Cluster::new().ask("count_none -"), "Units([])");
+}
+
+#[test]
 fn anti_entropy_sends_what_differs_and_then_nothing() {
     let mut cluster = Cluster::new();
     (0..100).for_each(|n| _ = cluster.ask(&format!("add k{n} a")));

@@ -56,6 +56,11 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     cx.starts_with(word.len());
     let op = match words[0] {
         "add" => Op::Merge { table: SETS, writes: vec![(key, Facts::of(items(word).map(|item| (item, &b""[..]))))] },
+        "add_to_each" => {
+            let writes = items(&key).map(|key| (key.into(), Facts::one(word, b"")));
+            Op::Merge { table: SETS, writes: writes.collect() }
+        }
+        "count_none" => Op::Peek { table: UNITS, keys: Vec::new(), may_give_up: false },
         "read" => Op::Read { table: SETS, keys: items(&key).map(Bytes::from).collect(), may_give_up: false },
         "deliver" => Op::Deliver { table: UNITS, deliveries: vec![Delivery { key, identity: word.into(), amount: 1 }] },
         "count" => Op::Peek { table: UNITS, keys: vec![key], may_give_up: false },

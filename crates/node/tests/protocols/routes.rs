@@ -150,3 +150,13 @@ fn replies_that_settle_nothing_do_not_put_off_a_resend() {
     }
     assert_eq!(cluster.figure(GATE, "resends"), before + 1, "a frozen key is polled every 30 ms");
 }
+
+#[test]
+fn a_leader_that_has_been_replaced_names_the_new_one_and_so_saves_a_resend() {
+    let mut cluster = crate::stocked(1);
+    let old = cluster.leader(UNITS);
+    cluster.pause(old, |cluster| cluster.wait(3 * SECOND));
+    cluster.wait(SECOND);
+    assert_ne!(cluster.leader(UNITS), old);
+    assert_eq!((cluster.ask("count u"), cluster.figure(GATE, "resends")), ("Units([1])".into(), 0));
+}

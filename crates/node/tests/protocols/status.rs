@@ -67,3 +67,24 @@ fn a_replica_says_that_it_has_a_bad_disk_unless_it_is_new() {
     cluster.settle();
     assert!(said(&mut cluster).starts_with("the data is not all"));
 }
+
+#[test]
+fn a_counter_that_is_taken_from_often_is_shown_as_hot() {
+    let mut cluster = stocked(0);
+    (0..400).for_each(|n| assert!(cluster.ask(&format!("buy k{n} 1")).starts_with("Short")));
+    cluster.wait(SECOND * 3 / 2);
+    let [(table, key, takes)] = &cluster.status(UNITS[0]).hot_keys[..] else { panic!("there is one") };
+    assert!((&**table, &**key) == ("units", "75") && (200..600).contains(takes), "{table} {key} {takes}");
+}
+
+/// The simulator compares members by this, and would say nothing if there were none.
+#[cfg(feature = "sim")]
+#[test]
+fn members_that_agree_have_one_digest_which_changes_with_their_state() {
+    let [one, two] = [1, 2].map(|units| {
+        let mut cluster = stocked(units);
+        cluster.settle();
+        UNITS.map(|node| cluster.group_digest(node).unwrap())
+    });
+    assert!(one == [one[0]; 3] && two == [two[0]; 3] && one[0].1 != two[0].1);
+}
