@@ -74,3 +74,28 @@ fn a_group_that_could_still_recover_is_not_refounded() {
     cluster.settle();
     assert_eq!(cluster.ask("count u"), "Units([2])");
 }
+
+/// It may not have heard that the new member was added, and so believe that it is the last.
+#[test]
+fn a_member_is_not_the_last_while_a_new_one_has_the_state() {
+    let [leader, new, behind] = UNITS;
+    let mut joined = 0;
+    for step in 0..15 {
+        let mut cluster = stocked(1);
+        cluster.history.clear();
+        cluster.restart_with(new, Data::default());
+        cluster.run_until(|cluster| cluster.packets(&[leader], &[behind]).len() == step);
+        cluster.cut(&[leader], &[behind]);
+        cluster.wait(SECOND / 2);
+        if cluster.status(new).ready {
+            joined += 1;
+            cluster.drain();
+            cluster.cut_links.clear();
+            cluster.restart_with(leader, Data::default());
+            let end = cluster.now + 3 * SECOND;
+            cluster.run_until(|cluster| cluster.status(behind).last_member || cluster.now > end);
+            assert!(!cluster.status(behind).last_member, "cut at packet {step}");
+        }
+    }
+    assert!((1..15).contains(&joined), "the cuts were meant to fall on both sides of the addition");
+}
