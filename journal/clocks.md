@@ -24,8 +24,12 @@ at least the second highest. A retry is sent only if the second lowest is below 
 
 That holds only for readings that are fresh, and a leader cannot judge freshness by its own clock. So each retry waits for a
 *round*: the question that a leader already asks before it answers a read, whose answers now carry the time. A leader that
-has been deposed gets no answers, and so sends nothing. The very first attempt needs no round, because no other can have been
-made, and so an ordinary checkout pays nothing for this.
+has been deposed gets no answers, and so sends nothing. A first attempt needs no round if a peer's packet has just committed
+it, since that tells the time too. So an ordinary checkout pays nothing for this.
+
+At first no first attempt waited, "because no other can have been made". That was wrong. A leader whose own sync was the last
+thing that the commit needed could sleep through it, and on waking repeat a call that its successor had made long before. It
+showed in one seed of about 100,000 (shop, 124,473), after the change had passed its tests and an independent audit.
 
 | Option | Why not |
 | --- | --- |

@@ -36,6 +36,8 @@ pub struct Clocks {
     heard: [Moment; MAX_REPLICAS],
     /// By slot: the peer's reading and this node's when their paces were last compared, and whether this one was slow.
     paces: [(Time, Time, bool); MAX_REPLICAS],
+    /// Whether a peer has told the time since the node was last flushed.
+    pub just_heard: bool,
 }
 
 impl Clocks {
@@ -59,7 +61,7 @@ impl Clocks {
 
     pub fn hear(&mut self, now: Time, slot: usize, reading: Time) {
         self.heard[slot] = self.moment(now);
-        self.heard[slot].0[slot] = reading;
+        (self.heard[slot].0[slot], self.just_heard) = (reading, true);
         let (theirs, own, _) = self.paces[slot];
         if reading.abs_diff(theirs) >= PACE.0 {
             self.paces[slot] = (reading, now, theirs > 0 && reading > theirs && now - own < PACE.1);

@@ -160,6 +160,7 @@ impl Node {
             }
             let to_self = self.send_packets();
             if to_self.is_empty() {
+                self.env.clocks.just_heard = false;
                 return;
             }
             to_self.iter().for_each(|packet| self.hear(self.env.config.node, packet, true));

@@ -149,6 +149,27 @@ fn a_leader_whose_clock_stood_still_does_not_call_again() {
     }
 }
 
+#[test]
+fn nor_does_it_make_its_first_attempt_when_its_own_sync_ends_after_it_wakes() {
+    let (mut cluster, [old, _, away]) = (stocked(1), FLOWS);
+    cluster.fast.insert(old, HOURS);
+    cluster.wait(2 * SECOND);
+    cluster.kill(away);
+    cluster.hung_logs.entry(old).or_default();
+    cluster.send("order k");
+    cluster.wait(SECOND / 100);
+    let fell_asleep = cluster.now;
+    cluster.pause(old, |cluster| {
+        cluster.start(away);
+        (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+        *cluster.fast.get_mut(&old).unwrap() -= cluster.now - fell_asleep;
+    });
+    assert_eq!(cluster.calls.len(), 1, "its successor has called");
+    cluster.cut_off.insert(old);
+    while cluster.sync_one(old) {}
+    assert_eq!(cluster.calls.len(), 1);
+}
+
 /// It keeps its lead meanwhile, because a second replica is away.
 #[test]
 fn a_call_that_a_leader_begins_on_waking_is_retried_for_its_full_time() {

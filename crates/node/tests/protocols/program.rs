@@ -67,8 +67,10 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         "hear" => Op::Peek { table: WORDS, keys: vec![key], may_give_up: false },
         _ => Op::Once { role: 1, key: key.clone(), identity: word.into(), event: key },
     };
-    let step =
-        [("ship", 10), ("pay", 20), ("order", 30), ("say", 40)].iter().find(|once| once.0 == words[0]).map_or(0, |once| once.1);
+    let step = [("ship", 10), ("pay", 20), ("order", 30), ("say", 40)]
+        .iter()
+        .find(|once| once.0 == words[0])
+        .map_or(0, |once| once.1);
     let durable = matches!(op, Op::Once { .. });
     Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
 }

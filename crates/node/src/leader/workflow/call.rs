@@ -1,7 +1,8 @@
 //! A call to an outside service: sent again under one key, with one body, until a response settles it.
 //!
-//! Once the service may have forgotten the key, another attempt could take effect a second time. So each attempt but the
-//! very first waits for a round of the shard's clocks, two of which must say that the call is still young.
+//! Once the service may have forgotten the key, another attempt could take effect a second time. So two of the shard's
+//! clocks must have only just said that the call is still young. For the first attempt, the packet that committed it
+//! usually does; any other waits for a round.
 //!
 //! Retries have a budget, or the calls that a service keeps failing would crowd out those that it would answer. Each
 //! request of a client earns one retry. The others share a window, and one that finds it full backs off again.
@@ -73,14 +74,13 @@ impl Workflow {
         if shared.calls.contains_key(&shared.call_id(self.id, step.id)) {
             // It was sent before the workflow was put on the shelf.
             calling.attempt = Attempt::Sent;
-        } else if (matches!(calling.attempt, Attempt::First { .. }) || planted(Bug::RetryByOwnClock))
-            && env.clocks.own_age(env.now, &calling.since) < calling.retry_for
-        {
+        } else if calling.needs_no_round(env) {
             calling.send(env, shared, InFlight { workflow: self.id, step: step.id, in_window: false });
         } else if env.clocks.age_at_least(env.now, &calling.since) >= calling.retry_for {
             mark("call expired");
             self.back_off(env);
         } else {
+            mark(if calling.attempt == Attempt::BackingOff { "retry timed" } else { "first attempt timed" });
             (calling.attempt, self.wake_at) = (Attempt::Timing(cx.rounds.request()), env.now + ROUND_LIMIT);
             shared.timing.push(self.id);
         }
@@ -131,6 +131,17 @@ impl Workflow {
 }
 
 impl Calling {
+    /// If it was this node's own disk that completed the commit, the peers may have spoken long ago, and a successor
+    /// may have made the call since.
+    fn needs_no_round(&self, env: &Env) -> bool {
+        if planted(Bug::RetryByOwnClock) {
+            return env.clocks.own_age(env.now, &self.since) < self.retry_for;
+        }
+        matches!(self.attempt, Attempt::First { .. })
+            && env.clocks.just_heard
+            && env.clocks.greatest_age(env.now, &self.since) < self.retry_for
+    }
+
     /// A leader that wakes with a stopped clock notes a call's start by readings that it takes for recent. The peers
     /// that commit the note tell it the time.
     pub(super) fn looks_old_already(&self, env: &Env) -> bool {
