@@ -25,7 +25,7 @@ at least the second highest. A retry is sent only if the second lowest is below 
 That holds only for readings that are fresh, and a leader cannot judge freshness by its own clock. So each retry waits for a
 *round*: the question that a leader already asks before it answers a read, whose answers now carry the time. A leader that
 has been deposed gets no answers, and so sends nothing. A first attempt needs no round if a peer's packet has just committed
-it, since that tells the time too. So an ordinary checkout pays nothing for this.
+it, since that tells the time too. In the simulator, whose disks vary widely, three in four are like that.
 
 At first no first attempt waited, "because no other can have been made". That was wrong. A leader whose own sync was the last
 thing that the commit needed could sleep through it, and on waking repeat a call that its successor had made long before. It
