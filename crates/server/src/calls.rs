@@ -3,18 +3,24 @@
 use std::error::Error;
 use std::io;
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use becalm_node::{Call, CallId};
 use http_body_util::{BodyExt, Full, Limited};
+use hyper::Uri;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use socket2::SockRef;
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tower_service::Service;
 
 use crate::mailbox::{Mailbox, Report};
 use crate::{net, os};
@@ -26,7 +32,7 @@ const MAX_RESPONSE: usize = 256 << 10;
 /// Further calls wait, within their time limit.
 const MAX_IN_FLIGHT: usize = 50_000;
 
-type Client = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+type Client = hyper_util::client::legacy::Client<HttpsConnector<Abrupt>, Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Calls {
@@ -121,7 +127,53 @@ fn client(from: Option<IpAddr>) -> Client {
         .expect("the provider supports TLS 1.2 and 1.3")
         .https_or_http()
         .enable_http1()
-        .wrap_connector(tcp);
+        .wrap_connector(Abrupt(tcp));
     let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
     builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_LIMIT).build(connector)
+}
+
+/// Makes connections that end with a reset. Otherwise each call that timed out would keep its port for another minute,
+/// and once half of the ports are taken, Linux needs milliseconds to find the next.
+#[derive(Clone)]
+struct Abrupt(HttpConnector);
+
+impl Service<Uri> for Abrupt {
+    type Response = TokioIo<TcpStream>;
+    type Error = Failure;
+    type Future = Pin<Box<dyn Future<Output = Result<Self::Response, Failure>> + Send>>;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Failure>> {
+        self.0.poll_ready(context).map_err(Failure::from)
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let connecting = self.0.call(uri);
+        Box::pin(async move {
+            let stream = connecting.await?;
+            SockRef::from(stream.inner()).set_linger(Some(Duration::ZERO))?;
+            Ok(stream)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    #[test]
+    fn an_abandoned_call_keeps_no_port() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+        let call = start_runtime().unwrap().spawn(client(None).get(uri));
+        let (mut service, port) = listener.accept().unwrap();
+        service.read_exact(&mut [0; 3]).unwrap();
+        call.abort();
+        let is_free = || Socket::new(Domain::IPV4, Type::STREAM, None).unwrap().bind(&port.into()).is_ok();
+        assert!((0..2000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_free()));
+    }
 }
