@@ -169,7 +169,8 @@ mod tests {
     fn an_abandoned_call_keeps_no_port() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
-        let call = start_runtime().unwrap().spawn(client(None).get(uri));
+        // An address of its own, since other connections may share a port of the usual one.
+        let call = start_runtime().unwrap().spawn(client(Some([127, 255, 254, 1].into())).get(uri));
         let (mut service, port) = listener.accept().unwrap();
         service.read_exact(&mut [0; 3]).unwrap();
         call.abort();
