@@ -43,7 +43,9 @@ at most a heartbeat later. To close that would take leases, and so right clocks.
 
 At first it was also missed altogether if it had by then written past all that any witness saw. We took that for too rare to
 mend, until one seed in 10,000 (oddments, 21,573) left a leader with another log than its followers, for good. A replica whose
-clock leaps now speaks as a new process, so witnesses compare what they saw with where it was when it woke. That still misses
+clock leaps now speaks as a new process, so witnesses compare what they saw with where it was when it woke. It also numbers its
+questions afresh: under a harmless mutant, one seed had a resumed node take a late reply about one key for the answer about
+another, and write it back there. All this still misses
 one whose clock goes back with it, and is not set right before it writes.
 
 ## A volume that is not mounted

@@ -102,6 +102,10 @@ impl Env {
         self.schema.tables.get(table as usize)
     }
 
+    pub fn reseed(&mut self) {
+        self.random = self.random() ^ self.now.rotate_left(32);
+    }
+
     pub fn random(&mut self) -> u64 {
         self.random = self.random.wrapping_add(1);
         xxhash_rust::xxh3::xxh3_64_with_seed(&self.random.to_le_bytes(), self.config.seed)

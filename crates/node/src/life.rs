@@ -7,8 +7,6 @@
 //! To end a life cannot be undone, and the data may only be on a volume that is not mounted. So a node whose data falls
 //! short of its anchor first waits, and writes nothing, until it knows that its shard can do without what it had.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use crate::clocks::Clocks;
 use crate::disk::{Disk, Identity, Record};
 use crate::env::Env;
@@ -18,7 +16,7 @@ use crate::witness::{Progress, Sighting};
 use crate::{Anchor, MILLISECOND, NodeId, Position, SECOND, Shard, Time};
 
 const BEAT_EVERY: Time = 250 * MILLISECOND;
-/// A replica that is not called on for longer than this has been paused, or restored with its memory.
+/// A node that is not called on for longer than this has been paused, or restored with its memory.
 pub const LONGEST_REST: Time = 3 * BEAT_EVERY;
 /// A node that has just started calls on absent peers this many times, this far apart, in case they remember more of it.
 const PROBATION: (u32, Time) = (5, 50 * MILLISECOND);
@@ -101,10 +99,9 @@ impl Life {
         Progress { boot: self.stretch.0, start: self.stretch.1, position: disk.synced() }
     }
 
-    /// After an absence it may be a copy of its earlier self, about to write other things in places that have been seen.
-    /// So it speaks as a new process would. The time tells it from the original, whose random numbers it shares.
-    pub fn begin_stretch(&mut self, now: Time, disk: &Disk) {
-        self.stretch = (xxh3_64_with_seed(&now.to_le_bytes(), self.stretch.0.into()) as u32, disk.appended());
+    /// It speaks as a new process would, in case it is about to write other things in places that have been seen.
+    pub fn begin_stretch(&mut self, env: &mut Env, disk: &Disk) {
+        self.stretch = (env.random() as u32, disk.appended());
     }
 
     /// Whether the disk holds everything that this node ever vouched for.

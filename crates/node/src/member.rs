@@ -100,8 +100,8 @@ impl Member {
         self.follow_leadership(env, client);
     }
 
-    pub fn wake_from_absence(&mut self, now: Time) {
-        self.life.begin_stretch(now, &self.disk);
+    pub fn wake_from_absence(&mut self, env: &mut Env) {
+        self.life.begin_stretch(env, &self.disk);
     }
 
     pub fn header(&self, env: &Env) -> Header {

@@ -39,13 +39,16 @@ impl Node {
         Node { client: Client::new(&mut env), witness, env, kind, disk_failed: false }
     }
 
+    /// After an absence a node may be a copy of its earlier self, about to use numbers that the original has used for
+    /// other things. Only the time tells the two apart.
     fn set_time(&mut self, now: Time) {
-        if let Kind::Member(member) = &mut self.kind
-            && now > self.env.now + LONGEST_REST
-        {
-            member.wake_from_absence(now);
+        if now > std::mem::replace(&mut self.env.now, now) + LONGEST_REST {
+            self.env.reseed();
+            self.client.renumber(&mut self.env);
+            if let Kind::Member(member) = &mut self.kind {
+                member.wake_from_absence(&mut self.env);
+            }
         }
-        self.env.now = now;
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {

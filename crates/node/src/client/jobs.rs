@@ -16,7 +16,7 @@ pub struct Jobs {
     ids: Vec<Option<JobId>>,
     places: Vec<Option<Job>>,
     free: Vec<usize>,
-    serial: u64,
+    pub serial: u64,
     /// The sum of what they have `gathered`.
     pub gathered: isize,
     /// Holds stale entries too: a job's `retry_at` is the truth.

@@ -97,6 +97,11 @@ impl Client {
         }
     }
 
+    /// So that no late reply matches a job that begins from now on.
+    pub fn renumber(&mut self, env: &mut Env) {
+        self.jobs.serial = env.random();
+    }
+
     pub fn begin(&mut self, env: &mut Env, owner: Owner, mut work: Work) -> JobId {
         if work.parts.is_empty() {
             let job = self.jobs.spend_id();

@@ -105,3 +105,20 @@ fn a_beat_from_the_peer_that_knows_less_does_not_end_the_wait_for_the_other() {
     cluster.cut_links.clear();
     assert_eq!(cluster.answer(read), "open a");
 }
+
+#[test]
+fn a_caller_that_is_resumed_with_its_memory_takes_no_late_reply_for_the_answer_to_a_new_question() {
+    let (mut earlier, mut cluster) = (Cluster::new(), Cluster::new());
+    cluster.ask("add j secret");
+    cluster.ask("read j");
+    let late = cluster.history.iter().filter(|(_, to, _)| *to == GATE).cloned().collect();
+    cluster.wait(SECOND);
+    cluster.swap(GATE, earlier.swap(GATE, None));
+    cluster.ask("add i other");
+    cluster.cut(&SETS, &[GATE]);
+    let read = cluster.send("read k");
+    cluster.drain();
+    cluster.cut_links.clear();
+    cluster.deliver_again(late);
+    assert_eq!(cluster.answer(read), "open ");
+}
