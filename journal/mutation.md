@@ -18,7 +18,7 @@ was not run again. About 6% of mutants are harmless, so 94% is also the most tha
 
 The second column is a lower bound for samples 2 and 3, since the whole suite for every survivor would have taken hours:
 - Sample 2 met every test that takes under 5 s, the simulator's (but for the one that repeats a seed), the crash tests,
-  `faults::disks`, and the 14 cheapest of the others on real processes. It did not meet the other fault tests or `becalm fuzz`.
+  `faults::disks`, and the 12 cheapest of the others on real processes. It did not meet the other fault tests or `becalm fuzz`.
 - Sample 3 met only the tests of `node`, the quicker tests of the disk code, and the simulator on the small examples. The
   quick tests alone caught 121 of sample 2, and 132 of sample 3.
 
@@ -57,15 +57,16 @@ What the figures leave out:
 answers alone passes with relays that never relay. Most survivors changed a cost or a bound and no answer. The tests that
 closed these gaps count packets, resends and checkpoints, in simulated time.
 
-**Two real bugs came to light.**
+**Real bugs came to light.**
 - Given one flipped bit in a table, the store's library asked for up to 80 GiB as it opened, which ends a small node at every
   start. We saw it only because the runner limits each test's address space. `disk/contents.rs` now looks first.
 - A snapshot whose base had a later term than its sender stopped the follower. Random damage had never struck that byte;
   a test that damages each byte in turn, written for a survivor, did so at once.
 
-**One catch is not counted.** A mutant of `group/log.rs:101` changes only how many entries share a message, yet with it the
-simulator reported a fact that nobody had sent, at seed 18,770 of Quillmart. The mutant cannot explain that. It more likely
-changed the schedule, and so showed a fault in the runtime or in the oracle.
+**A harmless mutant is also a new schedule.** A mutant of `group/log.rs:101` changes only how many entries share a message,
+yet with it the simulator found a fact that nobody had sent, at seed 18,770 of Quillmart. That was a third real bug, so it is
+not counted as a catch. A relay that was rolled back with its memory used a job's id a second time. It took a late reply
+about one key for a reply about another, and wrote those facts back.
 
 **Wrong guesses.** We expected the tests on real processes to catch some of what the quick tests missed. They took most of
 the time, and caught none. And a first test of the throttle seemed to catch a mutant that only made it take 32 s, which
