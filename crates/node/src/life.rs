@@ -208,7 +208,8 @@ impl Life {
     /// A process's clock never goes back, so a lower reading is a late one. The next would look like a leap.
     pub fn hear_clock(&mut self, env: &mut Env, slot: usize, header: &Header) {
         let (boot, latest) = self.seen[slot].clock;
-        if boot != header.progress.boot || header.clock >= latest {
+        // A node sends packets to itself too.
+        if slot != self.slot && (boot != header.progress.boot || header.clock >= latest) {
             self.seen[slot].clock = (header.progress.boot, header.clock);
             env.clocks.hear(env.now, slot, header.clock);
         }
