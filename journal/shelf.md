@@ -56,9 +56,31 @@ traffic, and about 600 under the standard traffic alone. It is **still 1% over i
 backlog then drained in 133 s, each checkout had one key and one decision in the provider's ledger, every answer agreed with it, and the
 stock was exact.
 
-**A provider that hangs is worse.** With 10,000 such calls, before the window and beside the second cluster, each was also decided once.
-But the leader reached 1,088 MiB and its successor 1,327, and while they arrived over 1% of all kinds of request had no answer, for a
-reason that was not found. That has not been measured again. First attempts are still bounded only by the number of open files.
+## A provider that hangs
+`bench/siege.py silent` makes 10,000 calls that get no answer. While they arrived, over 1% of every kind of request went unanswered. We
+blamed a second cluster on the machine, but it happened again without one. Files, the kernel's memory, the provider and the generator's lag
+were all well within their limits.
+
+The cause was ports. About 8,600 calls were open, and each that timed out kept its port for another minute. Once half of the range was
+taken, `bind` took 4 ms and not 7 µs, and the thread that makes calls spent 95% of its time in the kernel. Checkouts waited for it, and
+filled the generator's 16,000 connections, so that other requests were never sent. Connections for calls now end with a reset.
+
+Every run, each alone on its machine. The second and third are of the arrival only, with a preloaded library that timed `bind`.
+
+| commit | unanswered while they arrive | checkouts' p99, ms | the leader's peak, MiB | the two later stages |
+| --- | --- | --- | --- | --- |
+| `d325f30` | 209,227 | none | 1,047 | pass |
+| `d325f30` | 0 | 1,868 | 933 | |
+| `d325f30`, with that library also setting a linger of zero | 0 | 40 | 833 | |
+| `99142f3`, which has the fix | 1,283,170 | none | 691 | miss: 590,436 and 2,542 unanswered |
+
+**The last run failed in another way, which is not explained.** The generator was itself over a second late at p99, against under 1 ms in
+the first, and the gateways were nearly saturated. It may have been a slow machine, or a change between the two commits. 3,165 buyers got
+503 and only 6,668 checkouts got stuck, so the check that the ledger has 10,000 keys failed. The generator found no violation in any run.
+
+Two more things are open. In the first run the killed leader reached 1,359 MiB of its 1,024 after its restart, as a follower; it opened
+with 25,000 entries after its checkpoint, and in the last run, with 14,000, it stayed near 525 MiB. And first attempts are bounded only by
+the number of open files, so 14,000 calls open at once would still use up half of the ports.
 
 ## Wrong guesses
 - That a workflow could be put back whenever it was waiting. A read, or a round of the clocks, starts again at each visit,
