@@ -96,6 +96,7 @@ tests had many schedules of the faults that we had thought of, and none of the o
 | Emitted code skipped the later keys of a `close`'s path, and so missed a fault. | Comparing what the two forms spend | Answers alone rarely differed. |
 | A shelved workflow's call was never retried; late beats deposed a sound leader; a waking leader's call looked old. | The simulator | All three were in the new code. |
 | **A double charge** by a suspended leader whose own sync ended after it woke. A machine resumed with its memory was missed if it wrote first. Clients that asked again stopped the shelf's sweep. | Seeds beyond those of `cargo test` | Each needed one seed in 5,000 to 100,000. |
+| **A double charge** with one slow clock: a leader took its packets to itself for a peer's, and noted a call's start too late. | Two seeds of 100,000 | It was new, and needs a leader that calls on its own shard. |
 | A node resumed with its memory used a number again, and stored one key's facts under another. | A harmless mutant, which changed a seed's schedule | It takes a late reply and a resumed caller. The manual forbids such a resume. |
 | A malformed snapshot could panic a follower. | A test written for a surviving mutant | Damaged packets had never been snapshots. |
 

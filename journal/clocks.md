@@ -51,6 +51,10 @@ Four details were each needed by a scripted case:
   those that commit the note show that. The simulator found this in one of 30,000 seeds. Asking for a round with each note
   would have done too, at two more packets for each batch of checkouts.
 
+Putting the clock in every packet brought a bug of its own. A node also sends packets to itself, and took those for a peer's, so it
+moved its *own* reading on by the time since the last of them. A call's start was then noted seconds too late, and with one slow clock
+beside it, the call was retried too long. Two seeds of 100,000 showed that as a double charge.
+
 On one machine all clocks are wrong together. So while workflows are under way a replica logs its clock once a second, and
 after a restart goes on from there if the host's is behind.
 

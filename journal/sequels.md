@@ -80,6 +80,13 @@ seven minutes of CPU, spread over every core. Full optimisation made that 17 ms,
 - It let a leader that had been cut off say where a workflow stood, and so missed that the workflow was at a limit.
 - It counted a read that a restored machine had in hand as begun at the restoring, and so called its old value stale.
 
+**Two judgements still fail, each in about one seed of 10,000 to 100,000, beyond those of `cargo test`.** By their traces the judgement is at
+fault and not the runtime, but neither has been mended, nor looked at by a second reader.
+- A leader that is resumed with its memory gives up a step, and *plans* a release before it is exposed. Nothing of that is committed, but
+  the oracle does not see the step's second end, and calls the plan a stray (Quillmart 235,396; oddments 213,738; several keys 202,745).
+- One replica is suspended while another has a new life that the group has not yet admitted, so there can be no leader. That time is
+  counted as a fair chance to retry a call (shop 205,821).
+
 ## What it does not show
 An edit here changes only expressions after a `once`, and not the update of a `fold`. Secrets do not change, and nor does
 a setting that a rule or a function reads. A suspended node first acts on what it has heard, and loses its connections.

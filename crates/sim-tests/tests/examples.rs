@@ -48,6 +48,14 @@ fn quillmart() {
     check(programs::quillmart(), 20_000, &[&outcomes[..], &paths].concat());
 }
 
+/// In these a leader took its packets to itself for a peer's, noted a call's start too late, and retried it too long.
+#[test]
+fn seeds_that_once_charged_twice() {
+    for seed in [210_259, 219_583] {
+        assert_eq!(becalm_sim::run(&programs::shop(), seed, &Options::default()).violation, None);
+    }
+}
+
 #[test]
 fn poll() {
     check(programs::poll(), 150, &["not yet", "result 200", "result 409", "anti-entropy repaired a key"]);
