@@ -77,6 +77,8 @@ Every run, each alone on its machine. The second and third are of the arrival on
 **The last run failed in another way, which is not explained.** The generator was itself over a second late at p99, against under 1 ms in
 the first, and the gateways were nearly saturated. It may have been a slow machine, or a change between the two commits. 3,165 buyers got
 503 and only 6,668 checkouts got stuck, so the check that the ledger has 10,000 keys failed. The generator found no violation in any run.
+The standard traffic shows no such change: at 120,000 a second, three alternated runs of 12 s each took 46.0, 43.2 and 42.3 µs a request at
+`d325f30`, and 43.2, 42.6 and 44.1 at `ca9cdd6`, and all passed.
 
 Two more things are open. In the first run the killed leader reached 1,359 MiB of its 1,024 after its restart, as a follower; it opened
 with 25,000 entries after its checkpoint, and in the last run, with 14,000, it stayed near 525 MiB. And first attempts are bounded only by
