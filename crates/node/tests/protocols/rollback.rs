@@ -46,11 +46,16 @@ fn the_gateway_that_was_acknowledged_is_witness_enough() {
 
 #[test]
 fn a_witness_keeps_its_evidence_while_the_replica_writes_past_it() {
-    let mut cluster = roll_back(|cluster| {
+    let cluster = roll_back(|cluster| {
         cluster.start(GATE);
         cluster.cut_from_gateway.insert(SETS[1]);
         cluster.cut_links.insert((SETS[1], SETS[0]));
     });
+    assert_exposed_after_writing(cluster);
+}
+
+#[track_caller]
+fn assert_exposed_after_writing(mut cluster: Cluster) {
     let life = cluster.anchors[&SETS[0]].life;
     (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
     cluster.wait(SECOND);
@@ -60,36 +65,31 @@ fn a_witness_keeps_its_evidence_while_the_replica_writes_past_it() {
 }
 
 /// The same history is run twice, and the node of the run that stopped early is put into the other.
-#[test]
-fn a_snapshot_that_includes_memory_is_exposed_too() {
+fn roll_back_with_memory() -> Cluster {
     let (mut earlier, mut cluster) = (Cluster::new(), Cluster::new());
     cluster.cut_off.insert(SETS[2]);
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.wait(SECOND);
     cluster.swap(SETS[0], earlier.swap(SETS[0], None));
     cluster.put_data(SETS[0], earlier.data(SETS[0]));
+    cluster
+}
+
+#[test]
+fn a_snapshot_that_includes_memory_is_exposed_too() {
+    let mut cluster = roll_back_with_memory();
     cluster.cut_off = [SETS[1]].into();
     assert_eq!(cluster.ask("read k"), "503");
 }
 
 #[test]
 fn even_if_it_writes_past_what_was_seen_before_it_hears_of_that() {
-    let (mut earlier, mut cluster) = (Cluster::new(), Cluster::new());
-    cluster.cut_off.insert(SETS[2]);
-    assert_eq!(cluster.ask("add k a"), "Done");
-    cluster.wait(SECOND);
-    cluster.swap(SETS[0], earlier.swap(SETS[0], None));
-    cluster.put_data(SETS[0], earlier.data(SETS[0]));
+    let mut cluster = roll_back_with_memory();
     cluster.start(GATE);
     cluster.cut_off.clear();
     cluster.cut_from_gateway.insert(SETS[1]);
     cluster.cut_links.extend([(SETS[1], SETS[0]), (SETS[1], SETS[2])]);
-    let life = cluster.anchors[&SETS[0]].life;
-    (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
-    cluster.wait(SECOND);
-    cluster.cut_links.clear();
-    cluster.wait(SECOND);
-    assert!(cluster.anchors[&SETS[0]].life > life);
+    assert_exposed_after_writing(cluster);
 }
 
 #[test]
