@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use becalm_node::{Bytes, Cx, Flow, Op, Outcome, Reply, RoleId, Settings, StepId, Verdict};
+use becalm_node::{Bytes, Cx, Flow, Op, Outcome, Reply, RoleId, Settings, StepId, Verdict, Version};
 use pin_project_lite::pin_project;
 
 use crate::json::write_string;
@@ -39,7 +39,7 @@ pub fn start(flow: impl Future<Output = Result<Reply, Fault>> + 'static) -> Flow
 }
 
 pin_project! {
-    /// Renews the budget at each outcome, and answers a fault. An `async` block would do, but would hold the flow twice
+    /// Renews the budget at each outcome, and describes a fault. An `async` block would do, but would hold the flow twice
     /// over and copy it once more.
     struct Answering<F> {
         #[pin]
@@ -48,11 +48,11 @@ pin_project! {
 }
 
 impl<F: Future<Output = Result<Reply, Fault>>> Future for Answering<F> {
-    type Output = Reply;
+    type Output = Result<Reply, Reply>;
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
         budget::renew(budget::EVENT);
-        self.project().flow.poll(context).map(|end| end.unwrap_or_else(Fault::reply))
+        self.project().flow.poll(context).map(|end| end.map_err(Fault::reply))
     }
 }
 
@@ -87,11 +87,12 @@ pub async fn once(
     cx: &Cx,
     step: StepId,
     role: RoleId,
+    version: Version,
     key: &impl Value,
     identity: Encoder,
     event: Encoder,
 ) -> Result<Reply, Fault> {
-    let op = Op::Once { role, key: key.to_bytes(), identity: identity.finish(), event: event.finish() };
+    let op = Op::Once { role, version, key: key.to_bytes(), identity: identity.finish(), event: event.finish() };
     match perform(cx, step, op).await {
         Outcome::Answer(reply) => Ok(reply),
         other => unexpected(other),

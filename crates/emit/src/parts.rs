@@ -131,13 +131,13 @@ impl Emitter<'_> {
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, step.span, &live, rest));
         let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.given(&cx))));
         self.parts[role].items.extend(item);
-        self.parts[role].workflows.push(quote!((#step_number, |cx, event| {
+        self.parts[role].workflows.push(quote!((#step_number, SCHEMA.version, |cx, event| {
             let mut event = Decoder::new(event);
             flow::start(#function(cx.clone(), #(#args),*))
         })));
         let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
         let (key, event, role) = (self.sent(&key.value), self.event(step, live), number(role));
-        quote!(flow::once(&cx, #step_number, #role, #key, Encoder::default()#(.put(#identity))*, #event).await)
+        quote!(flow::once(&cx, #step_number, #role, SCHEMA.version, #key, Encoder::default()#(.put(#identity))*, #event).await)
     }
 
     /// Gives the update to the role that keeps the state, and returns the statement that asks for it.
@@ -171,7 +171,7 @@ impl Emitter<'_> {
         let host = self.host(step.id);
         let part = &mut self.parts[host];
         part.items.extend(item);
-        part.folds.push(quote!((#number, #function)));
+        part.folds.push(quote!((#number, SCHEMA.version, #function)));
         let (key, event) = (self.sent(&key.value), self.event(step, free));
         let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
         quote!(let (#before, #after) = #name.fold(&cx, #number, #key, #event).await?;)

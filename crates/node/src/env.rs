@@ -15,7 +15,8 @@ pub struct Env {
     pub clocks: Clocks,
     pub config: Config,
     pub schema: &'static Schema,
-    pub settings: Rc<Settings>,
+    /// For each of the program's versions.
+    pub settings: Vec<Rc<Settings>>,
     pub outbox: Outbox,
     pub effects: VecDeque<Effect>,
     pub counts: Counts,
@@ -75,7 +76,7 @@ impl Env {
             now,
             clocks: Clocks::default(),
             schema,
-            settings: config.settings.clone().into(),
+            settings: config.settings.iter().map(|values| values[..].into()).collect(),
             outbox: Outbox::new(layout.nodes),
             effects: VecDeque::new(),
             counts: Counts::default(),

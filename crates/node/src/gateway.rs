@@ -3,13 +3,15 @@
 //! Its one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has answered
 //! lately, and a request that has sent a write is never refused, since a late copy may still land.
 
+use std::rc::Rc;
+
 use crate::client::{Client, JobId, Owner, Reach, Work};
 use crate::env::{Env, HashMap};
 use crate::lanes::{Lanes, Place};
 use crate::probe::{Bug, mark, planted};
 use crate::{
-    Coroutine, Cx, Effect, MILLISECOND, Next, Op, Outcome, Reply, Request, RequestId, RouteFn, Run, SECOND, StepId,
-    Time, Trace,
+    Coroutine, Cx, Effect, MILLISECOND, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn, Run,
+    SECOND, Settings, StepId, Time, Trace,
 };
 
 const TIME_LIMIT: Time = 1800 * MILLISECOND;
@@ -22,6 +24,7 @@ const START_LIMIT: Time = 15 * SECOND;
 
 pub struct Gateway {
     route: RouteFn,
+    settings: Rc<Settings>,
     /// Each with its deadline, so that a tick need not look into them.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
     lanes: Lanes,
@@ -56,9 +59,16 @@ enum Wait {
 }
 
 impl Gateway {
-    pub fn new(env: &Env, route: RouteFn) -> Gateway {
+    pub fn new(env: &Env, program: &Program) -> Gateway {
+        let is_selected =
+            |program: &Program| env.config.version.is_none_or(|version| version == program.schema.version);
+        let selected = program.versions().zip(&env.settings).find(|(program, _)| is_selected(program));
+        let Some((&Program { part: Part::Gateway { route }, .. }, settings)) = selected else {
+            panic!("the host selects only a version that the gateway carries")
+        };
         Gateway {
             route,
+            settings: settings.clone(),
             tasks: env.new_map(),
             lanes: Lanes::new(env),
             probing: Vec::new(),
@@ -71,7 +81,7 @@ impl Gateway {
 
     pub fn request(&mut self, env: &mut Env, client: &mut Client, id: RequestId, request: &Request, waited: Time) {
         env.counts.requests += 1;
-        let cx = Cx::new(env.settings.clone());
+        let cx = Cx::new(self.settings.clone());
         let routed = match (self.route)(cx.clone(), request) {
             Ok(routed) => routed,
             Err(reply) => return respond(env, id, reply),
@@ -106,7 +116,7 @@ impl Gateway {
         outcome: Option<Outcome>,
     ) {
         let (step, op) = match task.flow.resume(outcome) {
-            Next::Reply(reply) => return respond(env, id, reply),
+            Next::Reply(reply) | Next::Fault(reply) => return respond(env, id, reply),
             Next::Perform(step, op) => (step, op),
         };
         if task.place.is_none() {

@@ -26,10 +26,11 @@ enum Kind {
 impl Node {
     /// `disk` is `None` for a gateway.
     pub fn start(now: Time, program: &'static Program, config: Config, disk: Option<Recovered>) -> Node {
+        assert_eq!(config.settings.len(), program.versions().count(), "each version has settings of its own");
         let mut env = Env::new(now, program.schema, config);
         let placed = env.place_of(env.config.node).map(|(shard, _)| shard.role);
         let kind = match (&program.part, disk) {
-            (&Part::Gateway { route }, None) if placed.is_none() => Kind::Gateway(Gateway::new(&env, route)),
+            (Part::Gateway { .. }, None) if placed.is_none() => Kind::Gateway(Gateway::new(&env, program)),
             (&Part::Role { role, rules, .. }, Some(disk)) if placed == Some(role) => {
                 Kind::Member(Box::new(Member::recover(&mut env, program, rules, disk)))
             }

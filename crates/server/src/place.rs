@@ -27,7 +27,7 @@ pub struct Place {
     pub memory: usize,
     pub charter: Charter,
     layout: Arc<Layout>,
-    settings: Vec<String>,
+    settings: Vec<Vec<String>>,
 }
 
 /// What a node must have in common with its peers, and with whoever wrote its data folder.
@@ -70,7 +70,8 @@ impl Place {
         };
         let memory = args.memory.or(cluster.memory).map_or(DEFAULT_MEMORY, |size| size.0);
         ensure!(memory >= LEAST_MEMORY, "a node needs a memory budget of at least {} MiB", LEAST_MEMORY >> 20);
-        let settings = cluster.resolve_settings(schema.settings)?;
+        let settings =
+            program.versions().map(|it| cluster.resolve_settings(it.schema.settings)).collect::<Result<_, _>>()?;
         let ip = own_address(&cluster.machine_of(node).endpoint(node.peer_port))?;
         Ok(Place { program, cluster, secrets, id, ip, memory: memory as usize, charter, layout, settings })
     }
@@ -108,6 +109,7 @@ impl Place {
             near: self.cluster.near(self.id),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
+            version: None,
             seed: os::random(),
             tuning,
             trace: false,

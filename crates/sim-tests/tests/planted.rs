@@ -20,7 +20,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::ForwardingNotDurable => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::PeekUnconfirmed | Bug::PeekJoinsRoundInFlight => &ledger,
-            Bug::RetryByOwnClock | Bug::ReplayUnchecked => &shop,
+            Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
             // Too few seeds show it, so the runtime's own tests script it.
             Bug::StaleSnapshotPiece => continue,
             Bug::MergeSkipsAKey

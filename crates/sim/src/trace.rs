@@ -46,6 +46,7 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
                     (run, format!("line {}: -> {outcome:?}", subject.line_of(*step)))
                 }
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
+                Trace::Faulted { run } => (run, "has faulted after a call".to_owned()),
                 Trace::Cancelled { run } => (run, "is cancelled".to_owned()),
                 Trace::Finished { run } => (run, "is over".to_owned()),
                 Trace::Logged { run, step: PARTING, .. } => (run, "has released its holds".to_owned()),

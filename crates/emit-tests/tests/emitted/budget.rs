@@ -80,7 +80,7 @@ fn a_wait_costs_the_same_however_often_it_reads() {
     let flow = route(cx.clone(), &request).unwrap().flow;
     let Next::Perform(step, Op::Once { event, .. }) = Coroutine::new(cx.clone(), flow).resume(None) else { panic!() };
     let left_after = |repeats| {
-        let (_, start) = workflows.iter().find(|it| it.0 == step).unwrap();
+        let (_, _, start) = workflows.iter().find(|it| it.0 == step).unwrap();
         let mut workflow = Coroutine::new(cx.clone(), start(cx.clone(), &event));
         workflow.resume(None);
         for _ in 0..repeats {

@@ -21,9 +21,9 @@ fn a_workflow_and_its_fold_take_only_secrets_from_their_own_node() {
     let Next::Perform(_, Op::Once { event, .. }) = Coroutine::new(gateway, flow).resume(None) else { panic!() };
 
     let leader = with_settings(["5", "50", "http://new", "eur", "goodbye", "new key"]);
-    let mut workflow = Coroutine::new(leader.clone(), workflows[0].1(leader, &event));
+    let mut workflow = Coroutine::new(leader.clone(), workflows[0].2(leader, &event));
     let Next::Perform(_, Op::Fold { event, .. }) = workflow.resume(None) else { panic!("it took the other branch") };
-    let after = folds[0].1(None, &event).unwrap();
+    let after = folds[0].2(None, &event).unwrap();
     assert_eq!(i64::from_bytes(&after), 2);
 
     let folded = Outcome::Folded { before: None, after };

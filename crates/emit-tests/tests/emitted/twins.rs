@@ -100,10 +100,10 @@ impl Emitted {
             let next = flow.resume(outcome);
             spent.push(budget::EVENT - budget::left().unwrap_or(0));
             outcome = Some(match next {
-                Next::Reply(reply) => return reply,
+                Next::Reply(reply) | Next::Fault(reply) => return reply,
                 Next::Perform(step, Op::Once { role, event, .. }) => {
                     let Part::Role { workflows, .. } = self.roles[usize::from(role)].part else { unreachable!() };
-                    let (_, start) = workflows.iter().find(|it| it.0 == step).unwrap();
+                    let (_, _, start) = workflows.iter().find(|it| it.0 == step).unwrap();
                     return self.drive(cx.clone(), start(cx, &event), spent);
                 }
                 Next::Perform(step, op) => self.perform(step, op),
@@ -123,7 +123,7 @@ impl Emitted {
             Op::Peek { keys, .. } => Outcome::Values(vec![None; keys.len()]),
             Op::Fold { event, .. } => {
                 let Part::Role { folds, .. } = self.roles[0].part else { unreachable!() };
-                let (_, update) = folds.iter().find(|it| it.0 == step).unwrap();
+                let (_, _, update) = folds.iter().find(|it| it.0 == step).unwrap();
                 update(None, &event).map_or(Outcome::Fault, |after| Outcome::Folded { before: None, after })
             }
             Op::Call { .. } => Outcome::Response { status: 200, body: RESPONSE.into() },

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Call, Checkpoint, Layout, NodeId, Op, Outcome, Reply, Request, Shard, StepId};
+use crate::{Bytes, Call, Checkpoint, Layout, NodeId, Op, Outcome, Reply, Request, Shard, StepId, Version};
 
 /// Microseconds since 1970. It never goes back while a node runs. Nothing needs it to be right, except that retries of
 /// an outside call must stop before the service forgets their key; `clocks` is about that.
@@ -29,7 +29,10 @@ pub struct Config {
     pub near: Vec<NodeId>,
     /// Tells this cluster's outside calls from any other's.
     pub cluster: String,
-    pub settings: Vec<String>,
+    /// The values of the settings for each of [`Program::versions`](crate::Program::versions), in its own order.
+    pub settings: Vec<Vec<String>>,
+    /// The program whose routes a gateway serves, if that is an earlier one that it carries.
+    pub version: Option<Version>,
     /// Fresh randomness at every start.
     pub seed: u64,
     pub tuning: Tuning,
@@ -200,6 +203,8 @@ pub enum Trace {
     Logged { run: Run, step: StepId, outcome: Outcome },
     /// The log says that an operator has ended the workflow. This too comes from each replica.
     Cancelled { run: Run },
+    /// The workflow has met a runtime error after a call, and waits for an operator. Each leader that finds so says it.
+    Faulted { run: Run },
     /// The workflow has answered, and every counter has heard what became of its takes. A change of leader may undo
     /// this too, and then it is said again.
     Finished { run: Run },

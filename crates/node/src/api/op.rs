@@ -7,11 +7,11 @@ use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Facts, Flow, Reply, RoleId, Settings, StepId, TableId};
+use crate::{Bytes, Facts, Flow, Reply, RoleId, Settings, StepId, TableId, Version};
 
 /// Keys within one operation are distinct, and there may be none. Those from `Seal` on are for workflows only.
 ///
-/// It is encoded only to be digested, so that a replay can tell whether the flow asks for what it asked for before.
+/// It is encoded only by the simulator, to compare two of them.
 #[derive(Clone, Debug, Serialize)]
 pub enum Op {
     /// Gives `Done`, `Sealed` or `Full`.
@@ -26,7 +26,7 @@ pub enum Op {
     /// Reads bounded counters or ordered values. Gives `Units` or `Values`; or `Unavailable` if it `may_give_up`.
     Peek { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Hands the event to the workflow of this step. At the gateway only. Gives `Answer`.
-    Once { role: RoleId, key: Bytes, identity: Bytes, event: Bytes },
+    Once { role: RoleId, version: Version, key: Bytes, identity: Bytes, event: Bytes },
     /// Gives `Cut`, which is a hold; or `Busy`, `Sealed` or `Unavailable`.
     Seal { table: TableId, key: Bytes },
     /// Gives `Done`, which is a hold; or `Short`, `Busy` or `Unavailable`.
@@ -36,7 +36,6 @@ pub enum Op {
     /// Calls until a response `settles` it. Gives `Response`.
     Call {
         call: Box<Call>,
-        #[serde(skip)]
         retry_seconds: u64,
         #[serde(skip)]
         settles: fn(u16, &[u8]) -> bool,
@@ -172,6 +171,8 @@ pub struct Coroutine {
 pub enum Next {
     Perform(StepId, Op),
     Reply(Reply),
+    /// The flow met a runtime error, which this answer describes.
+    Fault(Reply),
 }
 
 impl Coroutine {
@@ -190,7 +191,7 @@ impl Coroutine {
         self.cx.may_hold(DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read));
         self.cx.0.outcome.set(outcome);
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(reply) => Next::Reply(reply),
+            Poll::Ready(end) => end.map_or_else(Next::Fault, Next::Reply),
             Poll::Pending => {
                 let (step, op) = self.cx.0.op.take().expect("a flow waits only for an operation");
                 Next::Perform(step, op)

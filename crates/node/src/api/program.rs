@@ -4,6 +4,7 @@ use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
+use crate::probe::{Bug, planted};
 use crate::{Bytes, Cx, Facts};
 
 /// Indexes [`Schema::roles`].
@@ -12,7 +13,7 @@ pub type RoleId = u16;
 pub type TableId = u16;
 /// A step of the source program. An event passes each at most once, unless it says [`Op::Again`](crate::Op::Again).
 pub type StepId = u32;
-/// A digest of all of a program's code.
+/// A digest of source code: of a whole program, or of one workflow with all that builds its event and all that it runs.
 pub type Version = u64;
 
 /// What all roles of one program agree on.
@@ -65,25 +66,35 @@ pub enum TableKind {
 pub struct Program {
     pub schema: &'static Schema,
     pub part: Part,
-    /// The same role of earlier versions with this fingerprint, to finish the workflows that they admitted.
+    /// The same role of earlier programs with this fingerprint, for the workflows whose code has since been edited.
     pub earlier: &'static [&'static Program],
 }
 
 impl Program {
-    /// The code for a workflow that this version admitted: its own if that is here, and otherwise the present code.
-    pub(crate) fn as_of(&self, version: Version) -> &Program {
-        self.earlier.iter().find(|earlier| earlier.schema.version == version).unwrap_or(&self)
+    /// This program, and then the earlier ones that it carries.
+    pub fn versions(&self) -> impl Iterator<Item = &Program> {
+        std::iter::once(self).chain(self.earlier.iter().copied())
     }
 
-    pub(crate) fn workflow(&self, once: StepId) -> Option<WorkflowFn> {
-        let Part::Role { workflows, .. } = self.part else { return None };
-        workflows.iter().find(|workflow| workflow.0 == once).map(|workflow| workflow.1)
+    /// Finds exactly this version of a workflow, and the index in [`Program::versions`] of the program that has it.
+    pub(crate) fn workflow(&self, once: StepId, version: Version) -> Option<(usize, WorkflowFn)> {
+        self.versions().enumerate().find_map(|(index, program)| match program.part {
+            Part::Role { workflows, .. } => Some((index, find(workflows, once, version)?)),
+            Part::Gateway { .. } => None,
+        })
     }
 
-    pub(crate) fn fold(&self, step: StepId) -> Option<FoldFn> {
-        let Part::Role { folds, .. } = self.part else { return None };
-        folds.iter().find(|fold| fold.0 == step).map(|fold| fold.1)
+    /// Finds the update of a `fold`, as exactly this version of its workflow has it.
+    pub(crate) fn fold(&self, step: StepId, version: Version) -> Option<FoldFn> {
+        self.versions().find_map(|program| match program.part {
+            Part::Role { folds, .. } => find(folds, step, version),
+            Part::Gateway { .. } => None,
+        })
     }
+}
+
+fn find<T: Copy>(code: &[(StepId, Version, T)], step: StepId, version: Version) -> Option<T> {
+    code.iter().find(|it| it.0 == step && (it.1 == version || planted(Bug::AnyVersionWillDo))).map(|it| it.2)
 }
 
 #[derive(Clone, Copy)]
@@ -93,10 +104,10 @@ pub enum Part {
     },
     Role {
         role: RoleId,
-        /// What follows each `once` at this role, by its step.
-        workflows: &'static [(StepId, WorkflowFn)],
-        /// The update of each `fold` on this role's state, by its step.
-        folds: &'static [(StepId, FoldFn)],
+        /// What follows each `once` at this role, by its step and its version.
+        workflows: &'static [(StepId, Version, WorkflowFn)],
+        /// The update of each `fold` on this role's state, by its step and the version of its workflow.
+        folds: &'static [(StepId, Version, FoldFn)],
         /// Each `watch` on this role's state, by the table that it watches.
         rules: &'static [(TableId, RuleFn)],
     },
@@ -104,7 +115,9 @@ pub enum Part {
 
 /// An event on its way through the program. It waits for nothing but [`Cx::perform`], and given the same outcomes
 /// it does the same things: that is how a new leader picks up a workflow.
-pub type Flow = Pin<Box<dyn Future<Output = Reply>>>;
+///
+/// It ends with the program's own answer, or with `Err` and the answer that describes a runtime error.
+pub type Flow = Pin<Box<dyn Future<Output = Result<Reply, Reply>>>>;
 
 /// Finds a request's stream, checks its token and validates it; or else refuses it.
 pub type RouteFn = fn(Cx, &Request) -> Result<Routed, Reply>;
@@ -163,6 +176,12 @@ impl Reply {
     /// The answer of a workflow that an operator has cancelled.
     pub fn cancelled() -> Reply {
         Reply::plain_problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
+    }
+
+    /// The answer of a workflow that failed after an outside call, once an operator has ended it.
+    pub fn abandoned() -> Reply {
+        let detail = "This request failed after a call that may have taken effect, and an operator has ended it.";
+        Reply::plain_problem(500, "abandoned", detail)
     }
 
     /// `detail` needs no escaping.

@@ -35,8 +35,12 @@ pub struct Status {
     pub lagging: Vec<NodeId>,
     /// The first thousand, like `parked`.
     pub stuck_calls: Vec<StuckCall>,
-    /// Workflows whose journals no program on this leader would have written.
+    /// Workflows whose version this leader lacks.
     pub parked: Vec<u64>,
+    /// Workflows that met a runtime error after an outside call. Only an operator can end them.
+    pub faulted: Vec<u64>,
+    /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
+    pub lacks_version: Option<Version>,
     /// The counters that this leader has lately been asked for most: table, key as hex, and takes a second.
     pub hot_keys: Vec<(String, String, u64)>,
     /// Totals since the start, by name.
@@ -47,7 +51,7 @@ pub struct Status {
 
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of cases.
-    pub fn problems(&self) -> [(&'static str, u64); 8] {
+    pub fn problems(&self) -> [(&'static str, u64); 10] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_low", self.disk_low.into()),
@@ -55,6 +59,8 @@ impl Status {
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),
             ("parked_workflows", self.parked.len() as u64),
+            ("faulted_workflows", self.faulted.len() as u64),
+            ("lacks_version", self.lacks_version.is_some().into()),
             ("rules_stopped", self.rules_stopped.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
         ]
@@ -83,7 +89,7 @@ pub struct WorkflowPage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkflowSummary {
     pub workflow: u64,
-    /// Of the program that admitted it.
+    /// The version of the workflow's code that its gateway named.
     pub version: Version,
     /// Of its `once`, encoded, as hex.
     pub key: String,
@@ -92,7 +98,9 @@ pub struct WorkflowSummary {
     pub holds: usize,
     /// It has left memory, and is brought back from time to time.
     pub shelved: bool,
-    /// It is waiting, and has made no outside call.
+    /// The idempotency keys of the outside calls that it has begun.
+    pub calls: Vec<String>,
+    /// It is waiting, and either has made no outside call or has faulted.
     pub may_be_cancelled: bool,
     pub stuck_call: Option<StuckCall>,
 }
@@ -107,4 +115,6 @@ pub enum WaitsFor {
     Shard,
     /// The version that admitted it: it is parked.
     Program,
+    /// An operator, because it met a runtime error after an outside call.
+    Operator,
 }

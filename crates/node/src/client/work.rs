@@ -56,9 +56,9 @@ impl Work {
                 let peeks = keys.into_iter().map(|key| (env.shard_of(table, &key), Ask::Peek { table, key }));
                 Work { empty, ..Work::ask(peeks) }
             }
-            Op::Once { role, key, identity, event } => {
+            Op::Once { role, version, key, identity, event } => {
                 let shard = env.config.layout.shard_of(role, &key);
-                let once = Ask::Once(Admission { step, key, identity, event });
+                let once = Ask::Once(Admission { step, version, key, identity, event });
                 Work { patience: WORKFLOW_PATIENCE, ..Work::ask([(shard, once)]) }
             }
             op => unreachable!("the checker allows {op:?} only in a workflow"),

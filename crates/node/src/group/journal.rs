@@ -1,38 +1,29 @@
 //! A workflow's journal: its event, then each effect before it happens, and each outcome.
 //!
 //! It is a write-ahead log. What a workflow holds and owes follows from the journal alone, whatever has become of the
-//! program. A flow is deterministic, so the outcomes also bring it back to where it stood, and the digests show whether
-//! it is the flow that wrote them.
+//! program. A flow is deterministic, so under the version that admitted it the outcomes also bring it back
+//! to where it stood.
 
 use serde::{Deserialize, Serialize};
 
 use super::Change;
-use crate::bytes::{decode_each, encode};
+use crate::bytes::decode_each;
 use crate::clocks::Moment;
 use crate::env::Env;
 use crate::wire::Admission;
-use crate::{Bytes, Delivery, Facts, Op, Outcome, Run, StepId, TableId, Trace, Verdict, Version, WorkflowId};
+use crate::{Bytes, Delivery, Facts, Outcome, Run, StepId, TableId, Trace, Verdict, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    /// With the version of the program that is to run it.
-    Admitted(Version, Admission),
+    Admitted(Admission),
     /// Committed before anything of the step leaves the node.
-    Began(Step, Intent),
+    Began(StepId, Intent),
     /// A step that only looked has no `Began`.
-    Ended(Step, Outcome),
+    Ended(StepId, Outcome),
     /// By an operator. The flow goes no further, and what it holds is released.
     Cancelled,
     /// The pending call has not been sent yet, so its age counts from here.
     Retimed(Moment),
-}
-
-/// A step of the program, and what the flow asked for there.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step {
-    pub id: StepId,
-    #[serde(with = "postcard::fixint::le")]
-    digest: u64,
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
@@ -58,10 +49,9 @@ pub enum Intent {
         key: Bytes,
         event: Bytes,
     },
-    /// The step's digest names the request. Only the flow can judge a response, so it may as well make the request too.
+    ///  Only the flow can judge a response, so it may as well make the request too.
     Call {
         since: Moment,
-        retry_seconds: u64,
     },
     Settle(Vec<(StepId, Verdict)>),
 }
@@ -74,12 +64,6 @@ pub struct Fence {
     pub round: u64,
 }
 
-impl Step {
-    pub fn of(id: StepId, op: &Op) -> Step {
-        Step { id, digest: xxhash_rust::xxh3::xxh3_64(&encode(op)) }
-    }
-}
-
 /// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
 pub fn trace_notes(env: &mut Env, entry: &[u8]) {
     let Some((shard, _)) = env.place_of(env.config.node).filter(|_| env.config.trace) else { return };
@@ -88,10 +72,10 @@ pub fn trace_notes(env: &mut Env, entry: &[u8]) {
         let run = Run::Workflow { shard, number };
         for note in decode_each(notes) {
             match note {
-                Note::Admitted(_, Admission { step, key, identity, event }) => {
+                Note::Admitted(Admission { step, key, identity, event, .. }) => {
                     env.trace(|| Trace::Admitted { run, step, key, identity, event });
                 }
-                Note::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step: step.id, outcome }),
+                Note::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
                 Note::Cancelled => env.trace(|| Trace::Cancelled { run }),
                 Note::Began(..) | Note::Retimed(_) => {}
             }

@@ -10,14 +10,13 @@ use crate::env::{Env, HashMap};
 use crate::group::{Change, Counter, Marker, Markers, Name};
 use crate::probe::{Bug, mark, planted};
 use crate::wire::{Ask, Floor, Message, Ticket};
-use crate::{Bytes, Delivery, Outcome, Program, SECOND, Shard, StepId, TableId, TableKind, Time, Version};
+use crate::{Bytes, Delivery, FoldFn, Outcome, SECOND, Shard, TableId, TableKind, Time};
 
 const FLOORS_EVERY: Time = SECOND;
 /// One take in this many is counted towards the hot keys.
 const SAMPLE: u64 = 16;
 
 pub struct Decider {
-    program: &'static Program,
     /// The group's, with this leader's changes.
     markers: Markers,
     floors_at: Time,
@@ -27,8 +26,8 @@ pub struct Decider {
 }
 
 impl Decider {
-    pub fn new(env: &Env, program: &'static Program, markers: Markers) -> Decider {
-        Decider { program, markers, floors_at: env.now, sampled: env.new_map(), hot_keys: Vec::new() }
+    pub fn new(env: &Env, markers: Markers) -> Decider {
+        Decider { markers, floors_at: env.now, sampled: env.new_map(), hot_keys: Vec::new() }
     }
 
     pub fn deliver(&mut self, cx: &mut Context, table: TableId, delivery: &Delivery) -> Outcome {
@@ -101,16 +100,16 @@ impl Decider {
         &mut self,
         cx: &mut Context,
         ticket: Ticket,
-        (version, step): (Version, StepId),
+        update: FoldFn,
         table: TableId,
         key: &Bytes,
         event: &[u8],
-    ) -> Option<Outcome> {
+    ) -> Outcome {
         if let Some(Marker::Folded(outcome)) = self.marker(ticket) {
             mark("fold repeated");
-            return Some(outcome);
+            return outcome;
         }
-        let update = self.program.as_of(version).fold(step)?;
+
         let (key, before) = value::<Bytes>(cx, table, key);
         let outcome = match update(before.as_ref().map(|value| &value[..]), event) {
             Some(after) => {
@@ -120,7 +119,7 @@ impl Decider {
             None => Outcome::Fault,
         };
         self.set_marker(cx, ticket, &Marker::Folded(outcome.clone()));
-        Some(outcome)
+        outcome
     }
 
     pub fn is_spent(&self, ticket: Ticket) -> bool {

@@ -26,6 +26,7 @@ use crate::{CallId, NodeId, Outcome, Program, Shard, Status, TableId, TableKind,
 
 pub struct Leader {
     pub term: u64,
+    program: &'static Program,
     links: Links,
     decider: Decider,
     workflows: Workflows,
@@ -62,9 +63,9 @@ impl Leader {
     pub fn begin(parts: Parts, shard: Shard, term: u64, program: &'static Program, group: &Group) -> Leader {
         mark("leader elected");
         let mut links = Links { proposer: Proposer::new(parts.env), rounds: Rounds::default() };
-        let decider = Decider::new(parts.env, program, group.resident.markers.clone());
+        let decider = Decider::new(parts.env, group.resident.markers.clone());
         let workflows = Workflows::recover(&mut parts.with(&mut links), shard, term, program, &group.resident);
-        Leader { term, links, decider, workflows }
+        Leader { term, program, links, decider, workflows }
     }
 
     /// A question that goes unanswered is asked again.
@@ -95,8 +96,11 @@ impl Leader {
                 decider.take(cx, ticket, table, amounts)
             }
             Ask::Settle { ticket, commit } => Some(decider.settle(cx, ticket, commit)),
-            Ask::Fold { ticket, update, table, key, event } if is(cx.env, table, ordered) => {
-                decider.fold(cx, ticket, update, table, &key, &event)
+            Ask::Fold { ticket, update: (version, step), table, key, event } if is(cx.env, table, ordered) => {
+                match self.program.fold(step, version) {
+                    Some(update) => Some(decider.fold(cx, ticket, update, table, &key, &event)),
+                    None => return self.workflows.lack(cx.env, version),
+                }
             }
             _ => None,
         };

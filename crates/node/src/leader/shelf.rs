@@ -25,7 +25,7 @@ pub struct Shelf {
     cursor: Option<u64>,
     /// When the first of the workflows that this sweep has passed wants its next attempt.
     due_at: Time,
-    /// Some of those that are parked or stuck at a call, as they were last seen.
+    /// Some of those that are parked, faulted or stuck at a call, as they were last seen.
     pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
 }
 
@@ -73,7 +73,7 @@ impl Shelf {
         let id = WorkflowId(summary.workflow);
         self.troubled.remove(&id);
         if self.troubled.len() < MAX_REPORTED
-            && (summary.stuck_call.is_some() || summary.waits_for == WaitsFor::Program)
+            && (summary.stuck_call.is_some() || matches!(summary.waits_for, WaitsFor::Program | WaitsFor::Operator))
         {
             self.troubled.insert(id, summary);
         }

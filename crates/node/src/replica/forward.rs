@@ -88,7 +88,7 @@ impl Forwarder {
     fn derive(&self, env: &mut Env, table: TableId, key: &[u8], facts: &Facts) -> BTreeMap<(TableId, Bytes), Facts> {
         let mut targets = BTreeMap::<_, Vec<Facts>>::new();
         for (_, rule) in self.rules.iter().filter(|rule| rule.0 == table) {
-            let Some(consequences) = rule(&env.settings, key, facts) else {
+            let Some(consequences) = rule(&env.settings[0], key, facts) else {
                 env.counts.rules_over_budget += 1;
                 if env.counts.rules_over_budget.is_power_of_two() {
                     let state = env.schema.tables[table as usize].name;

@@ -179,6 +179,8 @@ pub enum Ask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Admission {
     pub step: StepId,
+    /// The version of the workflow that `event` was built for. It is no part of the event's identity.
+    pub version: Version,
     pub key: Bytes,
     pub identity: Bytes,
     pub event: Bytes,

@@ -137,7 +137,7 @@ impl<'h> Runs<'h> {
                 Entry::Settled => runs.settled.push(moment),
                 Entry::Encore => runs.encore.start = moment,
                 Entry::Sequel => runs.encore.end = moment,
-                Entry::Served { .. } | Entry::Remark(_) => {}
+                Entry::Traced(_, Trace::Faulted { .. }) | Entry::Served { .. } | Entry::Remark(_) => {}
             }
         }
         for (run, mut all) in performed {

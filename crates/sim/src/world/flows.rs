@@ -41,7 +41,7 @@ impl Flows {
         }
         match trace {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
-            Trace::Ended { .. } | Trace::Finished { .. } => {}
+            Trace::Ended { .. } | Trace::Faulted { .. } | Trace::Finished { .. } => {}
             Trace::Cancelled { run } if !self.cancelled.insert(*run) => return false,
             Trace::Cancelled { run } => {
                 self.waiting.remove(run);

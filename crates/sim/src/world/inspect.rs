@@ -20,7 +20,7 @@ pub fn inspection_route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     };
     let flow = async move {
         let body = postcard::to_stdvec(&cx.perform(0, op).await).expect("an outcome can be encoded");
-        Reply { status: 200, body: body.into() }
+        Ok(Reply { status: 200, body: body.into() })
     };
     Ok(Routed { flow: Box::pin(flow), durable: false })
 }

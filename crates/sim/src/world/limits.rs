@@ -57,7 +57,7 @@ impl Limits {
             Trace::Admitted { run, step, key, identity, .. } => {
                 self.workflows.insert((*step, key.clone(), identity.clone()), *run);
             }
-            Trace::Logged { .. } | Trace::Cancelled { .. } | Trace::Finished { .. } => {}
+            Trace::Logged { .. } | Trace::Cancelled { .. } | Trace::Faulted { .. } | Trace::Finished { .. } => {}
         }
     }
 

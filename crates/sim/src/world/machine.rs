@@ -103,7 +103,11 @@ impl World<'_> {
             node: id,
             layout: scenario.layout.clone(),
             cluster: "sim".to_owned(),
-            settings: self.subject.settings(self.machines[id as usize].release).to_vec(),
+            settings: vec![
+                self.subject.settings(self.machines[id as usize].release).to_vec();
+                program.versions().count()
+            ],
+            version: None,
             seed: random.seed(),
             tuning: scenario.tuning.clone(),
             trace: true,

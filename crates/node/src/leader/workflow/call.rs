@@ -14,7 +14,7 @@ use super::{Plan, Shared, State, Workflow};
 use crate::bytes::encode;
 use crate::clocks::Moment;
 use crate::env::Env;
-use crate::group::journal::{Note, Step};
+use crate::group::journal::Note;
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::probe::{Bug, mark, planted};
@@ -58,7 +58,13 @@ pub enum Attempt {
 
 impl Workflow {
     /// Once is enough for a leader that has been suspended, and a clock that runs fast would ask for it for ever.
-    pub(super) fn retime_call(&mut self, cx: &mut Context, shared: &mut Shared, step: Step, mut calling: Box<Calling>) {
+    pub(super) fn retime_call(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        step: StepId,
+        mut calling: Box<Calling>,
+    ) {
         mark("call retimed");
         (calling.since, calling.attempt) = (cx.env.clocks.moment(cx.env.now), Attempt::First { retimed: true });
         self.log(cx, shared, &encode(&Note::Retimed(calling.since)));
@@ -71,11 +77,11 @@ impl Workflow {
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut Shared) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let env = &mut *cx.env;
-        if shared.calls.contains_key(&shared.call_id(self.id, step.id)) {
+        if shared.calls.contains_key(&shared.call_id(self.id, *step)) {
             // It was sent before the workflow was put on the shelf.
             calling.attempt = Attempt::Sent;
         } else if calling.needs_no_round(env) {
-            calling.send(env, shared, InFlight { workflow: self.id, step: step.id, in_window: false });
+            calling.send(env, shared, InFlight { workflow: self.id, step: *step, in_window: false });
         } else if env.clocks.age_at_least(env.now, &calling.since) >= calling.retry_for {
             mark("call expired");
             self.back_off(env);
@@ -102,13 +108,13 @@ impl Workflow {
         } else {
             mark("call retried");
             self.wake_at = Time::MAX;
-            calling.send(cx.env, shared, InFlight { workflow: self.id, step: step.id, in_window });
+            calling.send(cx.env, shared, InFlight { workflow: self.id, step: *step, in_window });
         }
         false
     }
 
     pub fn called(&mut self, cx: &mut Context, shared: &mut Shared, step: StepId, response: Option<(u16, Vec<u8>)>) {
-        if matches!(&self.state, State::Calling(at, _) if at.id == step) {
+        if matches!(&self.state, State::Calling(at, _) if *at == step) {
             self.back_off(cx.env);
             response.into_iter().for_each(|(status, body)| self.hear_response(cx, shared, status, body));
         }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use crate::client::{Due, Work};
 use crate::clocks::Moment;
 use crate::env::{Env, HashMap};
-use crate::group::journal::{Fence, Intent, Step};
+use crate::group::journal::{Fence, Intent};
 use crate::probe::mark;
 use crate::wire::{Ask, Phase, Ticket};
 use crate::{Bytes, Facts, Outcome, Shard, StepId, TableId, Verdict};
@@ -13,13 +13,14 @@ use crate::{Bytes, Facts, Outcome, Shard, StepId, TableId, Verdict};
 #[derive(Default)]
 pub struct Ledger {
     /// The effect that has begun and has no outcome yet.
-    pub pending: Option<(Step, Intent)>,
+    pub pending: Option<(StepId, Intent)>,
     holds: Vec<(StepId, Hold)>,
     /// To be sent once the journal so far is committed. The workflow does not end until they are acknowledged.
     pub owed: Vec<Debt>,
     /// The numbers of its takes and folds, whose markers other shards must keep.
     pub tickets: SmallVec<[u64; 1]>,
-    pub has_called: bool,
+    /// The steps at which it has begun outside calls.
+    pub calls: SmallVec<[StepId; 2]>,
     /// The keys that stay locked until the pending settlement is over.
     settling: Vec<(TableId, Bytes)>,
 }
@@ -62,13 +63,13 @@ pub enum Lock {
 
 impl Ledger {
     /// `None` if the intent cannot follow what came before, which only a damaged journal can ask for.
-    pub fn begin(&mut self, locks: &mut Locks, step: Step, intent: Intent) -> Option<()> {
+    pub fn begin(&mut self, locks: &mut Locks, step: StepId, intent: Intent) -> Option<()> {
         match &intent {
             _ if self.pending.is_some() => return None,
             Intent::Seal(fence) if !(1..u64::MAX / 2).contains(&fence.round) => return None,
             Intent::Seal(fence) => _ = locks.insert(fence.place(), Lock::Changing),
             Intent::Take { ticket, .. } | Intent::Fold { ticket, .. } => self.tickets.push(*ticket),
-            Intent::Call { .. } => self.has_called = true,
+            Intent::Call { .. } => self.calls.push(step),
             Intent::Settle(verdicts) => {
                 verdicts.iter().try_for_each(|(taken_at, verdict)| self.settle(locks, *taken_at, verdict))?
             }
@@ -107,7 +108,7 @@ impl Ledger {
         match (intent, outcome) {
             (Intent::Seal(fence), Outcome::Cut(cut)) => {
                 locks.insert(fence.place(), Lock::Held);
-                self.holds.push((step.id, Hold::Seal(fence, cut.clone())));
+                self.holds.push((step, Hold::Seal(fence, cut.clone())));
             }
             (Intent::Seal(fence), _) => {
                 locks.remove(&fence.place());
@@ -122,7 +123,7 @@ impl Ledger {
                 shards.dedup();
                 let reservation = Reservation { ticket, shards };
                 if *outcome == Outcome::Done {
-                    self.holds.push((step.id, Hold::Take(reservation)));
+                    self.holds.push((step, Hold::Take(reservation)));
                 } else {
                     mark("failed take undone");
                     self.owed.push(Debt::Settle { reservation, commit: false });

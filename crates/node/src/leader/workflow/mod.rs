@@ -23,11 +23,11 @@ use super::shelf::Shelf;
 use crate::client::{Due, JobId, Owner, Work};
 use crate::disk::key::Key;
 use crate::env::{Env, HashMap};
-use crate::group::journal::{Note, Step};
+use crate::group::journal::Note;
 use crate::group::{Answer, Change};
 use crate::probe::{Bug, planted};
 use crate::wire::Tag;
-use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, TableId, Time, Version, WorkflowId};
+use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, StepId, TableId, Time, Version, WorkflowId};
 
 /// The earliest are forgotten; they ask again.
 const MAX_CALLERS: usize = 64;
@@ -84,20 +84,21 @@ pub struct Footprint {
 enum State {
     /// Waiting for the journal to be committed.
     Logging(Plan),
-    Working(Step, JobId),
+    Working(StepId, JobId),
     /// For a key that another workflow has locked.
     Queued {
-        step: Step,
+        step: StepId,
         table: TableId,
         key: Bytes,
         until: Time,
     },
     /// Between two reads of a value that has not reached its threshold.
-    Resting(Step),
-    Calling(Step, Box<Calling>),
+    Resting(StepId),
+    Calling(StepId, Box<Calling>),
     /// Waiting for the debts of a commit or a release to be acknowledged.
-    Settling(Step),
-    /// The script is lost. It keeps its holds until a program that can go on with it leads, or it is cancelled.
+    Settling(StepId),
+    /// Its version is missing, or it has faulted after a call. It keeps its holds until that version is back, or an
+    /// operator ends it.
     Parked,
     /// Waiting for counters to hear what it has given back.
     Answering(Reply),
@@ -106,10 +107,10 @@ enum State {
 
 /// What to begin once the journal is committed.
 enum Plan {
-    Work { step: Step, work: Box<Work>, may_give_up: bool },
-    Rest(Step),
-    Call(Step, Box<Calling>),
-    Settle(Step),
+    Work { step: StepId, work: Box<Work>, may_give_up: bool },
+    Rest(StepId),
+    Call(StepId, Box<Calling>),
+    Settle(StepId),
     Park,
 }
 

@@ -2,7 +2,7 @@
 
 use super::ledger::{Ledger, Locks};
 use crate::env::Env;
-use crate::group::journal::{Note, Step};
+use crate::group::journal::Note;
 use crate::probe::{Bug, mark, planted};
 use crate::{Coroutine, Next, Op, Outcome, PARTING, Reply, Verdict};
 
@@ -10,8 +10,11 @@ pub enum Script {
     Flow(Coroutine),
     /// The flow is over, and this is its answer once what it still holds is released.
     Ending(Reply),
-    /// No program here would have written the journal.
+    /// This node lacks the version that admitted the workflow.
     Lost,
+    /// The flow met a runtime error after a call that may have taken effect. To answer with that error, or to release
+    /// the holds, would pass for a refusal, so it does neither.
+    Faulted,
 }
 
 /// A journal, replayed.
@@ -19,7 +22,7 @@ pub struct Replayed {
     pub script: Script,
     pub ledger: Ledger,
     pub locks: Locks,
-    /// What the script asks for, unless it is lost. If the ledger has a pending effect, it is that one.
+    /// What the script asks for, unless it has stopped. If the ledger has a pending effect, it is that one.
     pub next: Option<Next>,
 }
 
@@ -28,11 +31,15 @@ impl Script {
     pub fn resume(&mut self, ledger: &Ledger, outcome: Option<Outcome>) -> Option<Next> {
         let reply = match self {
             Script::Flow(flow) => match flow.resume(outcome) {
-                Next::Reply(reply) => reply,
+                Next::Fault(_) if !ledger.calls.is_empty() && !planted(Bug::FaultAnsweredAfterCall) => {
+                    *self = Script::Faulted;
+                    return None;
+                }
+                Next::Reply(reply) | Next::Fault(reply) => reply,
                 perform => return Some(perform),
             },
             Script::Ending(reply) => reply.clone(),
-            Script::Lost => return None,
+            Script::Lost | Script::Faulted => return None,
         };
         let holds: Vec<_> = ledger.holds().map(|step| (step, Verdict::Release)).collect();
         if holds.is_empty() {
@@ -43,14 +50,21 @@ impl Script {
         Some(Next::Perform(PARTING, Op::Settle { holds }))
     }
 
-    /// Runs the script through the notes that follow a workflow's admission. It is lost at the first note that it would
-    /// not have written; the ledger goes on to the last. `None` if no program could have written them.
+    /// The script of a workflow that an operator has ended.
+    pub fn cancelled(ledger: &Ledger) -> Script {
+        Script::Ending(if ledger.calls.is_empty() { Reply::cancelled() } else { Reply::abandoned() })
+    }
+
+    /// Runs the script and the ledger through the notes that follow a workflow's admission. A script that is lost leaves
+    /// the ledger to go on alone. `None` if the workflow cannot have written these notes.
     pub fn replay(mut self, env: &Env, notes: impl Iterator<Item = Note>) -> Option<Replayed> {
         let (mut ledger, mut locks) = (Ledger::default(), env.new_map());
         let mut next = self.resume(&ledger, None);
         for note in notes {
-            if !matches!(note, Note::Retimed(_)) && !next.as_ref().is_some_and(|next| would_write(next, &note)) {
-                (self, next) = (Script::Lost, None);
+            if let (Some(next), Note::Began(step, _) | Note::Ended(step, _)) = (&next, &note)
+                && !matches!(next, Next::Perform(asked, _) if asked == step)
+            {
+                return None;
             }
             match note {
                 Note::Began(step, intent) => ledger.begin(&mut locks, step, intent)?,
@@ -59,7 +73,7 @@ impl Script {
                     next = self.resume(&ledger, Some(outcome));
                 }
                 Note::Cancelled => {
-                    self = Script::Ending(Reply::cancelled());
+                    self = Script::cancelled(&ledger);
                     next = self.resume(&ledger, None);
                 }
                 Note::Retimed(moment) => ledger.retime(moment)?,
@@ -68,16 +82,4 @@ impl Script {
         }
         Some(Replayed { script: self, ledger, locks, next })
     }
-}
-
-fn would_write(next: &Next, note: &Note) -> bool {
-    let (Next::Perform(id, op), Note::Began(step, _) | Note::Ended(step, _)) = (next, note) else { return false };
-    let is_answer = |outcome: &Outcome| match (op, outcome) {
-        // An edit can make a response fit no answer.
-        (Op::Call { settles, .. }, Outcome::Response { status, body }) => settles(*status, body),
-        (Op::Call { .. }, _) => false,
-        _ => true,
-    };
-    (Step::of(*id, op) == *step || *id == step.id && planted(Bug::ReplayUnchecked))
-        && !matches!(note, Note::Ended(_, outcome) if !is_answer(outcome))
 }

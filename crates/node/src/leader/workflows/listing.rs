@@ -6,15 +6,21 @@ use super::Workflows;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::shelf::MAX_REPORTED;
-use crate::{Status, Time, WaitsFor, WorkflowPage};
+use crate::{SECOND, Status, Time, WaitsFor, WorkflowPage};
+
+/// A caller whose version is missing asks again far more often than this.
+const LACK_SHOWN_FOR: Time = 5 * SECOND;
 
 impl Workflows {
     pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
         let in_memory = self.running.values().filter(|workflow| workflow.is_in_trouble(env, now)).take(MAX_REPORTED);
         let mut troubled: BTreeMap<_, _> = self.shared.shelf.troubled.clone();
         troubled.extend(in_memory.map(|workflow| (workflow.id, workflow.summary(env, now))));
-        let parked = troubled.values().filter(|it| it.waits_for == WaitsFor::Program).map(|it| it.workflow);
-        status.parked = parked.chain(self.unreadable.iter().map(|id| id.0)).take(MAX_REPORTED).collect();
+        let waiting_for = |what| troubled.values().filter(move |it| it.waits_for == what).map(|it| it.workflow);
+        let unreadable = self.unreadable.iter().map(|id| id.0);
+        status.parked = waiting_for(WaitsFor::Program).chain(unreadable).take(MAX_REPORTED).collect();
+        status.faulted = waiting_for(WaitsFor::Operator).take(MAX_REPORTED).collect();
+        status.lacks_version = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.stuck_calls = troubled.into_values().filter_map(|it| it.stuck_call).take(MAX_REPORTED).collect();
         status.full = self.is_full(env, 100);
     }

@@ -14,7 +14,7 @@ use super::workflow::{Journal, Recalled, Script, Shared, Workflow};
 use crate::bytes::{decode, decode_each, encode};
 use crate::client::Owner;
 use crate::disk::key::Key;
-use crate::env::HashMap;
+use crate::env::{Env, HashMap};
 use crate::group::journal::Note;
 use crate::group::{Answer, Change, Name, Resident};
 use crate::probe::{Bug, mark, planted};
@@ -33,6 +33,8 @@ pub struct Workflows {
     shared: Shared,
     /// Only a faulty peer can have logged these. They are left as they are.
     unreadable: Vec<WorkflowId>,
+    /// The last version that was asked for and is not here, and when.
+    lacked: Option<(Version, Time)>,
 }
 
 impl Workflows {
@@ -45,6 +47,7 @@ impl Workflows {
             paging: Paging::default(),
             shared: Shared::new(cx.env, shard, term, Shelf::new(from.shelf)),
             unreadable: Vec::new(),
+            lacked: None,
         };
         let mut recalled = Vec::new();
         for (&id, journal) in &from.journals {
@@ -66,15 +69,22 @@ impl Workflows {
 
     fn recall(&self, cx: &Context, id: WorkflowId, journal: &[u8], shelved: bool) -> Option<Recalled> {
         let mut notes = decode_each(journal);
-        let Note::Admitted(version, admission) = notes.next()? else { return None };
-        let (name, script) = (name_of(cx, &admission), self.script(cx, version, &admission));
-        Recalled::new(cx.env, (id, name, version), script, Journal { bytes: journal.len(), shelved }, notes)
+        let Note::Admitted(admission) = notes.next()? else { return None };
+        let (name, script) = (name_of(cx, &admission), self.script(cx, &admission).unwrap_or(Script::Lost));
+        Recalled::new(cx.env, (id, name, admission.version), script, Journal { bytes: journal.len(), shelved }, notes)
     }
 
-    fn script(&self, cx: &Context, version: Version, admission: &Admission) -> Script {
-        let Some(start) = self.program.as_of(version).workflow(admission.step) else { return Script::Lost };
-        let flow_cx = Cx::new(cx.env.settings.clone());
-        Script::Flow(Coroutine::new(flow_cx.clone(), start(flow_cx, &admission.event)))
+    fn script(&self, cx: &Context, admission: &Admission) -> Option<Script> {
+        let (program, start) = self.program.workflow(admission.step, admission.version)?;
+        let flow_cx = Cx::new(cx.env.settings[program].clone());
+        Some(Script::Flow(Coroutine::new(flow_cx.clone(), start(flow_cx, &admission.event))))
+    }
+
+    /// Notes that this leader has been asked to run a version that it lacks. It gives no answer, not even a refusal,
+    /// because a leader that had the version may have acted on an earlier copy of the question.
+    pub fn lack(&mut self, env: &Env, version: Version) {
+        mark("asked for a version that it lacks");
+        self.lacked = Some((version, env.now));
     }
 
     /// Gives the answer if it is known already.
@@ -97,15 +107,18 @@ impl Workflows {
     }
 
     fn create(&mut self, cx: &mut Context, from: NodeId, tag: Tag, name: Key, admission: Admission) -> Option<()> {
-        self.program.workflow(admission.step)?;
-        let (id, version) = (WorkflowId(self.shared.next_number()), self.program.schema.version);
-        let (script, journal) = (self.script(cx, version, &admission), Journal { bytes: 0, shelved: false });
+        let version = admission.version;
+        let Some(script) = self.script(cx, &admission) else {
+            self.lack(cx.env, version);
+            return None;
+        };
+        let (id, journal) = (WorkflowId(self.shared.next_number()), Journal { bytes: 0, shelved: false });
         let (workflow, next) =
             Recalled::new(cx.env, (id, name, version), script, journal, [].into_iter())?.into_parts();
         cx.env.counts.workflows += 1;
         self.start(cx, workflow, |workflow, cx, shared| {
             workflow.add_caller(from, tag);
-            workflow.log(cx, shared, &encode(&Note::Admitted(version, admission)));
+            workflow.log(cx, shared, &encode(&Note::Admitted(admission)));
             workflow.go_on(cx, shared, next);
         });
         Some(())
