@@ -2,7 +2,7 @@
 
 use super::ledger::{Ledger, Locks};
 use crate::env::Env;
-use crate::group::journal::Note;
+use crate::group::journal::{Intent, Note};
 use crate::probe::{Bug, mark, planted};
 use crate::{Coroutine, Next, Op, Outcome, PARTING, Reply, Verdict};
 
@@ -61,9 +61,7 @@ impl Script {
         let (mut ledger, mut locks) = (Ledger::default(), env.new_map());
         let mut next = self.resume(&ledger, None);
         for note in notes {
-            if let (Some(next), Note::Began(step, _) | Note::Ended(step, _)) = (&next, &note)
-                && !matches!(next, Next::Perform(asked, _) if asked == step)
-            {
+            if next.as_ref().is_some_and(|next| !could_log(next, &ledger, &note)) {
                 return None;
             }
             match note {
@@ -82,4 +80,27 @@ impl Script {
         }
         Some(Replayed { script: self, ledger, locks, next })
     }
+}
+
+/// Whether a flow that asks for `next` can have logged this note. Only a faulty peer makes it false, and the flow
+/// would then stop the node at each replay.
+fn could_log(next: &Next, ledger: &Ledger, note: &Note) -> bool {
+    let (Note::Began(step, _) | Note::Ended(step, _)) = note else { return true };
+    let Next::Perform(asked, op) = next else { return false };
+    let intent = ledger.pending.as_ref().map(|(_, intent)| intent);
+    let fits = match (note, op, intent) {
+        (Note::Ended(_, Outcome::Response { status, body }), Op::Call { settles, .. }, Some(Intent::Call { .. })) => {
+            settles(*status, body)
+        }
+        (Note::Began(..), ..)
+        | (_, Op::Read { .. } | Op::Peek { .. }, None)
+        | (_, Op::Merge { .. }, Some(Intent::Merge { .. }))
+        | (_, Op::Deliver { .. }, Some(Intent::Deliver { .. }))
+        | (_, Op::Seal { .. }, Some(Intent::Seal(_)))
+        | (_, Op::Take { .. }, Some(Intent::Take { .. }))
+        | (_, Op::Fold { .. }, Some(Intent::Fold { .. }))
+        | (_, Op::Settle { .. }, Some(Intent::Settle(_))) => true,
+        _ => false,
+    };
+    fits && asked == step
 }
