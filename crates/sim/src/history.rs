@@ -1,6 +1,6 @@
 //! Everything that was seen to happen in one run, in order. The oracle sees nothing else.
 
-use becalm_node::{Call, NodeId, Reply, RequestId, Time, Trace};
+use becalm_node::{Call, NodeId, Outcome, Reply, RequestId, Run, StepId, Time, Trace};
 
 use crate::scenario::Http;
 use crate::subject::Release;
@@ -34,6 +34,14 @@ pub enum Entry<'s> {
         reply: Reply,
     },
     Traced(Process, Trace),
+    /// A process that was resumed from a snapshot of its memory has ended a step that began before the snapshot. The
+    /// history has that step's first end. This one only explains where the process goes next, and may not be logged.
+    EndedAgain {
+        process: Process,
+        run: Run,
+        step: StepId,
+        outcome: Outcome,
+    },
     /// The outside service saw this key for the first time, and acted.
     Served {
         key: String,

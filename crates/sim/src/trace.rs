@@ -56,6 +56,14 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
             };
             format!("    {} on node {}, {what}", name(*run), process.node)
         }
+        Entry::EndedAgain { process, run, step, outcome } => {
+            format!(
+                "    {} on node {}, line {}: again -> {outcome:?}",
+                name(*run),
+                process.node,
+                subject.line_of(*step)
+            )
+        }
         Entry::Served { key, call, status, body } => {
             format!("the service acts on {key}: {call:?} -> {status} {}", String::from_utf8_lossy(body))
         }

@@ -63,6 +63,13 @@ pub struct Performed<'h> {
     pub ended: Moment,
 }
 
+/// See [`Entry::EndedAgain`]. It comes before all else that its process does for the workflow.
+struct SecondEnd<'h> {
+    process: Process,
+    step: StepId,
+    outcome: &'h Outcome,
+}
+
 impl<'h> Admission<'h> {
     pub fn identity(self) -> (StepId, &'h Bytes, &'h Bytes) {
         (self.step, self.key, self.identity)
@@ -100,6 +107,7 @@ impl<'h> Runs<'h> {
         let (attempts, workflows, settled) = Default::default();
         let mut runs = Runs { attempts, workflows, settled, encore: NEVER..NEVER, end: history.len() };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
+        let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
                 Entry::Asked { attempt, http, release, .. } => {
@@ -134,6 +142,9 @@ impl<'h> Runs<'h> {
                 Entry::Traced(_, Trace::Cancelled { run }) => {
                     _ = runs.workflows.entry(*run).and_modify(|it| (it.cancelled, it.last_logged) = (true, moment))
                 }
+                Entry::EndedAgain { process, run, step, outcome } => {
+                    second_ends.entry(*run).or_default().push(SecondEnd { process: *process, step: *step, outcome })
+                }
                 Entry::Settled => runs.settled.push(moment),
                 Entry::Encore => runs.encore.start = moment,
                 Entry::Sequel => runs.encore.end = moment,
@@ -142,11 +153,12 @@ impl<'h> Runs<'h> {
         }
         for (run, mut all) in performed {
             all.retain(|(_, it)| !matches!(it.op, Op::Again));
+            let second_ends = second_ends.remove(&run).unwrap_or_default();
             match run {
                 Run::Request(id) => {
                     _ = runs.attempts.entry(id).and_modify(|it| it.steps = all.into_iter().map(|(_, it)| it).collect())
                 }
-                _ => _ = runs.workflows.entry(run).and_modify(|it| it.note_tries(&all)),
+                _ => _ = runs.workflows.entry(run).and_modify(|it| it.note_tries(&all, &second_ends)),
             }
         }
         Ok(runs)
@@ -169,9 +181,12 @@ impl<'h> Workflow<'h> {
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had
     /// another is on a path that was lost with its term, and what it plans there is never begun. So is one whose
     /// step another version had to take again, even to the same outcome.
-    fn note_tries(&mut self, tries: &[(Process, Performed<'h>)]) {
+    fn note_tries(&mut self, tries: &[(Process, Performed<'h>)], second_ends: &[SecondEnd]) {
         self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
-        let mut left_the_log_at = BTreeMap::new();
+        let is_logged =
+            |end: &SecondEnd| self.steps.iter().any(|it| (it.step, it.outcome) == (end.step, Some(end.outcome)));
+        let mut left_the_log_at: BTreeMap<_, _> =
+            second_ends.iter().filter(|end| !is_logged(end)).map(|end| (end.process, end.step)).collect();
         for &(process, tried) in tries {
             if left_the_log_at.get(&process).is_some_and(|step| *step != tried.step) && !tried.was_committed() {
                 continue;
@@ -244,5 +259,34 @@ mod tests {
     #[test]
     fn but_it_is_if_it_was_carried_out() {
         assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1), ended(2, Outcome::Done)]), [2]);
+    }
+
+    /// A leader takes 1 unit at step 1, which is logged. It is then resumed from a snapshot that was made during that
+    /// step, ends the step again, and goes on with `then`. Gives the strays, or the promise that was broken.
+    fn strays_after_resuming(outcome: Outcome, then: Vec<Trace>) -> Result<Vec<StepId>, &'static str> {
+        let (key, identity, event) = Default::default();
+        let [first, resumed] = [0, 1].map(|starts| Process { node: 0, starts, edited: false });
+        let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
+        let logged = Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done };
+        let before = [admitted, take(1, 1), ended(1, Outcome::Done), logged].map(|it| Entry::Traced(first, it));
+        let again = Entry::EndedAgain { process: resumed, run: RUN, step: 1, outcome };
+        let after = then.into_iter().map(|it| Entry::Traced(resumed, it));
+        let history = before.into_iter().chain([again]).chain(after).map(|entry| (0, entry)).collect();
+        let runs = Runs::of(&history).map_err(|violation| violation.promise)?;
+        Ok(runs.workflows[&RUN].strays.iter().map(|it| it.step).collect())
+    }
+
+    #[test]
+    fn a_resumed_leader_that_ends_its_step_in_another_way_may_plan_another_step() {
+        assert_eq!(strays_after_resuming(Outcome::Unavailable, vec![take(2, 1)]), Ok(vec![]));
+    }
+
+    #[test]
+    fn a_resumed_leader_is_excused_nothing_else() {
+        assert_eq!(strays_after_resuming(Outcome::Done, vec![take(2, 1)]), Ok(vec![2]), "the logged outcome");
+        let carried_out = vec![take(2, 1), ended(2, Outcome::Done)];
+        assert_eq!(strays_after_resuming(Outcome::Unavailable, carried_out), Ok(vec![2]));
+        let logged = vec![Trace::Logged { run: RUN, step: 1, outcome: Outcome::Unavailable }];
+        assert_eq!(strays_after_resuming(Outcome::Unavailable, logged), Err(ONE_LOG));
     }
 }

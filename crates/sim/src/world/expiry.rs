@@ -3,17 +3,38 @@
 //!
 //! The runtime promises neither if two clocks of the call's shard were wrong while it was under way.
 
-use becalm_node::{Call, NodeId, Run, SECOND, Time};
+use becalm_node::{Call, NodeId, Run, SECOND, Shard, Time};
 
 use super::World;
 use super::clock::DRIFT;
 use super::flows::BegunCall;
 use super::service::LATEST_ARRIVAL;
+use super::strike::Mending;
 use crate::Violation;
 use crate::trace::name;
 
 /// Enough for a shard to replace its leader twice, and for a call to be made and answered.
 const FAIR_CHANCE: Time = 10 * SECOND;
+
+#[derive(Clone, Copy)]
+struct Replica {
+    asleep: bool,
+    /// Its disk went bad, and its shard has not settled since.
+    bad_disk: bool,
+    leads: bool,
+}
+
+/// Whether sleepers and a bad disk leave no majority. A leader that is awake shows that the bad disk's vote is back.
+fn lacks_voters(replicas: &[Replica]) -> bool {
+    let awake = || replicas.iter().filter(|replica| !replica.asleep);
+    let voters = awake().filter(|replica| !replica.bad_disk).count();
+    voters <= replicas.len() / 2 && !awake().any(|replica| replica.leads)
+}
+
+fn shard_of(call: &BegunCall) -> Shard {
+    let Run::Workflow { shard, .. } = call.run else { unreachable!("only workflows call") };
+    shard
+}
 
 impl World<'_> {
     /// Whether the service no longer knows the key under which this call first `arrived`.
@@ -33,10 +54,27 @@ impl World<'_> {
         if self.now < young_until {
             return Err(Violation::new("no call is stranded", evidence("is given up while it is young")));
         }
-        if self.fair_from.max(call.at) + FAIR_CHANCE < young_until {
+        let lacked_voters_at = self.lacked_voters_at.get(&shard_of(call)).copied().unwrap_or(0);
+        if self.fair_from.max(lacked_voters_at).max(call.at) + FAIR_CHANCE < young_until {
             return Err(Violation::new("no call is stranded", evidence("had time to succeed, and was not retried")));
         }
         Ok(())
+    }
+
+    /// A suspension is a fault of a clock, so it leaves `fair_from` alone: the other replicas must go on without the
+    /// sleeper. But one with a bad disk cannot vote until the sleeper has helped it to catch up.
+    pub(super) fn watch_voters(&mut self) {
+        for (&shard, &mending) in &self.mending {
+            let replica = |&node: &NodeId| Replica {
+                asleep: self.machines[node as usize].paused_until > self.now,
+                bad_disk: mending == Mending::BadDisk(node),
+                leads: self.status(node).is_some_and(|status| status.leader),
+            };
+            let replicas: Vec<_> = self.scenario.layout.replicas(shard).iter().map(replica).collect();
+            if lacks_voters(&replicas) {
+                self.lacked_voters_at.insert(shard, self.now);
+            }
+        }
     }
 
     /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two sound ones are in reach, a
@@ -52,8 +90,7 @@ impl World<'_> {
     }
 
     fn replicas_of(&self, call: &BegunCall) -> impl Iterator<Item = NodeId> {
-        let Run::Workflow { shard, .. } = call.run else { unreachable!("only workflows call") };
-        self.scenario.layout.replicas(shard).iter().copied()
+        self.scenario.layout.replicas(shard_of(call)).iter().copied()
     }
 
     fn was_wrong(&self, node: NodeId, during: &BegunCall) -> bool {
@@ -70,5 +107,29 @@ impl World<'_> {
         let drift = if skew == 0 { 0 } else { 2 * self.now * DRIFT / (1000 - DRIFT) };
         // Replicas tell each other the time only now and then.
         2 * skew + drift + SECOND
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOUND: Replica = Replica { asleep: false, bad_disk: false, leads: false };
+    const ASLEEP: Replica = Replica { asleep: true, ..SOUND };
+    const BAD_DISK: Replica = Replica { bad_disk: true, ..SOUND };
+
+    #[test]
+    fn a_sleeper_and_a_bad_disk_leave_three_replicas_without_a_leader() {
+        assert!(lacks_voters(&[SOUND, ASLEEP, BAD_DISK]));
+        assert!(lacks_voters(&[SOUND, Replica { leads: true, ..ASLEEP }, BAD_DISK]));
+    }
+
+    #[test]
+    fn a_shard_that_can_have_a_leader_is_not_excused() {
+        assert!(!lacks_voters(&[SOUND, SOUND, ASLEEP]));
+        assert!(!lacks_voters(&[SOUND, SOUND, BAD_DISK]));
+        assert!(!lacks_voters(&[SOUND, SOUND, Replica { asleep: true, ..BAD_DISK }]));
+        assert!(!lacks_voters(&[SOUND, SOUND, SOUND, ASLEEP, BAD_DISK]));
+        assert!(!lacks_voters(&[Replica { leads: true, ..SOUND }, ASLEEP, BAD_DISK]));
     }
 }

@@ -242,7 +242,7 @@ impl World<'_> {
                 }
                 Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
-                Effect::Trace(trace) if machine.ends_a_step_again(&trace) => {}
+                Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
                 Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.stranded.contains(&id)) => {
                     self.record(Entry::Traced(process, trace))
                 }

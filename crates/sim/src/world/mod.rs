@@ -56,6 +56,8 @@ pub struct World<'s> {
     storm_ends: Time,
     /// From this time on nothing is amiss, as far as is known, but for clocks.
     fair_from: Time,
+    /// When each shard was last seen with too few voters to have a leader.
+    lacked_voters_at: BTreeMap<Shard, Time>,
     /// When the operator last gave a shard other code.
     deployed_at: Time,
     barriers: Vec<Barrier>,
@@ -116,6 +118,7 @@ impl<'s> World<'s> {
             stormy: false,
             storm_ends: 0,
             fair_from: 0,
+            lacked_voters_at: BTreeMap::new(),
             deployed_at: 0,
             barriers: Vec::new(),
             stranded: BTreeSet::new(),

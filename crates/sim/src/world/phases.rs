@@ -80,6 +80,7 @@ impl World<'_> {
         while self.now < self.storm_ends {
             self.glance(GLANCE.min(self.storm_ends - self.now))?;
             self.watch_replacement()?;
+            self.watch_voters();
         }
         self.stormy = false;
         self.remark("the storm is over".to_owned());

@@ -11,6 +11,7 @@ use becalm_node::{
 use super::disk::{Backup, Disk};
 use super::machine::{Local, Machine};
 use super::{Happening, World};
+use crate::history::Entry;
 use crate::random::Random;
 
 /// A witness's next heartbeat must have arrived by then.
@@ -147,11 +148,15 @@ impl Recording {
 }
 
 impl Machine {
-    /// Whether this is the second end of a step that began before the snapshot. The history has its first. Should the
-    /// log take this one instead, the oracle finds an outcome that no leader had.
-    pub fn ends_a_step_again(&mut self, trace: &Trace) -> bool {
-        let (Trace::Began { run, .. } | Trace::Ended { run, .. }) = trace else { return false };
-        self.revived_in_a_step.remove(run) && matches!(trace, Trace::Ended { .. })
+    /// The entry for this trace, if it is the second end of a step that began before the snapshot.
+    pub fn second_end<'s>(&mut self, trace: &Trace) -> Option<Entry<'s>> {
+        let (Trace::Began { run, .. } | Trace::Ended { run, .. }) = trace else { return None };
+        match (self.revived_in_a_step.remove(run), trace) {
+            (true, Trace::Ended { step, outcome, .. }) => {
+                Some(Entry::EndedAgain { process: self.process, run: *run, step: *step, outcome: outcome.clone() })
+            }
+            _ => None,
+        }
     }
 }
 
