@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 import time
 
 ADMIN_TOKEN = "audit-admin"
@@ -50,6 +51,15 @@ async def read_response(reader):
     return int(line.split()[1]), headers, reply
 
 
+def has_ended(writer):
+    """Asks the kernel whether the other side has closed this connection. A stalled event loop may not have heard."""
+    with writer.get_extra_info("socket").dup() as connection:
+        try:
+            return connection.recv(1, socket.MSG_PEEK) == b""
+        except OSError as error:
+            return not isinstance(error, BlockingIOError)
+
+
 class Client:
     def __init__(self, gateways, out):
         self.gateways = gateways
@@ -66,11 +76,15 @@ class Client:
             if time.monotonic() - due > 0.01:
                 self.note({"op": "stall", "t0": due, "t1": time.monotonic()})
 
-    async def connect(self, gateway):
+    async def connect(self, gateway, entry):
+        """Passes over a connection whose end only the kernel has seen. `found_closed` says when the last request on it
+        was begun, so that the checker can still blame a gateway that has been running since."""
         while self.idle[gateway]:
-            reader, writer, since = self.idle[gateway].pop()
-            if not reader.at_eof() and not writer.is_closing() and time.monotonic() - since < 4:
-                return reader, writer
+            reader, writer, last = self.idle[gateway].pop()
+            if not reader.at_eof() and not writer.is_closing() and time.monotonic() - last["t1"] < 4:
+                if not has_ended(writer):
+                    return reader, writer
+                entry["found_closed"] = max(last["t0"], entry.get("found_closed", 0))
             writer.close()
         host, port = self.gateways[gateway].rsplit(":", 1)
         return await asyncio.open_connection(host, int(port))
@@ -84,7 +98,7 @@ class Client:
         writer = None
         try:
             async with asyncio.timeout(patience or (13 if op == "checkout" else 4)):
-                reader, writer = await self.connect(gateway)
+                reader, writer = await self.connect(gateway, entry)
                 entry["status"] = NO_ANSWER
                 writer.write(encode(op, key, body, token, bearer))
                 entry["status"], headers, entry["reply"] = await read_response(reader)
@@ -93,7 +107,7 @@ class Client:
             if session:
                 session.token = headers.get("session-token", token)
             if headers.get("connection") != "close":
-                self.idle[gateway].append((reader, writer, time.monotonic()))
+                self.idle[gateway].append((reader, writer, entry))
                 writer = None
         except (OSError, asyncio.IncompleteReadError):
             pass

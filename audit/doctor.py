@@ -207,6 +207,14 @@ def add_fails_with_a_majority(history, ledger):
             return not a["impatient"]
 
 
+@lie("adds-go-on")
+def running_gateway_closes_a_connection(history, ledger):
+    for cart, a in attempts(history, "add"):
+        if not cart.checkouts and history.world.calm(a["t0"], a["t1"]) and a["t1"] - a["t0"] < 0.5:
+            a["found_closed"] = a["t0"] - 1
+            return True
+
+
 @lie("hubs")
 def read_needs_a_hub(history, ledger):
     for a in history.attempts:

@@ -19,8 +19,13 @@ def hung_up(a):
     return a["status"] <= NO_ANSWER and a["impatient"]
 
 
-def gateway_ran(history, a):
-    return not any(a["gateway"] in state["down"] for state in history.world.during(a["t0"], a["t1"]))
+def gateway_ran(history, a, since="t0"):
+    return not any(a["gateway"] in state["down"] for state in history.world.during(a[since], a["t1"]))
+
+
+def dropped(history, a):
+    """Whether a running gateway closed the connection that this attempt was about to use. That counts as no answer."""
+    return "found_closed" in a and gateway_ran(history, a, since="found_closed")
 
 
 def deadlines(history):
@@ -62,7 +67,8 @@ def progress(history, cart):
         if a["op"] == "checkout" or hung_up(a):
             continue
         write = a["op"] != "view"
-        if a["status"] in NOT_FINAL or a["t1"] - a["t0"] > 1 + history.own_delay(a["t0"], a["t1"]):
+        failed = a["status"] in NOT_FINAL or dropped(history, a)
+        if failed or a["t1"] - a["t0"] > 1 + history.own_delay(a["t0"], a["t1"]):
             state = world.steady(a["t0"] - 1, min(a["t1"], a["t0"] + 1))
             due = state and (write or world.calm(a["t0"], a["t1"])) and gateway_ran(history, a)
             if (due and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= 2
@@ -75,7 +81,7 @@ def progress(history, cart):
         if not state or a["gateway"] in state["down"]:
             continue
         if max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < 2:
-            if a["status"] in (NO_ANSWER, 504) and a["t0"] - state["from"] > 2:
+            if (a["status"] in (NO_ANSWER, 504) or dropped(history, a)) and a["t0"] - state["from"] > 2:
                 yield timed(history, "refusal", a, f"{a['status']}, not 503, after 2 s without a majority")
             if a["status"] == 200 and cart.possible[fact_of(a)] > state["from"]:
                 yield Finding("majority", cart.key, "a new write was acknowledged without a majority", a)
@@ -117,7 +123,7 @@ def without_hubs(history):
             checkout = history.carts[a["key"]].checkouts[a["body"]["id"]]
             failed = a["status"] == 503 or (a["reply"].get("reason") == "unavailable" and checkout.start == a["t0"])
         else:
-            failed = a["status"] in NOT_FINAL
+            failed = a["status"] in NOT_FINAL or dropped(history, a)
         if failed and history.world.only_hubs_fail(a["t0"] - 1, a["t1"]):
             rivals = history.carts[a["key"]].checkouts.values() if a["op"] == "view" else ()
             if not any(may_hold(history, checkout, a) for checkout in rivals):

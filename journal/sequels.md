@@ -80,11 +80,10 @@ seven minutes of CPU, spread over every core. Full optimisation made that 17 ms,
 - It let a leader that had been cut off say where a workflow stood, and so missed that the workflow was at a limit.
 - It counted a read that a restored machine had in hand as begun at the restoring, and so called its old value stale.
 
-**Two judgements still fail, each in about one seed of 10,000 to 100,000, beyond those of `cargo test`.** By their traces the judgement is at
-fault and not the runtime, but neither has been mended, nor looked at by a second reader.
+Two more judgements failed at 950eb7d, each in about one seed of 10,000 to 100,000. Both [have been mended](test-changes.md#two-false-judgements-and-a-recorder-that-stalls).
 - A leader that is resumed with its memory gives up a step, and *plans* a release before it is exposed. Nothing of that is committed, but
-  the oracle does not see the step's second end, and calls the plan a stray (Quillmart 235,396; oddments 213,738; several keys 202,745).
-- One replica is suspended while another has a new life that the group has not yet admitted, so there can be no leader. That time is
+  the oracle did not see the step's second end, and called the plan a stray (Quillmart 235,396; oddments 213,738; several keys 202,745).
+- One replica is suspended while another has a bad disk and cannot catch up without it, so there can be no leader. That time was
   counted as a fair chance to retry a call (shop 205,821).
 
 ## What it does not show

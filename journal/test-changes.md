@@ -209,3 +209,15 @@ The harm that it found was real, since nobody was told of a disk that had return
 Passing is right, because the manual makes a passing `status` the sign that the next replica may be touched, and a node that has
 caught up is safe. So this is a fair mend, but **the written promise did get smaller after a test of it failed**: whoever watches
 only the exit code, or the `problems` of `--json`, is still not told, and must watch `becalm_disk_damaged`. Only the audit tests the new line.
+
+## Two false judgements, and a recorder that stalls
+These notes are by the author of the changes. No limit, workload, seed or draw was touched, and no test was deleted.
+
+| Change | Why the old one was wrong | What is excused now, and was not before |
+| --- | --- | --- |
+| The history has a resumed leader's second end of a step, as `EndedAgain` (Quillmart 235,396, 1,006,633 and 1,020,527; oddments 213,738; several keys 202,745, all at 950eb7d) | It was dropped. In all five it was `Unavailable`, so the leader rightly planned a release, which the oracle could not account for. | What that process only *plans*, after an outcome that the log does not have, as for any other leader. It still fails if the outcome was the logged one, if the plan is carried out, or if the log takes the second outcome. |
+| A shard that lacks voters has no fair chance to retry a call (shop 205,821, at 950eb7d) | One replica was suspended for 38 s, and another had a bad disk and could not catch up without it. | The time until a shard was last seen with no majority that is awake and has sound disks, and with no leader awake. A suspension alone excuses nothing, as it would if it moved `fair_from`. Other shards are not excused, and nor is giving a call up while it is young. |
+| The audit's recorder [asks the kernel whether a connection has ended](stalled-recorder.md) | After a stall it sent requests to a process that had been killed, and blamed the new one. | A connection that is found closed, if its gateway was down at some time since its last request began. "Down" includes paused. The request then goes on another connection, and is judged in full. Any other that is found closed counts as no answer, under *adds-go-on*, *refusal* and *hubs*. |
+
+Each has tests that need no seed, both of what is excused and of what is not: in `oracle/runs.rs`, `world/expiry.rs` and `audit/test_recorder.py`.
+The doctor has one more lie, `running_gateway_closes_a_connection`. Every planted bug is still caught.
