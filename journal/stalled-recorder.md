@@ -3,7 +3,7 @@
 ## The problem
 On ca9cdd6, `audit/run --seed 7 --hubs 3 --nodes 12` had eight findings of *adds-go-on*: writes that lost their connections, all in one
 of six recorders. Taking the first as time 0, every node was killed at -1.91 s and back at -1.32 s, and that recorder's event loop
-stalled from -2.46 to -1.07 s and from -1.06 to 0.93 s. The run's record was not kept, so that timeline is all the evidence.
+stalled from -2.46 to -1.07 s and from -1.06 to 0.93 s. The run's record is not at hand, so that timeline is all the evidence.
 
 ## The suspects
 - **A gateway that has just started closes connections.** By `server/src/http`, it closes one only at its limit of connections or of buffered
