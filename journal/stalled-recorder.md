@@ -33,6 +33,9 @@ stall, it blocked again until 1.91 s after the kill. The other recorder was left
 | As it was | **33**, all *adds-go-on* with a lost connection; up to 7 at a kill, at 11 of the 13 | 0 |
 | Mended | 0. It passed over a dead connection in 120 attempts, each time one last used before its gateway was back | 0 |
 
+Of those 120, 30 began after the second stall. Every one of the 30 had met a connection whose last request was begun before the first
+stall and read after it, as the steps above predict.
+
 `audit/test_recorder.py` has the smallest form, with no cluster and no race. The old recorder fails its first test with this finding.
 
 This shows that the recorded stalls are enough to give these findings from a sound gateway. Without the record, it cannot be shown of those eight

@@ -220,4 +220,5 @@ These notes are by the author of the changes. No limit, workload, seed or draw w
 | The audit's recorder [asks the kernel whether a connection has ended](stalled-recorder.md) | After a stall it sent requests to a process that had been killed, and blamed the new one. | A connection that is found closed, if its gateway was down at some time since its last request began. "Down" includes paused. The request then goes on another connection, and is judged in full. Any other that is found closed counts as no answer, under *adds-go-on*, *refusal* and *hubs*. |
 
 Each has tests that need no seed, both of what is excused and of what is not: in `oracle/runs.rs`, `world/expiry.rs` and `audit/test_recorder.py`.
-The doctor has one more lie, `running_gateway_closes_a_connection`. Every planted bug is still caught.
+The doctor has one more lie, `running_gateway_closes_a_connection`. Every planted bug is still caught, and `RetryByOwnClock`
+by the same seeds of the shop's first 4,000. Of its first 5,000, 372 suspend a node, and one lacks voters later than `fair_from`.
