@@ -167,11 +167,11 @@ fn a_close_gives_only_what_its_manifest_names() {
 fn a_client_cannot_steer_a_call_and_an_empty_response_can_settle_it() {
     let context = load(
         r#"role User by user: Text, replicas 3
-        service forget(host: Text, user: Text) = DELETE "http://{host}/users/{user}?why={user}" {
+        service forget(user: Text) = DELETE "http://a:80/users/{user}?why={user}" {
           json {} retry for 1 day answer 204 gone: {}
         }
         request leave(user: Text) = POST "/leave"
-        leave |> once user at User[user] ordered "one each" |> call forget("a:80", user) as _ |> reply {}"#,
+        leave |> once user at User[user] ordered "one each" |> call forget(user) as _ |> reply {}"#,
     );
     for (user, escaped) in [("a.b-c", "a.b-c"), ("../x y&é", "..%2Fx%20y%26%C3%A9"), ("...", "%2E%2E%2E")] {
         let mut machine = Machine::new(context);

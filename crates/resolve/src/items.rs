@@ -3,9 +3,7 @@
 use crate::names::Kind;
 use crate::types::{is_optional_scalar, is_scalar};
 use crate::{Cost, Resolved, Resolver, expr};
-use becalm_ir::{
-    self as ir, Answer, Encoding, Expr, Function, Limit, Role, Service, Setting, SettingId, State, StateKind, Type,
-};
+use becalm_ir::{Answer, Encoding, Expr, Function, Limit, Role, Service, Setting, SettingId, State, StateKind, Type};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, ExprKind, Name, Number, TypeKind};
 use std::ops::RangeInclusive;
@@ -219,7 +217,8 @@ impl Resolver {
         let ast::Endpoint { name, params, method, target } = &item.endpoint;
         let lacks = |what: &str| Diagnostic::new(format!("the service `{}` needs {what}", name.text), name.span, "");
         let (params, url, body) = self.scoped(|resolver| {
-            let (params, url) = (resolver.params(params), resolver.check(target, &Type::Text(None)).map(escape_path));
+            let params = resolver.params(params);
+            let url = resolver.check(target, &Type::Text(None)).and_then(|url| resolver.address(url));
             let body = match &item.body {
                 Some((encoding, body)) => resolver.service_body(*encoding, body).map(|body| (*encoding, body)),
                 None => resolver.fail(lacks("a body").hint("add `json { … }` or `form { … }`")),
@@ -289,19 +288,6 @@ impl Resolver {
         self.without_settings = None;
         value
     }
-}
-
-/// A client may have chosen the texts in an address's path and query. As they are, one could send the call and its
-/// token to another path, or make an address that can never be sent.
-fn escape_path(mut url: Expr) -> Expr {
-    let ir::ExprKind::Format(parts) = &mut url.kind else { return url };
-    let begins_path =
-        |part: &Expr| matches!(&part.kind, ir::ExprKind::Text(it) if it.replace("://", "").contains(['/', '?']));
-    let in_path = parts.iter_mut().skip_while(|part| !begins_path(part));
-    for part in in_path.filter(|part| part.ty == Type::Text(None) && part.variables().next().is_some()) {
-        part.kind = ir::ExprKind::Builtin(ir::Builtin::Escaped, vec![part.clone()]);
-    }
-    url
 }
 
 /// The name and arguments of a type that is written `Name<…>`.

@@ -5,6 +5,7 @@
 //!
 //! Errors do not cascade. Whatever fails to resolve keeps its name, and a use of that name fails without a word.
 
+mod address;
 mod describe;
 mod expr;
 mod flow;

@@ -126,6 +126,44 @@ service send(to: List<Text>) = POST "http://localhost/send" {
     );
 }
 
+fn service_at(address: &str) -> String {
+    let head = "service send(name: Text(1..64), port: Int) = POST";
+    format!("{head} \"{address}\" {{\n  bearer token json {{}} retry for 1 day answer 200 sent: {{}}\n}}\n")
+}
+
+#[test]
+fn a_parameter_in_a_host() {
+    rejected("a_parameter_in_a_host", &service_at("https://{name}.partner.example/orders"));
+}
+
+#[test]
+fn a_parameter_can_only_follow_what_ends_the_host_whatever_the_settings_are() {
+    let resolve = |address| becalm_resolve::resolve(&(service_at(address) + DECLARATIONS));
+    for address in [
+        "{name}",
+        "{name}://a.test/",
+        "https://a.test{name}",
+        "https://a.test:{port}/",
+        "https://{name}@a.test/",
+        "https://{if port > 0 then greeting else greeting}/",
+        "{greeting}{name}",
+        "https://{greeting}{name}/",
+        // The setting could be `https:/` or `https:`, or be empty, and so could the first parameter.
+        "{greeting}/{name}",
+        "{greeting}//{name}",
+        "https:{greeting}//{name}",
+        "https:/{greeting}/{name}",
+        "https:/{name}/{name}",
+    ] {
+        let errors = resolve(address).expect_err(address);
+        assert_eq!(errors[0].title, "a parameter could choose where this call goes", "{address}");
+    }
+    for address in ["{greeting}", "https://{greeting}/{name}", "{greeting}/users/{name}{port}", "{greeting}?to={name}"]
+    {
+        assert!(resolve(address).is_ok(), "{address}");
+    }
+}
+
 #[test]
 fn streams() {
     rejected_pipelines(

@@ -1,0 +1,51 @@
+//! A service's address, in which a client may choose parts of the path and the query, and nothing else.
+//!
+//! A call carries the service's secret, so a client who could choose the scheme, the host or the port could have the
+//! secret sent anywhere. The rule here holds for every value of every setting, since those are not known yet.
+
+use becalm_ir::{Builtin, Expr, ExprKind, Type};
+use becalm_syntax::Diagnostic;
+
+use crate::{Resolved, Resolver};
+
+impl Resolver {
+    /// Rejects a parameter that could be part of the host, and escapes the others. Unescaped, a text could send the
+    /// call to another path, or make an address that can never be sent.
+    pub(crate) fn address(&mut self, mut url: Expr) -> Resolved<Expr> {
+        let parts = match &mut url.kind {
+            ExprKind::Format(parts) => parts,
+            _ => std::slice::from_mut(&mut url),
+        };
+        if let Some(first) = parts.iter().position(has_parameter)
+            && !ends_the_host(&parts[..first])
+        {
+            return self.fail(chooses_the_host(&parts[first]));
+        }
+        for part in parts.iter_mut().filter(|part| matches!(part.ty, Type::Text(_)) && has_parameter(part)) {
+            part.kind = ExprKind::Builtin(Builtin::Escaped, vec![part.clone()]);
+        }
+        Ok(url)
+    }
+}
+
+fn has_parameter(part: &Expr) -> bool {
+    part.variables().next().is_some()
+}
+
+/// Whether these parts have a `?`, or a `/` that cannot be one of the two in `://`.
+fn ends_the_host(parts: &[Expr]) -> bool {
+    // At worst a setting is just a scheme, as in `https:`, and then the slashes after it are those before the host.
+    let text: String =
+        parts.iter().map(|part| if let ExprKind::Text(text) = &part.kind { text } else { ":" }).collect();
+    let ends_at = |slash: usize| text[..slash].contains("://") || !text[..slash].ends_with([':', '/']);
+    text.contains('?') || text.match_indices('/').any(|(slash, _)| ends_at(slash))
+}
+
+fn chooses_the_host(part: &Expr) -> Diagnostic {
+    Diagnostic::new("a parameter could choose where this call goes", part.span, "this could be part of the host")
+        .explain(
+            "Whoever sends the request could then have the call, and its secret, sent to any machine. A parameter can \
+             only follow a `?`, or a `/` that cannot be part of `://` whatever the settings are.",
+        )
+        .hint(r#"write the start of the path first, as in "https://{host}/{id}" or "{url}/orders/{id}""#)
+}
