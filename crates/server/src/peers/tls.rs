@@ -3,12 +3,14 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use becalm_cluster::certificate_name;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
 use super::refusal;
@@ -34,11 +36,11 @@ impl Tls {
         Arc::make_mut(&mut provider).kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let roots = Arc::new(roots);
         let versions = &[&rustls::version::TLS13];
-        let client = ClientConfig::builder_with_provider(provider.clone())
+        let client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
             .with_protocol_versions(versions)?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
+        let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
             .with_protocol_versions(versions)?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(chain, key)?;
@@ -55,6 +57,18 @@ impl Tls {
         let mut connection = connection.map_err(io::Error::other)?;
         connection.set_buffer_limit(None);
         Ok(Session(Box::new(connection)))
+    }
+}
+
+/// The date on which certificates are checked. They do not expire, but they have to name a first and a last day, and
+/// `becalm certs` gives them 1975 and 4096. By its own clock, a machine that boots in 1970 would refuse every peer.
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        const JANUARY_2000: Duration = Duration::from_secs(946_684_800);
+        Some(UnixTime::since_unix_epoch(JANUARY_2000))
     }
 }
 
@@ -106,4 +120,34 @@ fn read_pem<T: PemObject>(path: &Path) -> anyhow::Result<Vec<T>> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let items = T::pem_slice_iter(&bytes).collect::<Result<Vec<T>, _>>().ok().filter(|items| !items.is_empty());
     items.with_context(|| format!("{} does not hold what it should, in PEM form", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair, date_time_ymd};
+
+    use super::*;
+
+    /// A test cannot set the clock, so it moves the certificate's dates until the clock is outside them.
+    #[test]
+    fn a_handshake_does_not_depend_on_the_clock() {
+        let (mut authority, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        let mut node = CertificateParams::new([certificate_name("a")]).unwrap();
+        node.not_after = date_time_ymd(2001, 1, 1);
+        let certificate = node.signed_by(&key, &authority).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        for (name, pem) in [("ca.pem", authority.pem()), ("a.pem", certificate.pem()), ("a.key", key.serialize_pem())] {
+            std::fs::write(folder.path().join(name), pem).unwrap();
+        }
+
+        let tls = Tls::load(folder.path(), "a").unwrap();
+        let [mut caller, mut called] = [Some("a"), None].map(|dialed| tls.session(dialed).unwrap());
+        for _ in 0..2 {
+            called.decrypt(&caller.encrypt(b"").unwrap(), &mut Vec::new()).unwrap();
+            caller.decrypt(&called.encrypt(b"").unwrap(), &mut Vec::new()).unwrap();
+        }
+        assert!(caller.is_with("a") && called.is_with("a"));
+    }
 }
