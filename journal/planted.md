@@ -44,3 +44,18 @@ miss passed every test that links the changed crate, the partition tests include
 **What this does not show.** Ten is a small sample: a true rate anywhere from a half to nine in ten fits it. The scripted
 tests of `node` caught none of its five, so they are no substitute for the simulator. And the simulator never cancels a
 workflow, so only scripted and real-process tests cover that.
+
+## A later count: eight of sixteen
+Of sixteen bugs planted blind at 950eb7d, `cargo test` caught eight. What it lacked was scenarios, and not seeds: the simulator
+edited only expressions after a `once`, and its witnesses were always replicas. Each test below fails with its bug, and passes without.
+
+| Bug | Test |
+| --- | --- |
+| Undoing a failed change to the store does not wait for other writers | `undoing_a_change_spares_the_table_that_another_is_writing` |
+| A call that times out is never reported | `a_call_that_is_never_answered_is_reported_at_its_time_limit` |
+| A replica believes only its peers about its own rollback | `what_a_gateway_remembers_keeps_a_workflow_from_sealing_without_it` |
+| A fold is asked for under the leader's version | `a_fold_is_applied_by_the_version_that_admitted_its_workflow` |
+| A workflow is shelved while its commit is under way | `a_workflow_whose_commit_has_not_been_heard_stays_off_the_shelf` |
+| A confirmation of an earlier term counts | `a_round_of_an_earlier_term_confirms_no_read` |
+| The clock misses a suspension | `time_follows_the_wall_clock_forwards_and_never_back` |
+| The anchor's copy of the log overflows its slot | `the_anchor_is_found_after_a_commit_that_only_just_fits_its_slot_or_does_not` |
