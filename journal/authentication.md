@@ -31,6 +31,28 @@ request signs a challenge, for one more round trip. With that, "only from the no
 each new field public by default. `/metrics` and `/ready` stay open, and are kept from web pages by `Host` and `Origin`.
 `Sec-Fetch-Site` was the first idea, but browsers do not send it over plain HTTP to another host, which is what rebinding uses.
 
+**Answers are signed too.** We had thought of an admin port's answers as only something to read. But `settle` took a workflow's
+number from one, so a proxy with no key swapped two idempotency keys in the list, and a thief's unpaid order was confirmed (D12).
+
+| | |
+| --- | --- |
+| Sign the idempotency key, and act on that | Mends `settle`. But the operator also reads that key, the numbers for `cancel` and the advice to `refound` from answers. |
+| TLS on the admin port | Probes and Prometheus would need certificates, and `up` has none. |
+| **Sign each answer, with a nonce of the caller's** | One rule for every command. Without the nonce, an old challenge and its old answer could be replayed together. |
+
+The first was done as well. A 401 cannot be signed, so a proxy can pass a command on, answer 401, and have it signed again. By then the
+workflow may be at its next call, which a number alone would settle too. A challenge now expires, or a command that was held back
+would be good until the next one, perhaps for months.
+
+**A service's address.** A parameter in the host let a client have the service's secret sent anywhere (D11). Escaping it would
+still let the client choose a host, so it is rejected. The first idea, "parameters come after the first `/`", is not enough: in
+`"{url}/{id}"`, a setting of `https:/` makes `id` the host. Checking settings at start-up would allow that form, but needs the
+runtime to know which settings begin an address. The checker instead assumes the worst of every setting, and the author writes
+`"https://{host}/{id}"`.
+
+**Certificates and clocks.** A machine that booted in 1970 refused every peer, because certificates begin in 1975 (D16). An earlier first day
+would not mend those already issued, nor a clock that is far ahead. So they are checked on a fixed date.
+
 **Under load.** Beside 90,000 requests a second, [22,194 forged commands, as many forged peers and as many bare LFs](../bench/README.md#hostile-clients-results)
 were all refused in 111 s, and shoppers stayed within their limits. That cluster had one shard of each role, so aiming keys was not tried.
 

@@ -64,7 +64,7 @@ pub use error::Error;
 #[cfg(feature = "folders")]
 pub use folder::own_folder;
 pub use hubs::suggested_hubs;
-pub use secrets::{AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
+pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use size::Size;
 

@@ -27,7 +27,7 @@ pub struct Secrets {
     pub hash_seed: u64,
     /// With which nodes prove to each other that they belong to the cluster.
     pub peer_key: Key,
-    /// With which an operator's tools sign their requests.
+    /// With which an operator's tools sign their requests, and nodes their answers.
     pub admin_key: Key,
 }
 
@@ -42,6 +42,15 @@ pub struct AdminRequest<'a> {
     pub challenge: &'a str,
     pub method: &'a str,
     pub target: &'a str,
+    pub body: &'a [u8],
+}
+
+/// What the signature of an admin port's answer covers.
+pub struct AdminAnswer<'a> {
+    /// The request's whole `Authorization` header. It has the request's signature and a nonce of the caller's, so the
+    /// answer is of no use for another request, nor for the same one later.
+    pub authorization: &'a [u8],
+    pub status: u16,
     pub body: &'a [u8],
 }
 
@@ -97,6 +106,20 @@ impl AdminRequest<'_> {
         let [node, challenge, method, target] =
             [self.node, self.challenge, self.method, self.target].map(str::as_bytes);
         [node, challenge, method, target, self.body]
+    }
+}
+
+impl AdminAnswer<'_> {
+    /// The header that carries the signature.
+    pub const HEADER: &'static str = "Becalm-Signature";
+
+    /// A request has five parts, so neither's signature can pass for the other's.
+    pub fn sign(&self, key: &Key) -> String {
+        key.sign(&[self.authorization, self.status.to_string().as_bytes(), self.body])
+    }
+
+    pub fn is_signed(&self, key: &Key, signature: &[u8]) -> bool {
+        self.sign(key).as_bytes().ct_eq(signature).into()
     }
 }
 

@@ -71,8 +71,8 @@ impl Node {
             (Input::Called { id, response }, Kind::Member(member)) => {
                 member.lead(env, client, |leader, parts| leader.called(parts, id, response));
             }
-            (Input::Settle { workflow, status, body }, Kind::Member(member)) => {
-                member.lead(env, client, |leader, parts| leader.settle_call(parts, workflow, status, body));
+            (Input::Settle { workflow, idempotency_key: key, status, body }, Kind::Member(member)) => {
+                member.lead(env, client, |leader, parts| leader.settle_call(parts, workflow, &key, status, body));
             }
             (Input::Cancel { workflow }, Kind::Member(member)) => {
                 member.lead(env, client, |leader, parts| leader.cancel(parts, workflow));

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{AdminRequest, Cluster, Key, Node};
+use becalm_cluster::{AdminAnswer, AdminRequest, Cluster, Key, Node, nonce};
 use becalm_node::Status;
 use serde::de::DeserializeOwned;
 
@@ -13,7 +13,8 @@ const MOST_AT_ONCE: usize = 400;
 
 /// How long a command waits for each answer.
 pub const PATIENCE: Duration = Duration::from_secs(5);
-/// Another operator's command, or a restart, can change a node's challenge before it is met.
+/// Another operator's command, a restart or its age can change a node's challenge before it is met. A refusal is not
+/// signed, and may hide that the command was carried out, so every command must be harmless to repeat.
 const ATTEMPTS: usize = 3;
 
 /// A node's status, or why it gave none.
@@ -72,21 +73,32 @@ impl<'a> Admin<'a> {
         serde_json::from_slice(&self.send(node, "GET", target, b"")?).context("it does not answer as a node does")
     }
 
-    /// Signs the request, and gives the body of a successful response.
+    /// Signs the request, and gives the body of a successful response that the node has signed.
     fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
         let base = format!("http://{}", self.cluster.machine_of(node).endpoint(node.admin_port));
         for _ in 0..ATTEMPTS {
             let challenge = &self.agent.get(format!("{base}/challenge")).call()?.body_mut().read_to_string()?;
             let signature = self.key.sign(&AdminRequest { node: &node.name, challenge, method, target, body }.parts());
             let request = ureq::http::Request::builder().method(method).uri(format!("{base}{target}"));
-            let mut response =
-                self.agent.run(request.header("Authorization", format!("Bearer {signature}")).body(body)?)?;
-            match response.status().as_u16() {
-                200 => return Ok(response.body_mut().read_to_vec()?),
-                401 => continue,
-                other => bail!("it answered {other}: {}", response.body_mut().read_to_string()?),
+            let authorization = format!("Bearer {signature}.{}", nonce());
+            let response = self.agent.run(request.header("Authorization", &authorization).body(body)?)?;
+            if response.status() != 401 {
+                return self.verify(&authorization, response);
             }
         }
         bail!("it has another name, or another `admin_key` than {}", self.cluster.secrets_file().display())
+    }
+
+    /// Nothing of an answer is believed, or shown, unless it is the node's own answer to this very request.
+    fn verify(&self, authorization: &str, mut response: ureq::http::Response<ureq::Body>) -> Result<Vec<u8>> {
+        let (status, body) = (response.status().as_u16(), response.body_mut().read_to_vec()?);
+        let answer = AdminAnswer { authorization: authorization.as_bytes(), status, body: &body };
+        let signature = response.headers().get(AdminAnswer::HEADER);
+        ensure!(
+            signature.is_some_and(|signature| answer.is_signed(&self.key, signature.as_bytes())),
+            "its answer ({status}) is not signed with the `admin_key`, so it may have been changed on the way"
+        );
+        ensure!(status == 200, "it answered {status}: {}", String::from_utf8_lossy(&body));
+        Ok(body)
     }
 }

@@ -56,7 +56,8 @@ impl<'a> Admin<'a> {
         };
         for leader in self.leaders().nodes {
             let Some(workflow) = find(leader)? else { continue };
-            self.tell(leader, "/settle", &json!({ "workflow": workflow, "status": status, "body": body }).to_string())?;
+            let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
+            self.tell(leader, "/settle", &command.to_string())?;
             let settled = find(leader)?.is_none();
             ensure!(
                 settled,

@@ -7,7 +7,7 @@ mod guard;
 use std::cell::OnceCell;
 use std::fmt::Write;
 
-use becalm_node::{Input, Node, Status, Time};
+use becalm_node::{Input, Node, Request, Status, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -31,6 +31,8 @@ pub struct Admin {
 #[derive(Deserialize)]
 struct Settle {
     workflow: u64,
+    /// A workflow may make several calls, so its number alone does not say which one the operator means.
+    idempotency_key: String,
     status: u16,
     body: String,
 }
@@ -81,22 +83,28 @@ impl Admin {
             Some(match (request.method, request.target) {
                 ("GET", "/ready") => Response::readiness(public.get_or_init(|| status(node.as_deref())).ready),
                 ("GET", "/metrics") => Response::text(metrics(public.get_or_init(|| status(node.as_deref())))),
-                ("GET", "/challenge") => Response::text(self.guard.challenge().into()),
-                _ if !self.guard.admits(&request) => {
+                ("GET", "/challenge") => Response::text(self.guard.challenge(now).into()),
+                _ if !self.guard.admits(now, &request) => {
                     Response::problem(401, "unauthorized", "Only /metrics and /ready are open. Use `becalm status`.")
                 }
                 ("GET", "/status") => {
-                    Response::json(200, serde_json::to_vec(&status(node.as_deref())).expect("plain data"))
+                    let body = serde_json::to_vec(&status(node.as_deref())).expect("plain data");
+                    self.guard.sign(&request, Response::json(200, body))
                 }
-                ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => {
-                    workflows(now, node.as_deref_mut(), from)
-                }
-                ("POST", "/cancel") => cancel(now, node.as_deref_mut(), request.body.unwrap_or_default()),
-                ("POST", "/settle") => settle(now, node.as_deref_mut(), request.body.unwrap_or_default()),
-                ("POST", "/refound") => refound(now, node.as_deref_mut()),
-                _ => Response::problem(404, "not_found", "This node has no such command."),
+                _ => self.guard.sign(&request, command(now, node.as_deref_mut(), &request)),
             })
         });
+    }
+}
+
+fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'static> {
+    let body = request.body.unwrap_or_default();
+    match (request.method, request.target) {
+        ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
+        ("POST", "/cancel") => cancel(now, node, body),
+        ("POST", "/settle") => settle(now, node, body),
+        ("POST", "/refound") => refound(now, node),
+        _ => Response::problem(404, "not_found", "This node has no such command."),
     }
 }
 
@@ -121,12 +129,12 @@ fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
 }
 
 fn settle(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Settle { workflow, status, body }) = serde_json::from_slice(body) else {
-        return Response::problem(400, "invalid", "Send JSON with workflow and status as numbers, and body as text.");
+    let Ok(Settle { workflow, idempotency_key, status, body }) = serde_json::from_slice(body) else {
+        return Response::problem(400, "invalid", "Send JSON with workflow, idempotency_key, status and body.");
     };
     let Some(node) = node.filter(|node| node.status(now).leader) else { return not_the_leader() };
-    tracing::warn!(workflow, status, "an operator gave the outcome of a call");
-    node.handle(now, Input::Settle { workflow, status, body: body.into_bytes() });
+    tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
+    node.handle(now, Input::Settle { workflow, idempotency_key, status, body: body.into_bytes() });
     Response::json(200, &b"{}"[..])
 }
 

@@ -41,7 +41,13 @@ fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
     let fleet = Fleet::running();
     fleet.client(1).assert_waits("PUT /invitations/ann {}");
     let stuck = wait_for(|| Some(fleet.status()["stuck_calls"].get(0)?.clone()));
-    let forged = json!({"workflow": stuck["workflow"], "status": 200, "body": r#"{"id": "forged"}"#}).to_string();
+    let forged = json!({
+        "workflow": stuck["workflow"],
+        "idempotency_key": stuck["idempotency_key"],
+        "status": 200,
+        "body": r#"{"id": "forged"}"#,
+    })
+    .to_string();
     for address in MACHINES.map(|machine| fleet.admin(machine)) {
         let status = |request, headers: &str, body| exchange(&address, request, headers, body)[9..12].to_owned();
         let host = format!("Host: {address}");

@@ -10,6 +10,7 @@ mod fleet;
 mod intruders;
 mod launcher;
 #[cfg(target_os = "linux")]
+mod on_the_path;
 mod operations;
 mod poll;
 mod reach;

@@ -139,8 +139,9 @@ pub enum Input<'a> {
     DiskFailed,
     /// Exactly one for each `Call`: the status and body, or `None` after any failure or the host's time limit.
     Called { id: CallId, response: Option<(u16, Vec<u8>)> },
-    /// An operator's word on what a stuck call came to. It is ignored unless it settles that call.
-    Settle { workflow: u64, status: u16, body: Vec<u8> },
+    /// An operator's word on what a stuck call came to. It is ignored unless the workflow's present call has this key,
+    /// and the response settles it.
+    Settle { workflow: u64, idempotency_key: String, status: u16, body: Vec<u8> },
     /// An operator ends a workflow. It is ignored unless its summary says that it `may_be_cancelled`.
     Cancel { workflow: u64 },
     /// An operator accepts the loss of what only the others knew. It is ignored unless this is the `last_member`.

@@ -127,8 +127,8 @@ impl Leader {
         self.workflows.called(&mut parts.with(&mut self.links), id, response);
     }
 
-    pub fn settle_call(&mut self, parts: Parts, workflow: u64, status: u16, body: Vec<u8>) {
-        self.workflows.settle_call(&mut parts.with(&mut self.links), WorkflowId(workflow), status, body);
+    pub fn settle_call(&mut self, parts: Parts, workflow: u64, key: &str, status: u16, body: Vec<u8>) {
+        self.workflows.settle_call(&mut parts.with(&mut self.links), WorkflowId(workflow), key, status, body);
     }
 
     pub fn cancel(&mut self, parts: Parts, workflow: u64) {

@@ -12,14 +12,16 @@ pub struct Response<'a> {
     /// In seconds, for a 503.
     pub retry_after: u64,
     content_type: &'static str,
-    body: Cow<'a, [u8]>,
+    pub body: Cow<'a, [u8]>,
+    /// The name and value of one more header.
+    pub header: Option<(&'static str, String)>,
 }
 
 impl<'a> Response<'a> {
     /// Unless the status is 2xx, `body` is a problem document.
     pub fn json(status: u16, body: impl Into<Cow<'a, [u8]>>) -> Response<'a> {
         let content_type = if (200..300).contains(&status) { "application/json" } else { "application/problem+json" };
-        Response { status, retry_after: 1, content_type, body: body.into() }
+        Response { status, retry_after: 1, content_type, body: body.into(), header: None }
     }
 
     pub fn text(body: String) -> Response<'a> {
@@ -28,6 +30,7 @@ impl<'a> Response<'a> {
             retry_after: 1,
             content_type: "text/plain; version=0.0.4",
             body: body.into_bytes().into(),
+            header: None,
         }
     }
 
@@ -56,6 +59,9 @@ impl<'a> Response<'a> {
             }
             StatusCode::UNAUTHORIZED => put(&["WWW-Authenticate: Bearer\r\n"]),
             _ => {}
+        }
+        if let Some((name, value)) = &self.header {
+            put(&[name, ": ", value, "\r\n"]);
         }
         if manner.close {
             put(&["Connection: close\r\n"]);

@@ -56,9 +56,10 @@ impl World<'_> {
         let run = Run::Workflow { shard, number: stuck.workflow };
         let Some(last) = self.flows.calls.iter().rfind(|begun| begun.run == run) else { return Ok(()) };
         self.check_expiry(last)?;
-        if let Some((status, body)) = self.serve(stuck.idempotency_key, last.call.clone()) {
+        if let Some((status, body)) = self.serve(stuck.idempotency_key.clone(), last.call.clone()) {
             self.counts.add("service: expired calls settled by hand", 1);
-            self.handle(node, Input::Settle { workflow: stuck.workflow, status, body });
+            let StuckCall { workflow, idempotency_key, .. } = stuck;
+            self.handle(node, Input::Settle { workflow, idempotency_key, status, body });
         }
         Ok(())
     }

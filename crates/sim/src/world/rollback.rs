@@ -44,7 +44,7 @@ pub enum Step {
     Checkpointed,
     DiskFailed,
     Called(CallId, Option<(u16, Vec<u8>)>),
-    Settle(u64, u16, Vec<u8>),
+    Settle(u64, String, u16, Vec<u8>),
 }
 
 /// A process as it was after the last step of its recording.
@@ -86,7 +86,9 @@ impl Step {
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
             Input::Called { id, response } => Step::Called(*id, response.clone()),
-            Input::Settle { workflow, status, body } => Step::Settle(*workflow, *status, body.clone()),
+            Input::Settle { workflow, idempotency_key, status, body } => {
+                Step::Settle(*workflow, idempotency_key.clone(), *status, body.clone())
+            }
             _ => unreachable!("the world gives a replica no other input"),
         }
     }
@@ -104,7 +106,9 @@ impl Step {
             Step::Checkpointed => node.handle(now, Input::Checkpointed),
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
             Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
-            Step::Settle(workflow, status, body) => node.handle(now, Input::Settle { workflow, status, body }),
+            Step::Settle(workflow, idempotency_key, status, body) => {
+                node.handle(now, Input::Settle { workflow, idempotency_key, status, body })
+            }
         }
     }
 }

@@ -176,8 +176,12 @@ impl Workflows {
         self.with_any(cx, id, |workflow, cx, shared| workflow.called(cx, shared, step, response));
     }
 
-    pub fn settle_call(&mut self, cx: &mut Context, id: WorkflowId, status: u16, body: Vec<u8>) {
-        self.with_any(cx, id, |workflow, cx, shared| workflow.hear_response(cx, shared, status, body));
+    pub fn settle_call(&mut self, cx: &mut Context, id: WorkflowId, key: &str, status: u16, body: Vec<u8>) {
+        self.with_any(cx, id, |workflow, cx, shared| {
+            if workflow.is_calling_under(key) {
+                workflow.hear_response(cx, shared, status, body);
+            }
+        });
     }
 
     pub fn cancel(&mut self, cx: &mut Context, id: WorkflowId) {
