@@ -1,9 +1,12 @@
 //! How long ago an outside call began, when any one of a shard's clocks may be wrong in any way.
 //!
-//! A call's start is noted on every replica's clock, and each clock is later compared only with itself, so one that is
-//! steadily wrong does no harm. Each then gives an age, and any two of them include a right one. So the true age is at
-//! most the second lowest, provided that the readings are fresh, and at least the second highest. No clock goes back at
-//! a restart, so even if all are set back, only the time for which they were down is missed.
+//! A call's start is noted on every replica's clock, as the last reading that the replica gave, and each clock is later
+//! compared only with itself. So one that is steadily wrong does no harm, and a right one never gives too low an age. Any
+//! two clocks include a right one, so the true age is at most the second lowest, provided that the readings are fresh.
+//! No clock goes back at a restart, so even if all are set back, only the time for which they were down is missed.
+//!
+//! Nothing is estimated. A clock that had given no reading, or whose replica has lost its disk since, gives no age until
+//! two others have bounded it.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,13 +15,22 @@ use crate::{SECOND, Time};
 
 /// How often a clock is saved while workflows are under way, and so the most that it loses by a restart.
 const SAVE_EVERY: Time = SECOND;
-const LATELY: Time = SECOND;
+/// A peer is out of reach when this replica has sent this many heartbeats without hearing from it. They are counted, and
+/// not timed, so that a clock which jumps does not make every peer look absent.
+const MISSED_BEATS: u8 = 5;
 /// A clock is slow if it advances by less than the second of these while a peer's advances by the first.
 const PACE: (Time, Time) = (2 * SECOND, SECOND / 2);
 
-/// One moment on the clocks of a shard's replicas, by slot; 0 for those that are not known.
+/// What a replica's clock said. Another life has another clock, since `SavedClock` is lost with the disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reading {
+    pub life: u64,
+    pub time: Time,
+}
+
+/// A reading of each replica's clock, by slot.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Moment(pub [Time; MAX_REPLICAS]);
+pub struct Moment(pub [Option<Reading>; MAX_REPLICAS]);
 
 /// The durable part of a replica's own clock.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -31,19 +43,39 @@ pub struct SavedClock {
 #[derive(Default)]
 pub struct Clocks {
     slot: usize,
+    life: u64,
     lead: Time,
-    /// By slot: the moment at which the peer was last heard.
-    heard: [Moment; MAX_REPLICAS],
-    /// By slot: the peer's reading and this node's when their paces were last compared, and whether this one was slow.
-    paces: [(Time, Time, bool); MAX_REPLICAS],
-    /// Whether a peer has told the time since the node was last flushed.
-    pub just_heard: bool,
+    /// Calls that began before this reading are timed by this clock alone. See [`Clocks::trust_own`].
+    trusted_until: Time,
+    peers: [Peer; MAX_REPLICAS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    latest: Option<Reading>,
+    /// The process that gave the latest reading.
+    boot: u32,
+    /// Whether that reading came since the node was last flushed.
+    just_heard: bool,
+    missed_beats: u8,
+    /// The peer's reading and this node's when their paces were last compared, and whether this one was slow.
+    pace: (Time, Time, bool),
 }
 
 impl Clocks {
     /// Goes on from where the last process had got to, if the host's clock is behind that.
-    pub fn resume(now: Time, slot: usize, saved: SavedClock) -> Clocks {
-        Clocks { slot, lead: saved.lead.max(saved.reached.saturating_sub(now)), ..Clocks::default() }
+    pub fn resume(now: Time, slot: usize, life: u64, saved: SavedClock) -> Clocks {
+        Clocks { slot, life, lead: saved.lead.max(saved.reached.saturating_sub(now)), ..Clocks::default() }
+    }
+
+    pub fn begin_life(&mut self, life: u64) {
+        self.life = life;
+    }
+
+    /// An operator who forces recovery from this replica accepts its clock with its data. No other clock is left that
+    /// saw the calls under way begin.
+    pub fn trust_own(&mut self, now: Time) {
+        self.trusted_until = self.own(now);
     }
 
     /// Whether `saved` was out of date, and must be logged again.
@@ -59,69 +91,111 @@ impl Clocks {
         now + self.lead
     }
 
-    pub fn hear(&mut self, now: Time, slot: usize, reading: Time) {
-        self.heard[slot] = self.moment(now);
-        (self.heard[slot].0[slot], self.just_heard) = (reading, true);
-        let (theirs, own, _) = self.paces[slot];
-        if reading.abs_diff(theirs) >= PACE.0 {
-            self.paces[slot] = (reading, now, theirs > 0 && reading > theirs && now - own < PACE.1);
+    pub fn hear(&mut self, now: Time, slot: usize, boot: u32, reading: Reading) {
+        let peer = &mut self.peers[slot];
+        // A process's clock never goes back, so a lower reading is a late one. The next would look like a leap.
+        if peer.boot == boot && peer.latest.is_some_and(|latest| reading.time < latest.time) {
+            return;
+        }
+        *peer = Peer { latest: Some(reading), boot, just_heard: true, missed_beats: 0, pace: peer.pace };
+        let (theirs, own, _) = peer.pace;
+        if reading.time.abs_diff(theirs) >= PACE.0 {
+            peer.pace = (reading.time, now, theirs > 0 && reading.time > theirs && now - own < PACE.1);
         }
     }
 
+    pub fn count_heartbeat(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.missed_beats = peer.missed_beats.saturating_add(1));
+    }
+
+    pub fn end_turn(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.just_heard = false);
+    }
+
     pub fn knows_a_peer(&self) -> bool {
-        (0..MAX_REPLICAS).any(|slot| self.heard[slot].0[slot] > 0)
+        self.peers.iter().any(|peer| peer.latest.is_some())
     }
 
     /// Whether two peers agree that this clock has all but stopped. Its timers are then no use.
     pub fn is_slow(&self, now: Time) -> bool {
-        self.paces.iter().filter(|&&(_, own, slow)| slow && now < own + PACE.1).count() >= 2
+        self.peers.iter().filter(|peer| peer.pace.2 && now < peer.pace.1 + PACE.1).count() >= 2
     }
 
-    /// What each clock says now, at least. A peer's last reading is moved on by the time that has surely passed since.
-    pub fn moment(&self, now: Time) -> Moment {
-        let last = self.with_own(now, Moment(std::array::from_fn(|slot| self.heard[slot].0[slot])));
-        Moment(std::array::from_fn(|slot| {
-            let others = (0..MAX_REPLICAS).filter(|&other| other != slot && self.heard[slot].0[other] > 0);
-            let passed = second_highest(others.map(|other| last.0[other].saturating_sub(self.heard[slot].0[other])));
-            last.0[slot].saturating_add(passed)
-        }))
+    /// The last reading of every clock, however old.
+    pub fn latest(&self, now: Time) -> Moment {
+        self.readings(now, |_| true)
     }
 
-    /// The readings of the peers that seem to be in reach. Only a round can tell for sure.
-    pub fn lately_heard(&self, now: Time) -> Moment {
-        let is_recent = |heard: &Moment| self.own(now) < heard.0[self.slot] + LATELY;
-        Moment(std::array::from_fn(|slot| if is_recent(&self.heard[slot]) { self.heard[slot].0[slot] } else { 0 }))
+    /// The readings that came in this turn of the node's loop.
+    pub fn just_heard(&self, now: Time) -> Moment {
+        self.readings(now, |peer| peer.just_heard)
     }
 
-    /// By this node's clock alone.
-    pub fn own_age(&self, now: Time, start: &Moment) -> Time {
-        self.own(now).saturating_sub(start.0[self.slot])
+    /// The readings of the clocks that seem to be in reach. Only a round can tell for sure.
+    pub fn in_reach(&self, now: Time) -> Moment {
+        self.readings(now, |peer| peer.missed_beats < MISSED_BEATS)
     }
 
-    pub fn greatest_age(&self, now: Time, start: &Moment) -> Time {
-        ages(self.moment(now), start).max().unwrap_or(0)
+    fn readings(&self, now: Time, counts: impl Fn(&Peer) -> bool) -> Moment {
+        self.with_own(now, Moment(self.peers.map(|peer| peer.latest.filter(|_| counts(&peer)))))
     }
 
-    pub fn age_at_least(&self, now: Time, start: &Moment) -> Time {
-        second_highest(ages(self.moment(now), start))
-    }
-
-    /// `fresh` has the readings that peers have only just given. It is `Time::MAX` if there are none.
-    pub fn age_at_most(&self, now: Time, fresh: Moment, start: &Moment) -> Time {
-        !second_highest(ages(self.with_own(now, fresh), start).map(|age| !age))
-    }
-
-    fn with_own(&self, now: Time, mut moment: Moment) -> Moment {
-        moment.0[self.slot] = self.own(now);
+    pub fn with_own(&self, now: Time, mut moment: Moment) -> Moment {
+        moment.0[self.slot] = Some(Reading { life: self.life, time: self.own(now) });
         moment
+    }
+
+    /// A call's age by this replica's clock alone.
+    pub fn own_age(&self, now: Time, start: &Moment) -> Option<Time> {
+        self.with_own(now, Moment::default()).ages(start).next()
+    }
+
+    /// The most that a call's age was when these readings were taken. It is `Time::MAX` unless two clocks give an age.
+    pub fn age_at_most(&self, readings: Moment, start: &Moment) -> Time {
+        let is_trusted = start.0[self.slot].is_some_and(|own| own.time < self.trusted_until);
+        let own = age(readings.0[self.slot], start.0[self.slot]).filter(|_| is_trusted);
+        !second_highest(readings.ages(start).chain(own).map(|age| !age))
     }
 }
 
-/// By each clock that is known now. One that was not known at the start is compared with the earliest of the others.
-fn ages(now: Moment, start: &Moment) -> impl Iterator<Item = Time> {
-    let earliest = start.0.into_iter().filter(|&reading| reading > 0).min().unwrap_or(0);
-    let starts = start.0.map(|reading| if reading > 0 { reading } else { earliest });
-    now.0.into_iter().zip(starts).filter(|&(now, _)| now > 0).map(|(now, start)| now.saturating_sub(start))
+impl Moment {
+    /// The age of a call by each clock that gives one.
+    pub fn ages(self, start: &Moment) -> impl Iterator<Item = Time> {
+        self.0.into_iter().zip(start.0).filter_map(|(reading, start)| age(reading, start))
+    }
+
+    /// The greatest age that two clocks agree a call has reached, or 0. It is for showing and for pacing retries.
+    pub fn agreed_age(self, start: &Moment) -> Time {
+        second_highest(self.ages(start))
+    }
+
+    pub fn clocks(self) -> usize {
+        self.0.iter().flatten().count()
+    }
+
+    /// A better start for a call that was at most `age` old when the readings `then` were taken, if there is one. Each
+    /// clock that gives no age, or far too high a one, is made to give that age.
+    pub fn corrected(self, then: Moment, age: Time) -> Option<Moment> {
+        let (mut start, mut is_better) = (self, false);
+        for (start, then) in start.0.iter_mut().zip(then.0) {
+            let Some((life, time)) = then.and_then(|it| Some((it.life, it.time.checked_sub(age)?))) else { continue };
+            if start.is_none_or(|start| (start.life, start.time.saturating_add(slack(age))) < (life, time)) {
+                (*start, is_better) = (Some(Reading { life, time }), true);
+            }
+        }
+        is_better.then_some(start)
+    }
+}
+
+/// Ages that differ by less than this are as good as equal. It grows with the age, so that a clock that runs fast has
+/// its start corrected some hundreds of times in a day, and not at every retry.
+pub fn slack(age: Time) -> Time {
+    SECOND + age / 8
+}
+
+fn age(reading: Option<Reading>, start: Option<Reading>) -> Option<Time> {
+    let (reading, start) = reading.zip(start)?;
+    (reading.life == start.life).then(|| reading.time.saturating_sub(start.time))
 }
 
 /// 0 if there are fewer than two.

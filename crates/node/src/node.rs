@@ -6,7 +6,7 @@ use crate::env::Env;
 use crate::gateway::Gateway;
 use crate::life::LONGEST_REST;
 use crate::member::Member;
-use crate::wire::{Header, Message, close_packet, open_packet};
+use crate::wire::{Header, Message, PeerMessage, close_packet, open_packet};
 use crate::witness::Witness;
 use crate::{Config, Effect, Input, NodeId, Part, Program, Recovered, Status, Time, WorkflowPage};
 
@@ -78,7 +78,7 @@ impl Node {
                 member.lead(env, client, |leader, parts| leader.cancel(parts, workflow));
             }
             (Input::DiskSpace { low }, Kind::Member(member)) => member.disk.is_low = low,
-            (Input::Refound, Kind::Member(member)) => member.refound(env),
+            (Input::Found { after_term }, Kind::Member(member)) => member.found(env, client, after_term),
             _ => {}
         }
         self.finish_jobs();
@@ -92,11 +92,14 @@ impl Node {
         {
             return;
         }
-        if let Some((_, slot)) = self.env.place_of(node)
-            && !self.witness.observe(node, header.lives[slot], &header.progress)
-        {
+        if header.offer.is_none() && !self.witness(node, &header) {
             // Any packet shows it the sighting.
             return self.env.outbox.send(node, &Message::Hello);
+        }
+        let is_waiting = matches!(&self.kind, Kind::Member(member) if member.is_waiting());
+        if is_waiting || header.offer.is_some() {
+            let heartbeats = messages.filter(|message| matches!(message, Message::Peer(PeerMessage::Beat(_))));
+            return heartbeats.for_each(|heartbeat| self.hear_message(node, &header, heartbeat));
         }
         self.client.peers.hear(&self.env, node, &header);
         let mut some = Vec::with_capacity(32);
@@ -119,6 +122,16 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// Whether to believe a packet, given all that this node has seen of its sender.
+    fn witness(&mut self, node: NodeId, header: &Header) -> bool {
+        let Some((shard, slot)) = self.env.place_of(node) else { return true };
+        // A life that its own shard has not recorded could be lost with a disk, and be followed by a lower one.
+        if header.serving || self.env.replicas(shard).contains(&self.env.config.node) {
+            self.env.replicas(shard).iter().zip(header.lives).for_each(|(&node, life)| self.witness.learn(node, life));
+        }
+        self.witness.observe(node, header.lives[slot], &header.progress)
     }
 
     fn hear_message(&mut self, node: NodeId, header: &Header, message: Message) {
@@ -164,7 +177,7 @@ impl Node {
             }
             let to_self = self.send_packets();
             if to_self.is_empty() {
-                self.env.clocks.just_heard = false;
+                self.env.clocks.end_turn();
                 return;
             }
             to_self.iter().for_each(|packet| self.hear(self.env.config.node, packet, true));
@@ -175,7 +188,8 @@ impl Node {
     fn send_packets(&mut self) -> Vec<Vec<u8>> {
         let header = match &self.kind {
             Kind::Gateway(_) => Header::default(),
-            Kind::Member(member) => member.header(&self.env),
+            Kind::Member(member) if member.may_send() => member.header(&self.env),
+            Kind::Member(_) => return Vec::new(),
         };
         let mut to_self = Vec::new();
         for (to, mut packet) in self.env.outbox.take_ready() {

@@ -2,7 +2,8 @@
 //!
 //! A replica that is restored from a snapshot of its whole machine has an anchor that agrees with its data, and perhaps
 //! even its memory. But each packet that it sent said how far it had got, and each packet to it says so back. So it
-//! learns that it has lost something from the very first packet of anyone to whom it acknowledged that.
+//! learns that it has lost something from the very first packet of anyone to whom it acknowledged that. A witness also remembers
+//! each replica's latest life, and believes no earlier one.
 
 use serde::{Deserialize, Serialize};
 
@@ -48,16 +49,25 @@ impl Witness {
         self.0[node as usize]
     }
 
+    /// Records that a replica has had this life, so that no earlier one counts again.
+    pub fn learn(&mut self, node: NodeId, life: u64) {
+        if life > self.0[node as usize].life {
+            self.0[node as usize] = Sighting { life, ..Sighting::default() };
+        }
+    }
+
     /// Whether to believe the packet. If not, it is a late one from an earlier process, or its sender has been rolled
-    /// back; and the sighting is kept as evidence.
+    /// back; and the sighting is kept as evidence. A life that has not been learnt is believed, and not recorded.
     pub fn observe(&mut self, node: NodeId, life: u64, progress: &Progress) -> bool {
         let known = &mut self.0[node as usize];
-        if (known.life, known.boot) == (life, progress.boot) {
+        if life != known.life {
+            return life > known.life;
+        } else if known.boot == progress.boot {
             known.position = known.position.max(progress.position);
-        } else if known.life == life && known.is_beyond(progress) {
+        } else if known.is_beyond(progress) {
             return false;
         } else {
-            *known = Sighting { life, boot: progress.boot, position: progress.position };
+            (known.boot, known.position) = (progress.boot, progress.position);
         }
         true
     }

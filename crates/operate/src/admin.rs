@@ -51,7 +51,7 @@ impl<'a> Admin<'a> {
     /// Founds a stopped consensus group again from its last member.
     pub fn refound(&self, node: &Node) -> Result<()> {
         ensure!(
-            self.ask(node)?.last_member,
+            self.ask(node)?.needs_founding,
             "`{}` is not the last member of a group that has stopped. Every other replica of its shard must be running, \
              and have lost the group's state",
             node.name

@@ -139,10 +139,10 @@ fn settle(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
 }
 
 fn refound(now: Time, node: Option<&mut Node>) -> Response<'static> {
-    let Some(node) = node.filter(|node| node.status(now).last_member) else {
+    let Some(node) = node.filter(|node| node.status(now).needs_founding) else {
         return Response::problem(409, "conflict", "This node is not the last member of a group that has stopped.");
     };
-    node.handle(now, Input::Refound);
+    node.handle(now, Input::Found { after_term: 0 });
     Response::json(200, &b"{}"[..])
 }
 

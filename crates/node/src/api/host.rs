@@ -118,7 +118,7 @@ pub struct Recovered {
     /// The batches after it, up to the first that is missing or damaged. The next `Append` follows the last of these,
     /// and nothing that was once logged beyond them may ever come back.
     pub batches: Box<dyn Iterator<Item = Vec<u8>>>,
-    /// `None` if it is missing or damaged, or if the operator said that the machine was restored.
+    /// `None` if it is blank or damaged.
     pub anchor: Option<Anchor>,
 }
 
@@ -144,8 +144,9 @@ pub enum Input<'a> {
     Settle { workflow: u64, idempotency_key: String, status: u16, body: Vec<u8> },
     /// An operator ends a workflow. It is ignored unless its summary says that it `may_be_cancelled`.
     Cancel { workflow: u64 },
-    /// An operator accepts the loss of what only the others knew. It is ignored unless this is the `last_member`.
-    Refound,
+    /// An operator founds the shard from this replica, and accepts the loss of whatever only missing data had. It is
+    /// ignored unless the status says `needs_founding`. `after_term` is the greatest `highest_term` in the cluster.
+    Found { after_term: u64 },
 }
 
 pub enum Effect {

@@ -12,7 +12,7 @@ pub struct Status {
     pub disk_failed: bool,
     /// Its disk is nearly full, so it asks not to be sent new writes.
     pub disk_low: bool,
-    /// Its data falls short of its anchor, and it has written nothing yet: the right volume may still be mounted.
+    /// Its data is blank, old or contradicted, and it writes nothing until its peers say that they can do without it.
     pub awaits_data: bool,
     /// Two peers agree that its clock has all but stopped. It does not lead meanwhile.
     pub clock_is_slow: bool,
@@ -25,8 +25,14 @@ pub struct Status {
     /// Whether the shard needs a leader.
     pub coordinated: bool,
     pub leader: bool,
-    /// The shard has stopped for good, and only this replica has its state.
-    pub last_member: bool,
+    /// The shard can go on only if an operator founds it, and this replica is the one that would lose the least.
+    pub needs_founding: bool,
+    /// Neither its data nor its anchor shows that it was ever part of a working shard.
+    pub blank: bool,
+    /// The highest Raft term that it has heard of, in any shard.
+    pub highest_term: u64,
+    /// The term and index of the last entry in its Raft log.
+    pub log_end: (u64, u64),
     /// Nothing is under way, and nothing is known to differ from a peer.
     pub settled: bool,
     /// A digest of all lattice state, equal on replicas that have converged.
@@ -73,8 +79,8 @@ pub struct StuckCall {
     pub workflow: u64,
     pub idempotency_key: String,
     pub seconds: u64,
-    /// Retries have stopped, and an operator must settle it. If that is because the only two clocks in reach disagree
-    /// about its age, they go on when a third replica is back.
+    /// Retries have stopped, because no two clocks in reach can say that the call is young. They go on if a replica
+    /// comes back whose clock can; otherwise an operator must settle it.
     pub expired: bool,
 }
 

@@ -56,7 +56,10 @@ impl Peers {
     pub fn hear(&mut self, env: &Env, from: NodeId, header: &Header) {
         let Some((shard, _)) = env.place_of(from) else { return };
         for (&node, &life) in env.replicas(shard).iter().zip(&header.lives) {
-            self.nodes[node as usize].life = life;
+            // A shard that has been founded again may have lower terms, if nobody who knew of the old ones was asked.
+            if std::mem::replace(&mut self.nodes[node as usize].life, life) < life && self.leader(shard) == Some(node) {
+                self.leaders.remove(&shard);
+            }
         }
         let peer = &mut self.nodes[from as usize];
         if header.serving {

@@ -39,6 +39,8 @@ pub struct Quorum {
     relay: Option<NodeId>,
     /// This is that replica's part. It may be one of several, so what to do at a limit is left to the owner.
     relayed: bool,
+    /// The owner is a gateway, which can answer that it does not know what became of a merge.
+    pub may_stay_unknown: bool,
 }
 
 pub enum Stage {
@@ -76,6 +78,7 @@ impl Quorum {
             frozen_at: Phase::default(),
             relay: None,
             relayed: false,
+            may_stay_unknown: false,
         }
     }
 
@@ -251,7 +254,7 @@ impl Quorum {
             Stage::Merge { .. } if self.noted != 0 && planted(Bug::FullOnOneReplica) => {
                 return Progress::Done(Outcome::Full);
             }
-            Stage::Merge { repair: false } if self.noted != 0 && (self.votes != 0 || self.outlived()) => {
+            Stage::Merge { repair: false } if self.noted != 0 && (self.votes != 0 || self.must_force()) => {
                 mark("merge passed a limit to repair");
                 self.stage = Stage::Merge { repair: true };
                 self.send(env, tag, !self.votes);
@@ -273,6 +276,12 @@ impl Quorum {
             Stage::Read if self.asked != u8::MAX => Progress::RetryIn(HEDGE),
             _ => Progress::Waiting,
         }
+    }
+
+    /// A merge that has outlived a replica cannot be called full. A gateway leaves it unknown, since any number of
+    /// clients' merges may be waiting. A workflow or a rule has no such outcome, and so passes the limit.
+    fn must_force(&self) -> bool {
+        self.outlived() && !self.may_stay_unknown
     }
 
     /// Whether a life may have ended since this began.

@@ -37,7 +37,12 @@ impl Work {
         match op {
             Op::Merge { table, mut writes } => {
                 plant_in_merge(&mut writes);
-                Work::merge(env, writes.into_iter().map(|(key, facts)| Derived { table, key, facts }), false)
+                let merge = |(key, facts)| {
+                    let mut quorum = Quorum::new(env, table, key, Stage::Merge { repair: false }, facts);
+                    quorum.may_stay_unknown = true;
+                    Part::Quorum(quorum)
+                };
+                Work::new(writes.into_iter().map(merge))
             }
             Op::Read { table, keys, .. } => {
                 let read = |key| Part::Quorum(Quorum::new(env, table, key, Stage::Read, Facts::default()));

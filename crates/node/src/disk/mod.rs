@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 pub use cache::{Cache, Checkpoint};
 use key::{Keys, Space, hash_of};
-pub use record::{GroupRecord, Identity, Record};
+pub use record::{GroupRecord, Identity, Record, Stage};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

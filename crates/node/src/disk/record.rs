@@ -29,12 +29,20 @@ pub enum Record<'a> {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Identity {
     pub lives: Lives,
-    pub caught_up: bool,
-    /// Survives a new life, so that a group that once existed is never founded again.
-    pub had_group: bool,
-    /// Its anchor showed that it had data which is gone, and it has not caught up since.
-    pub lost_data: bool,
+    pub stage: Stage,
+    /// The highest Raft term that this replica has heard of, in any shard.
+    pub highest_term: u64,
     pub clock: SavedClock,
+}
+
+/// How far a replica is in its present life.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has had no life, or a witness has contradicted the last.
+    #[default]
+    Ended,
+    CatchingUp,
+    CaughtUp,
 }
 
 /// Applied entries are not logged again: after a restart, raft hands them over once more.

@@ -22,7 +22,7 @@ pub enum Note {
     Ended(StepId, Outcome),
     /// By an operator. The flow goes no further, and what it holds is released.
     Cancelled,
-    /// The pending call has not been sent yet, so its age counts from here.
+    /// The pending call's age counts from here: it had not been sent yet, or some clock's start has been corrected.
     Retimed(Moment),
 }
 

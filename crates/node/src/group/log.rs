@@ -66,6 +66,11 @@ impl Log {
         (index <= self.applied).then(|| self.entries.range(offsets))
     }
 
+    /// The term and index of the last entry.
+    pub fn end(&self) -> (u64, u64) {
+        self.entries.back().map_or((self.before.1, self.before.0), |entry| (entry.term, entry.index))
+    }
+
     pub fn applied_term(&self) -> u64 {
         raft::Storage::term(self, self.applied).expect("the last applied entry's term is kept")
     }

@@ -1,9 +1,10 @@
 //! A shard's consensus group, on raft-rs: one log of [`Change`]s, and members that follow their replicas' lives.
 
+mod found;
 pub mod journal;
 mod log;
 mod recover;
-mod refound;
+
 mod state;
 mod stored;
 mod transfer;
@@ -23,7 +24,7 @@ use transfer::{Pin, Transfer};
 use crate::bytes::{decode, encode};
 use crate::disk::{Disk, GroupRecord, Record};
 use crate::env::Env;
-use crate::life::{Life, slot_of};
+use crate::life::{Life, is_vacant, slot_of};
 use crate::probe::mark;
 use crate::wire::{Base, Hard, MAX_REPLICAS, Message, PeerMessage, RaftEntry, RaftMessage};
 use crate::{MILLISECOND, Position, Time};
@@ -82,18 +83,6 @@ impl Group {
         }
     }
 
-    /// Starts the group with the replicas' present lives as its members. The others get it as a snapshot.
-    pub fn found(&mut self, env: &Env, disk: &mut Disk, life: &mut Life) {
-        let voters = life.identity.lives[..=life.peers.len()].to_vec();
-        let base = Base { index: 1, term: 1, voters, resident: encode(&Resident::default()).into() };
-        let mut saved = Saved::default();
-        saved.log.hard = self.raft.store().hard;
-        saved.log.rebase(&base);
-        log_base(disk, life, base);
-        *self = Group::start(env, life, saved);
-        _ = self.raft.campaign();
-    }
-
     pub fn hear(&mut self, env: &mut Env, from: u64, message: &RaftMessage) {
         let fit = message.to == self.raft.raft.id && message.is_well_formed(env);
         let Some(message) = message.to_raft(from).filter(|message| fit && self.is_possible(message)) else { return };
@@ -146,7 +135,9 @@ impl Group {
     fn follow_lives(&mut self, life: &Life) {
         let voters = &self.raft.store().voters;
         let lives = &life.identity.lives[..=life.peers.len()];
-        let missing = lives.iter().find(|&&id| id != 0 && !voters.iter().any(|&voter| slot_of(voter) == slot_of(id)));
+        let missing = lives
+            .iter()
+            .find(|&&id| id != 0 && !is_vacant(id) && !voters.iter().any(|&voter| slot_of(voter) == slot_of(id)));
         let ended = voters.iter().find(|&&voter| voter < lives[slot_of(voter)]);
         let change = missing.map(|&id| Membership::Add(id)).or(ended.map(|&id| Membership::Remove(id)));
         if let Some(change) = change.filter(|_| !self.raft.raft.has_pending_conf()) {
@@ -165,7 +156,7 @@ impl Group {
     }
 
     /// Does what raft asks for: logs, sends and applies.
-    pub fn pump(&mut self, env: &mut Env, disk: &mut Disk, life: &mut Life) {
+    pub fn pump(&mut self, env: &mut Env, disk: &mut Disk, life: &Life) {
         loop {
             while let Some(&(position, number)) = self.unsynced.front()
                 && position <= disk.synced()
@@ -179,7 +170,7 @@ impl Group {
             }
             let mut ready = self.raft.ready();
             if !ready.snapshot().is_empty() {
-                self.install(disk, life, ready.snapshot());
+                self.install(disk, ready.snapshot());
             }
             for entry in ready.take_entries() {
                 disk.log(&Record::Group(GroupRecord::Entry(RaftEntry::of(&entry))));
@@ -201,14 +192,14 @@ impl Group {
         }
     }
 
-    fn install(&mut self, disk: &mut Disk, life: &mut Life, snapshot: &eraftpb::Snapshot) {
+    fn install(&mut self, disk: &mut Disk, snapshot: &eraftpb::Snapshot) {
         mark("snapshot installed");
         let metadata = snapshot.get_metadata();
         let (voters, resident) = (metadata.get_conf_state().voters.clone(), snapshot.data[..].into());
         let base = Base { index: metadata.index, term: metadata.term, voters, resident };
         self.resident = decode(&base.resident);
         self.raft.mut_store().rebase(&base);
-        log_base(disk, life, base);
+        disk.log(&Record::Group(GroupRecord::Base(base)));
     }
 
     fn apply(&mut self, env: &mut Env, disk: &mut Disk, entry: &Entry) {
@@ -242,8 +233,8 @@ impl Group {
         (raft.leader_id != raft::INVALID_ID).then(|| (raft.term, slot_of(raft.leader_id) as u8))
     }
 
-    pub fn has_state(&self) -> bool {
-        self.raft.raft.raft_log.last_index() > 0
+    pub fn log_end(&self) -> (u64, u64) {
+        self.raft.store().end()
     }
 
     pub fn term(&self) -> u64 {
@@ -297,12 +288,6 @@ impl Membership {
         };
         ConfChange { change_type, node_id, ..Default::default() }
     }
-}
-
-fn log_base(disk: &mut Disk, life: &mut Life, base: Base) {
-    disk.log(&Record::Group(GroupRecord::Base(base)));
-    life.identity.had_group = true;
-    life.save(disk);
 }
 
 fn send(env: &mut Env, life: &Life, message: &eraftpb::Message, durably: bool) {

@@ -141,7 +141,7 @@ impl Group {
         if !(is_awaited && follows && piece.is_well_formed(env, disk)) {
             return;
         }
-        // After a refounding, an earlier life may have stored keys that the group has forgotten.
+        // After a forced recovery, an earlier life may have stored keys that the group has forgotten.
         let (mut forgotten, _) = disk.cache.scan(Space::Group, piece.first..piece.copied.end, usize::MAX);
         forgotten.retain(|(key, _)| piece.keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
         forgotten.iter_mut().for_each(|(_, value)| value.clear());

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use crate::clocks::Moment;
+use crate::clocks::{Moment, Reading};
 use crate::env::Env;
 use crate::life::slot_of;
 use crate::probe::{Bug, planted};
@@ -62,7 +62,7 @@ impl Rounds {
 
     /// What peers' clocks have said in this round or a later one.
     pub fn readings_since(&self, round: u64) -> Moment {
-        Moment(std::array::from_fn(|slot| if self.answered[slot] >= round { self.readings.0[slot] } else { 0 }))
+        Moment(std::array::from_fn(|slot| self.readings.0[slot].filter(|_| self.answered[slot] >= round)))
     }
 
     /// A round that is lost is made good by any later one.
@@ -82,7 +82,7 @@ impl Rounds {
         let slot = slot_of(member);
         if self.answered_by[slot] != member || round > self.answered[slot] {
             (self.answered_by[slot], self.answered[slot]) = (member, round);
-            (self.readings.0[slot], self.news) = (clock, true);
+            (self.readings.0[slot], self.news) = (Some(Reading { life: member, time: clock }), true);
         }
         let agrees = |&&voter: &&u64| {
             voter == own || self.answered_by[slot_of(voter)] == voter && self.answered[slot_of(voter)] >= round

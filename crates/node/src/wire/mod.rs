@@ -29,10 +29,8 @@ pub struct Header {
     pub crowded: bool,
     /// A term of the shard's consensus group, and the slot of its leader.
     pub leader: Option<(u64, u8)>,
-    /// It has lost data, and has not caught up since.
-    pub lost_data: bool,
-    /// It awaits its data, and speaks only to say which life it would begin without.
-    pub next_life: Option<u64>,
+    /// The life that the sender would begin, if it is waiting. Then nothing but its heartbeats is believed.
+    pub offer: Option<u64>,
     pub progress: Progress,
     /// See [`crate::clocks`].
     pub clock: Time,
@@ -263,14 +261,16 @@ pub type Prints = Vec<[u8; 3]>;
 /// Keys and values as they are in the store.
 pub type Entries = Vec<(Bytes, Bytes)>;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Beat {
-    /// The receiver's life as the sender knows it; or if it awaits its data, the one that it would begin.
+    /// The receiver's life as the sender knows it, or the life that it offers if it is waiting.
     pub your_life: u64,
-    /// Whether the sender has ever held the state of the shard's consensus group.
-    pub had_group: bool,
-    /// Whether it holds some of that state in its present life.
-    pub has_group: bool,
+    /// Whether the sender has the shard's lattices, and is a voter with its group's state.
+    pub caught_up: bool,
+    /// The term and index of the last entry in the sender's Raft log.
+    pub log_end: (u64, u64),
+    /// The highest Raft term that the sender has heard of, in any shard.
+    pub highest_term: u64,
     pub low_on_space: bool,
 }
 

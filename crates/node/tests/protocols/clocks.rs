@@ -2,7 +2,7 @@
 
 use becalm_node::{Input, NodeId, SECOND, Time};
 
-use crate::cluster::{Cluster, FLOWS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, UNITS};
 use crate::stocked;
 
 const HOURS: Time = 5 * 3600 * SECOND;
@@ -262,4 +262,103 @@ fn a_replica_that_was_away_when_a_call_began_does_not_think_it_as_old_as_its_abs
     cluster.wait(40 * SECOND);
     cluster.stuck = None;
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
+}
+
+/// One clock is behind, and is then set right. The third replica was away when the call began, and the leader had not
+/// heard from it since its own start. If the leader's clock had stood still instead, it would have seen the same.
+#[test]
+fn a_call_that_no_two_clocks_can_time_waits_and_is_reported() {
+    let (mut cluster, [leader, behind, away]) = (stocked(1), FLOWS);
+    cluster.fast.extend([(leader, HOURS), (away, HOURS)]);
+    cluster.wait(SECOND);
+    cluster.kill(away);
+    [leader, behind].into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(3 * SECOND);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.fast.insert(behind, HOURS);
+    cluster.start(away);
+    cluster.wait(3 * SECOND);
+    let (calls, stuck) = (cluster.calls.len(), cluster.status(leader).stuck_calls.remove(0));
+    assert!(stuck.expired && cluster.ask("buy k 1") == "504" && cluster.calls.len() == calls);
+    cluster.settle_by_hand(leader, stuck.workflow, stuck.idempotency_key);
+    assert_eq!(cluster.ask("buy k 1"), "sealed ");
+}
+
+/// Two clocks were once ahead, at different times, and were mended. Every clock is right from before the call begins.
+#[test]
+fn a_replaced_disk_does_not_make_an_old_call_young() {
+    let mut cluster = stocked(3);
+    for node in [FLOWS[1], FLOWS[2]] {
+        cluster.fast.insert(node, HOURS);
+        assert_eq!(cluster.ask(&format!("buy j{node} 1")), "sealed ");
+        cluster.fast.clear();
+        cluster.start(node);
+        cluster.settle();
+        cluster.wait(10 * SECOND);
+    }
+    cluster.stuck = Some("k");
+    let began = cluster.now;
+    cluster.send("buy k 1");
+    (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+    for node in [FLOWS[1], FLOWS[2]] {
+        cluster.restart_with(node, Data::default());
+        cluster.wait(40 * SECOND);
+        assert!(cluster.status(node).ready);
+    }
+    assert_retried_in_full(&cluster, began);
+}
+
+#[test]
+fn a_call_keeps_its_age_while_every_disk_is_replaced_in_turn() {
+    let replace_all = |cluster: &mut Cluster| {
+        for node in FLOWS {
+            cluster.fast.insert(node, u64::from(node) * HOURS);
+            cluster.restart_with(node, Data::default());
+            cluster.wait(10 * SECOND);
+        }
+    };
+    check(&[], |_| {}, replace_all);
+}
+
+#[test]
+fn a_young_call_is_never_reported_as_expired_when_the_leaders_clock_jumps() {
+    let mut cluster = with_a_stuck_call();
+    cluster.wait(SECOND);
+    cluster.fast.insert(FLOWS[0], 2 * HOURS);
+    let end = cluster.now + 3 * SECOND;
+    cluster.run_until(|cluster| {
+        assert!(FLOWS.iter().flat_map(|&node| cluster.status(node).stuck_calls).all(|call| !call.expired));
+        cluster.now > end
+    });
+}
+
+/// The leader asks for the time, and sleeps with its clock stopped before the one answer reaches it. On waking it first
+/// hears the third replica, whose clock has run on.
+#[test]
+fn an_answer_from_before_a_suspension_corrects_no_other_clock() {
+    let (mut cluster, [leader, slow_to_answer, other]) = (with_a_stuck_call(), FLOWS);
+    let began = cluster.now;
+    cluster.wait(10 * SECOND);
+    let calls = cluster.calls.len();
+    cluster.run_until(|cluster| cluster.calls.len() > calls);
+    cluster.wait(SECOND * 19 / 10);
+    cluster.cut(&[slow_to_answer, other], &[leader]);
+    cluster.wait(SECOND / 5);
+    cluster.lost.retain(|packet| packet.0 == slow_to_answer);
+    let fell_asleep = cluster.now;
+    cluster.cut_off.insert(slow_to_answer);
+    cluster.pause(leader, |cluster| {
+        (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+        *cluster.fast.get_mut(&leader).unwrap() -= cluster.now - fell_asleep;
+    });
+    cluster.lost.retain(|packet| packet.0 == other || packet.0 == slow_to_answer);
+    [other, slow_to_answer].into_iter().for_each(|peer| cluster.deliver_lost(peer, leader));
+    // That one late attempt is within the documented assumption about a suspension after a peer's answer.
+    let woke = cluster.now;
+    cluster.cut_links.clear();
+    cluster.cut_off.clear();
+    cluster.wait(30 * SECOND);
+    assert!(cluster.last_call <= woke, "called {} s after it began", (cluster.last_call - began) / SECOND);
 }

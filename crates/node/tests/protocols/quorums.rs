@@ -151,3 +151,15 @@ fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_cut_missed() {
     assert_eq!(cluster.ask("add k b"), "504");
     assert_eq!([cluster.ask("buy k 1"), cluster.ask("read k")], ["sealed a"; 2]);
 }
+
+#[test]
+fn merges_that_wait_at_a_full_key_do_not_pass_its_limit_when_a_replica_is_replaced() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.kill(SETS[2]);
+    let waiting = ["d", "e", "f"].map(|fact| cluster.send(&format!("add k {fact}")));
+    cluster.wait(100 * MILLISECOND);
+    lose_the_disk(&mut cluster, SETS[2]);
+    assert_eq!(waiting.map(|add| cluster.answer(add)), ["504"; 3]);
+    assert_eq!([cluster.ask("read k"), cluster.ask("add k d")], ["open abc", "Full"]);
+}

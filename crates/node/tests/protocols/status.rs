@@ -58,14 +58,14 @@ fn a_replica_says_that_it_has_a_bad_disk_unless_it_is_new() {
         let own = cluster.notices.drain(..).filter(|notice| notice.0 == SETS[0]);
         own.map(|notice| notice.1).collect::<Vec<_>>().join("\n")
     };
-    assert_eq!(said(&mut cluster), "caught up with its peers");
+    assert!(said(&mut cluster).starts_with("the data is blank"));
     cluster.anchors.remove(&SETS[0]);
     cluster.start(SETS[0]);
     cluster.settle();
     assert!(said(&mut cluster).starts_with("the data is not known to be all"));
     cluster.restart_with(SETS[0], Data::default());
     cluster.settle();
-    assert!(said(&mut cluster).starts_with("the data is not all"));
+    assert!(said(&mut cluster).starts_with("the data is not known to be all"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A disk that is missing, or nearly full, costs time and nothing else.
 
-use becalm_node::{Input, NodeId, SECOND};
+use becalm_node::{Anchor, Input, NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
@@ -61,12 +61,11 @@ fn a_replica_that_missed_a_write_is_not_believed_while_the_others_lack_their_vol
 }
 
 #[test]
-fn an_operator_gives_up_two_volumes_by_refounding_from_the_third() {
+fn an_operator_gives_up_two_volumes_by_forcing_recovery_from_the_third() {
     let mut cluster = with_a_sale();
     restart_all_with(&mut cluster, &[SETS[0], SETS[1], UNITS[1], UNITS[2]], std::iter::repeat(Data::default()));
     for survivor in [SETS[2], UNITS[0]] {
-        assert!(cluster.status(survivor).last_member);
-        cluster.input(survivor, Input::Refound);
+        cluster.found(survivor);
     }
     cluster.settle();
     [SETS[2], UNITS[0]].into_iter().for_each(|node| cluster.kill(node));
@@ -126,4 +125,80 @@ fn a_leader_with_room_refuses_for_its_followers_that_have_none() {
     followers.into_iter().for_each(|node| cluster.input(node, Input::DiskSpace { low: true }));
     cluster.wait(SECOND);
     assert_eq!([cluster.ask("count u"), cluster.ask("deliver u a")], ["Units([1])", "503"]);
+}
+
+#[test]
+fn nor_does_a_new_machine_count_as_one_that_has_its_data() {
+    let mut cluster = Cluster::new();
+    let [lost, unmounted, behind] = SETS;
+    cluster.cut(&[GATE, lost, unmounted], &[behind]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let volume = cluster.data(unmounted);
+    cluster.anchors.remove(&lost);
+    [lost, unmounted].into_iter().for_each(|node| cluster.kill(node));
+    cluster.cut_links.clear();
+    restart_all_with(&mut cluster, &[lost, unmounted], std::iter::repeat(Data::default()));
+    assert_eq!(cluster.ask("read k"), "503");
+    restart_all_with(&mut cluster, &[unmounted], [volume]);
+    assert_eq!(cluster.ask("read k"), "open a");
+}
+
+/// The parts of a replica's storage that are out of its sight.
+#[derive(Default)]
+struct Hidden {
+    data: Option<Data>,
+    anchor: Option<Option<Anchor>>,
+}
+
+/// Restarts the replicas, together or in turn, each with its hidden parts in place of those that it had.
+fn swap_volumes(cluster: &mut Cluster, shard: [NodeId; 3], hidden: &mut [Hidden; 3], in_turn: bool) {
+    if !in_turn {
+        shard.into_iter().for_each(|node| cluster.kill(node));
+    }
+    for (node, hidden) in shard.into_iter().zip(hidden) {
+        cluster.kill(node);
+        if let Some(data) = &mut hidden.data {
+            let shown = std::mem::replace(data, cluster.data(node));
+            cluster.put_data(node, shown);
+        }
+        if let Some(anchor) = &mut hidden.anchor {
+            let shown = std::mem::replace(anchor, cluster.anchors.remove(&node));
+            cluster.anchors.extend(shown.map(|anchor| (node, anchor)));
+        }
+        cluster.start(node);
+        cluster.wait(if in_turn { 3 * SECOND } else { 0 });
+    }
+    cluster.wait(3 * SECOND);
+}
+
+/// Each replica lacks nothing, its data, its anchor or both, and blanks are made in their place. Business goes on if it
+/// can. Then the volumes are mounted. The shard may wait, but only if a majority had gone on without their volumes, and
+/// then it works as soon as it is given back what those had.
+#[test]
+fn no_combination_of_missing_and_returning_volumes_loses_an_acknowledged_write() {
+    let shards = [
+        (SETS, "add k", "read k", ["open a", "open ab"]),
+        (UNITS, "deliver u", "count u", ["Units([1])", "Units([2])"]),
+    ];
+    for ((shard, write, read, values), case) in shards.into_iter().flat_map(|it| (0..256).map(move |case| (it, case))) {
+        let lacks = |bit: usize| case >> bit & 1 == 1;
+        let mut hidden = [0, 2, 4]
+            .map(|bit| Hidden { data: lacks(bit).then(Data::default), anchor: lacks(bit + 1).then_some(None) });
+        let affected = hidden.iter().filter(|it| it.data.is_some() || it.anchor.is_some()).count();
+        let (lost_in_turn, back_in_turn) = (lacks(6), lacks(7));
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.ask(&format!("{write} a")), "Done");
+
+        swap_volumes(&mut cluster, shard, &mut hidden, lost_in_turn);
+        let goes_on = lost_in_turn || affected < 2;
+        assert_eq!(cluster.ask(&format!("{write} b")), if goes_on { "Done" } else { "503" }, "case {case:08b}");
+
+        swap_volumes(&mut cluster, shard, &mut hidden, back_in_turn);
+        if lost_in_turn && !back_in_turn && affected >= 2 {
+            assert_eq!([cluster.ask(read), cluster.ask(read)], ["503"; 2], "case {case:08b}");
+            assert!(shard.iter().any(|&node| cluster.status(node).awaits_data), "case {case:08b}");
+            swap_volumes(&mut cluster, shard, &mut hidden, false);
+        }
+        assert_eq!(cluster.ask(read), values[usize::from(goes_on)], "case {case:08b}");
+    }
 }

@@ -223,7 +223,7 @@ impl Shard {
             needs_leader: statuses().any(|status| status.coordinated),
             leader: replicas().find(|(_, node)| node.leader).map(name),
             last_member: replicas()
-                .find(|(id, _)| answers[*id as usize].as_ref().is_ok_and(|it| it.last_member))
+                .find(|(id, _)| answers[*id as usize].as_ref().is_ok_and(|it| it.needs_founding))
                 .map(name),
             lagging: replicas().filter(lags).map(name).collect(),
         }

@@ -55,8 +55,10 @@ pub enum FaultKind {
     Deploy(NodeId, Release),
     /// It strikes the replica whose clock is wrong already, if the victim's shard has one.
     WrongClock(Victim, ClockError),
-    /// These replicas of one shard restart with their anchors and empty data folders, and later with their data.
-    Unmount(Vec<NodeId>),
+    /// These replicas of one shard restart without a volume, with blanks in place of what was on it, and later with it.
+    Unmount(Vec<NodeId>, Volume),
+    /// These replicas of one shard lose their anchors for good. If they are too many, an operator forces recovery.
+    LoseAnchors(Vec<NodeId>),
     /// The whole machine goes back to a snapshot that was made this long before, anchor and all.
     RollBack {
         node: NodeId,
@@ -71,6 +73,14 @@ pub enum FaultKind {
     DiskRunsLow(NodeId),
     /// An operator asks to cancel some of the victim's workflows, whether or not that is allowed.
     Cancel(Victim),
+}
+
+/// What a replica keeps on a volume that is not mounted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Volume {
+    Data,
+    Anchor,
+    Both,
 }
 
 /// It lasts until the fault is over, and through any restart before then.

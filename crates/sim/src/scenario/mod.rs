@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Time, Tuning};
 
-pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim};
+pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim, Volume};
 pub use traffic::{Http, Request};
 
 use crate::random::Random;

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use becalm_node::{MILLISECOND, NodeId, SECOND, Shard, Time};
 
 use super::traffic::{self, Names};
-use super::{Climate, ClockError, Damage, Fault, FaultKind, Request, Scenario, Storm, Treatment, Victim, faults};
+use super::{
+    Climate, ClockError, Damage, Fault, FaultKind, Request, Scenario, Storm, Treatment, Victim, Volume, faults,
+};
 use crate::Subject;
 use crate::random::Random;
 use crate::subject::Release;
@@ -46,7 +48,7 @@ pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
     let themes: [(usize, fn(&mut _)); _] = [
         (4, Plot::upgrade),
         (clocks, Plot::wrong_clocks),
-        (2, Plot::unmount),
+        (4, Plot::unmount),
         (3, Plot::roll_back),
         (1, Plot::replace),
         (1, Plot::lose_the_first_copy),
@@ -141,7 +143,17 @@ impl Plot<'_> {
             let mut nodes = self.some_replicas();
             nodes.truncate(1 + self.random.below(nodes.len()));
             let (at, lasts) = (self.moment(), self.random.span(100 * MILLISECOND, 4 * SECOND));
-            self.add(at, lasts, FaultKind::Unmount(nodes));
+            let kind = match self.random.pick(&[
+                Some(Volume::Data),
+                Some(Volume::Data),
+                Some(Volume::Anchor),
+                Some(Volume::Both),
+                None,
+            ]) {
+                Some(volume) => FaultKind::Unmount(nodes, volume),
+                None => FaultKind::LoseAnchors(nodes),
+            };
+            self.add(at, lasts, kind);
         }
     }
 

@@ -15,11 +15,12 @@ mod replacement;
 mod rollback;
 mod service;
 mod strike;
+mod volumes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use becalm_node::{NodeId, Shard, Time};
+use becalm_node::{Anchor, NodeId, Shard, Time};
 
 pub use inspect::inspection_route;
 
@@ -69,8 +70,8 @@ pub struct World<'s> {
     backups: BTreeMap<usize, BTreeMap<NodeId, Backup>>,
     snapshot: Option<Snapshot>,
     unaware: Option<Unaware>,
-    /// The data that is on each volume which is not mounted.
-    unmounted: BTreeMap<NodeId, Backup>,
+    /// The data and the anchor of each replica, from when its volume was last mounted.
+    unmounted: BTreeMap<NodeId, (Backup, Option<Anchor>)>,
     replacement: Option<Replacement>,
     violation: Option<Violation>,
     pub history: History<'s>,

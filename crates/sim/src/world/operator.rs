@@ -3,6 +3,7 @@
 use becalm_node::{Input, NodeId, Run, SECOND, StuckCall, Time};
 
 use super::World;
+use super::strike::Mending;
 use crate::Violation;
 use crate::random::Random;
 
@@ -27,6 +28,22 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Founds each shard that is new, or whose anchors are lost for good, as soon as one of its replicas asks for that.
+    /// No data is missing then, so nothing may be lost.
+    pub(super) fn found_shards(&mut self) {
+        let is_wanted = |mending| matches!(mending, Mending::Forming | Mending::AnchorsLost);
+        let shards: Vec<_> = self.mending.iter().filter(|it| is_wanted(*it.1)).map(|it| *it.0).collect();
+        for &node in shards.into_iter().flat_map(|shard| self.scenario.layout.replicas(shard)) {
+            let is_awake = self.machines[node as usize].paused_until <= self.now;
+            if let Some(status) = self.status(node).filter(|status| status.needs_founding && is_awake) {
+                let after_term = self.nodes().filter_map(|node| Some(self.status(node)?.highest_term)).max();
+                self.remark(format!("the operator founds the shard of node {node}"));
+                self.counts.add("operator: forced recovery", u64::from(!status.blank));
+                self.handle(node, Input::Found { after_term: after_term.unwrap_or(0) });
+            }
+        }
     }
 
     pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {

@@ -98,6 +98,7 @@ impl World<'_> {
     /// Lets time pass, and then sees whether shards have mended.
     fn glance(&mut self, after: Time) -> Result<(), Violation> {
         self.advance(after)?;
+        self.found_shards();
         let mended: Vec<_> = self.mending.keys().copied().filter(|&shard| self.unsettled(shard).is_none()).collect();
         mended.iter().for_each(|shard| _ = self.mending.remove(shard));
         Ok(())

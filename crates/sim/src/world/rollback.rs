@@ -43,6 +43,7 @@ pub enum Step {
     Synced(Position),
     Checkpointed,
     DiskFailed,
+    Found(u64),
     Called(CallId, Option<(u16, Vec<u8>)>),
     Settle(u64, String, u16, Vec<u8>),
 }
@@ -85,6 +86,7 @@ impl Step {
             Input::Synced(position) => Step::Synced(*position),
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
+            Input::Found { after_term } => Step::Found(*after_term),
             Input::Called { id, response } => Step::Called(*id, response.clone()),
             Input::Settle { workflow, idempotency_key, status, body } => {
                 Step::Settle(*workflow, idempotency_key.clone(), *status, body.clone())
@@ -105,6 +107,7 @@ impl Step {
             }
             Step::Checkpointed => node.handle(now, Input::Checkpointed),
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
+            Step::Found(after_term) => node.handle(now, Input::Found { after_term }),
             Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
             Step::Settle(workflow, idempotency_key, status, body) => {
                 node.handle(now, Input::Settle { workflow, idempotency_key, status, body })

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Anchor, Input, MILLISECOND, NodeId, SECOND, Shard, Time};
+use becalm_node::{Anchor, Input, NodeId, SECOND, Shard, Time};
 
 use super::disk::Backup;
 use super::network::Barrier;
@@ -23,6 +23,7 @@ pub enum Mending {
     BadDisk(NodeId),
     /// Any of the replicas that lack their volumes may begin anew, and then its volume is an old disk.
     Unmounted,
+    AnchorsLost,
 }
 
 impl World<'_> {
@@ -82,7 +83,7 @@ impl World<'_> {
         let fault = &self.storm.faults[index];
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
         match &fault.kind {
-            FaultKind::Unmount(nodes) => self.mount(random, nodes),
+            FaultKind::Unmount(nodes, volume) => self.mount(random, nodes, *volume),
             FaultKind::RollBack { witnesses, .. } => self.roll_back(random, node, witnesses),
             FaultKind::DiskRunsLow(_) => self.handle(node, Input::DiskSpace { low: false }),
             _ => self.mend_clock(random, node),
@@ -157,7 +158,8 @@ impl World<'_> {
     fn strike_all(&mut self, random: &mut Random, index: usize, until: Time) -> &'static str {
         let everyone = 0..self.machines.len() as NodeId;
         match &self.storm.faults[index].kind {
-            FaultKind::Unmount(nodes) => self.unmount(random, index, nodes, until),
+            FaultKind::Unmount(nodes, volume) => self.unmount(random, index, nodes, *volume, until),
+            FaultKind::LoseAnchors(nodes) => self.lose_anchors(random, nodes, until),
             FaultKind::PowerCut { strands } => {
                 if *strands {
                     self.strand(random);
@@ -232,38 +234,6 @@ impl World<'_> {
         }
     }
 
-    fn unmount(&mut self, random: &mut Random, index: usize, nodes: &[NodeId], until: Time) -> &'static str {
-        let (shard, _) = self.scenario.layout.place_of(nodes[0]).expect("a replica has a shard");
-        if self.mending.contains_key(&shard) {
-            return "fault: none, since the shard cannot afford it";
-        }
-        self.mending.insert(shard, Mending::Unmounted);
-        for &node in nodes {
-            let back = random.between(self.now, self.now.midpoint(until));
-            self.crash_until(random, node, back);
-            let disk = &mut self.machines[node as usize].disk;
-            self.unmounted.insert(node, disk.backup());
-            disk.restore(Backup::default());
-        }
-        self.schedule(until, Happening::Lift(index, nodes[0]));
-        match self.scenario.layout.replicas(shard).len() - nodes.len() {
-            0 => "fault: all of a shard's volumes not mounted",
-            _ if nodes.len() == 1 => "fault: one volume not mounted",
-            _ => "fault: some of a shard's volumes not mounted",
-        }
-    }
-
-    /// Whatever the nodes wrote to their empty folders is hidden by the volumes. What they wrote to their anchors is not.
-    fn mount(&mut self, random: &mut Random, nodes: &[NodeId]) {
-        for &node in nodes {
-            self.remark(format!("the volume of node {node} is mounted"));
-            let back = self.storm_ends.min(self.now + random.span(MILLISECOND, SECOND));
-            self.crash_until(random, node, back);
-            let volume = self.unmounted.remove(&node).expect("it was unmounted");
-            self.machines[node as usize].disk.restore(volume);
-        }
-    }
-
     /// A node cannot tell that its data and its anchor have both gone back, but peers that have watched it can. So
     /// this is done only when the shard has been quiet for long enough that they know how far it has got.
     pub(super) fn rewind(&mut self, node: NodeId, backup: Backup, anchor: Option<Anchor>) -> Result<(), Violation> {
@@ -301,7 +271,7 @@ impl World<'_> {
             return;
         }
         let victim = |shard: Shard| match self.mending.get(&shard) {
-            Some(Mending::Forming | Mending::Unmounted) => None,
+            Some(Mending::Forming | Mending::Unmounted | Mending::AnchorsLost) => None,
             Some(Mending::BadDisk(node)) => Some(*node),
             None => Some(random.pick(self.scenario.layout.replicas(shard))),
         };

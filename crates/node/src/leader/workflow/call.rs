@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Plan, Shared, State, Workflow};
 use crate::bytes::encode;
-use crate::clocks::Moment;
+use crate::clocks::{Moment, slack};
 use crate::env::Env;
 use crate::group::journal::Note;
 use crate::leader::Context;
@@ -40,6 +40,8 @@ pub struct Calling {
     pub key: String,
     pub settles: fn(u16, &[u8]) -> bool,
     pub since: Moment,
+    /// The readings that this leader had when it last asked for a round.
+    pub asked: Moment,
     pub retry_for: Time,
     pub attempt: Attempt,
 }
@@ -57,7 +59,9 @@ pub enum Attempt {
 }
 
 impl Workflow {
-    /// Once is enough for a leader that has been suspended, and a clock that runs fast would ask for it for ever.
+    /// Logs a new start time for a call that has not been sent yet. A leader that has just woken may have taken the first
+    /// from stale clock readings, which makes the call look old. This is done at most once: with a fast clock every new
+    /// start would look old too, and the call would never be sent.
     pub(super) fn retime_call(
         &mut self,
         cx: &mut Context,
@@ -66,11 +70,15 @@ impl Workflow {
         mut calling: Box<Calling>,
     ) {
         mark("call retimed");
-        (calling.since, calling.attempt) = (cx.env.clocks.moment(cx.env.now), Attempt::First { retimed: true });
-        self.log(cx, shared, &encode(&Note::Retimed(calling.since)));
-        self.ledger.retime(calling.since).expect("the call is pending");
+        (calling.since, calling.attempt) = (cx.env.clocks.latest(cx.env.now), Attempt::First { retimed: true });
+        self.log_start(cx, shared, calling.since);
         self.state = State::Logging(Plan::Call(step, calling));
         cx.proposer.then(Then::Committed(self.id));
+    }
+
+    fn log_start(&mut self, cx: &mut Context, shared: &mut Shared, since: Moment) {
+        self.log(cx, shared, &encode(&Note::Retimed(since)));
+        self.ledger.retime(since).expect("the call is pending");
     }
 
     /// The call is in the committed journal, and it is time for an attempt.
@@ -82,25 +90,44 @@ impl Workflow {
             calling.attempt = Attempt::Sent;
         } else if calling.needs_no_round(env) {
             calling.send(env, shared, InFlight { workflow: self.id, step: *step, in_window: false });
-        } else if env.clocks.age_at_least(env.now, &calling.since) >= calling.retry_for {
+        } else if calling.is_expired(env, env.now) {
             mark("call expired");
             self.back_off(env);
         } else {
             mark(if calling.attempt == Attempt::BackingOff { "retry timed" } else { "first attempt timed" });
             (calling.attempt, self.wake_at) = (Attempt::Timing(cx.rounds.request()), env.now + ROUND_LIMIT);
+            calling.asked = env.clocks.latest(env.now);
             shared.timing.push(self.id);
         }
     }
 
     /// Whether it is still waiting for the clocks.
     pub fn hear_clocks(&mut self, cx: &mut Context, shared: &mut Shared) -> bool {
-        let State::Calling(step, calling) = &mut self.state else { return false };
+        let State::Calling(_, calling) = &mut self.state else { return false };
         let Attempt::Timing(round) = calling.attempt else { return false };
-        let age = cx.env.clocks.age_at_most(cx.env.now, cx.rounds.readings_since(round), &calling.since);
-        let young = cx.env.now < self.wake_at && age < calling.retry_for;
-        if !young {
+        let (clocks, now) = (&cx.env.clocks, cx.env.now);
+        let age = clocks.age_at_most(clocks.with_own(now, cx.rounds.readings_since(round)), &calling.since);
+        // A clock whose start is stale must not be the only one to answer, or that start would never be corrected.
+        let expected = clocks.age_at_most(clocks.in_reach(now), &calling.since).min(age);
+        if now >= self.wake_at || age >= calling.retry_for || age > expected + slack(expected) {
             return true;
         }
+        // The age was bounded after the round was asked for, so it holds for readings from before then, and no others.
+        // The old start is as safe as the new one, so nothing waits for the commit.
+        if let Some(since) = calling.since.corrected(calling.asked, age) {
+            mark("start of a call corrected");
+            let wait = self.wait;
+            calling.since = since;
+            self.log_start(cx, shared, since);
+            self.wait = wait;
+        }
+        self.retry_call(cx, shared);
+        false
+    }
+
+    /// Two clocks have only just said that the call is young.
+    fn retry_call(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let State::Calling(step, calling) = &mut self.state else { return };
         let in_window = !std::mem::take(&mut self.wait.has_earned_retry);
         let window = (cx.env.config.tuning.max_workflows / WORKFLOWS_PER_RETRY).max(LEAST_RETRY_WINDOW);
         if in_window && shared.retries_in_window >= window {
@@ -110,7 +137,6 @@ impl Workflow {
             self.wake_at = Time::MAX;
             calling.send(cx.env, shared, InFlight { workflow: self.id, step: *step, in_window });
         }
-        false
     }
 
     pub fn called(&mut self, cx: &mut Context, shared: &mut Shared, step: StepId, response: Option<(u16, Vec<u8>)>) {
@@ -130,7 +156,7 @@ impl Workflow {
     /// Doubles up to 2 s, and later grows with the call's age, up to a minute.
     pub(super) fn back_off(&mut self, env: &Env) {
         let State::Calling(_, calling) = &mut self.state else { return };
-        let longest = (env.clocks.age_at_least(env.now, &calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
+        let longest = (env.clocks.latest(env.now).agreed_age(&calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
         calling.attempt = Attempt::BackingOff;
         self.wake_at = env.now + self.wait.next_pause(FIRST_BACKOFF, longest);
     }
@@ -141,17 +167,17 @@ impl Calling {
     /// may have made the call since.
     fn needs_no_round(&self, env: &Env) -> bool {
         if planted(Bug::RetryByOwnClock) {
-            return env.clocks.own_age(env.now, &self.since) < self.retry_for;
+            return env.clocks.own_age(env.now, &self.since).unwrap_or(0) < self.retry_for;
         }
         matches!(self.attempt, Attempt::First { .. })
-            && env.clocks.just_heard
-            && env.clocks.greatest_age(env.now, &self.since) < self.retry_for
+            && env.clocks.age_at_most(env.clocks.just_heard(env.now), &self.since) < self.retry_for
     }
 
     /// A leader that wakes with a stopped clock notes a call's start by readings that it takes for recent. The peers
     /// that commit the note tell it the time.
     pub(super) fn looks_old_already(&self, env: &Env) -> bool {
-        self.attempt == Attempt::First { retimed: false } && env.clocks.greatest_age(env.now, &self.since) > SECOND
+        self.attempt == Attempt::First { retimed: false }
+            && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
     }
 
     fn send(&mut self, env: &mut Env, shared: &mut Shared, attempt: InFlight) {
@@ -164,11 +190,17 @@ impl Calling {
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
 
+    /// Whether a peer is in reach, and no two of the clocks in reach can say that the call is young.
+    fn is_expired(&self, env: &Env, now: Time) -> bool {
+        let readings = env.clocks.in_reach(now);
+        readings.clocks() >= 2 && env.clocks.age_at_most(readings, &self.since) >= self.retry_for
+    }
+
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
-        let age = env.clocks.age_at_least(now, &self.since);
-        // These differ only if a replica is away, and the clocks of the other two disagree.
-        let at_most = env.clocks.age_at_most(now, env.clocks.lately_heard(now), &self.since);
-        let expired = age >= self.retry_for || (self.retry_for..Time::MAX).contains(&at_most);
+        if self.attempt == (Attempt::First { retimed: false }) {
+            return None;
+        }
+        let (age, expired) = (env.clocks.latest(now).agreed_age(&self.since), self.is_expired(env, now));
         let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds: age / SECOND, expired };
         (age > STUCK_AFTER || expired).then(stuck)
     }
