@@ -22,14 +22,14 @@ const MISSED_BEATS: u8 = 5;
 const PACE: (Time, Time) = (2 * SECOND, SECOND / 2);
 
 /// What a replica's clock said. Another life has another clock, since `SavedClock` is lost with the disk.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reading {
     pub life: u64,
     pub time: Time,
 }
 
 /// A reading of each replica's clock, by slot.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Moment(pub [Option<Reading>; MAX_REPLICAS]);
 
 /// The durable part of a replica's own clock.
@@ -46,7 +46,7 @@ pub struct Clocks {
     life: u64,
     lead: Time,
     /// Calls that began before this reading are timed by this clock alone. See [`Clocks::trust_own`].
-    trusted_until: Time,
+    trusted_until: Option<Reading>,
     peers: [Peer; MAX_REPLICAS],
 }
 
@@ -75,7 +75,7 @@ impl Clocks {
     /// An operator who forces recovery from this replica accepts its clock with its data. No other clock is left that
     /// saw the calls under way begin.
     pub fn trust_own(&mut self, now: Time) {
-        self.trusted_until = self.own(now);
+        self.trusted_until = Some(Reading { life: self.life, time: self.own(now) });
     }
 
     /// Whether `saved` was out of date, and must be logged again.
@@ -101,6 +101,14 @@ impl Clocks {
         let (theirs, own, _) = peer.pace;
         if reading.time.abs_diff(theirs) >= PACE.0 {
             peer.pace = (reading.time, now, theirs > 0 && reading.time > theirs && now - own < PACE.1);
+        }
+    }
+
+    /// Takes a peer's last readings of the clocks that this process has not heard itself, such as that of a replica which
+    /// went away before this one started.
+    pub fn hear_of(&mut self, readings: Moment) {
+        for (slot, (peer, reading)) in self.peers.iter_mut().zip(readings.0).enumerate() {
+            peer.latest = peer.latest.or(reading).filter(|_| slot != self.slot);
         }
     }
 
@@ -152,9 +160,13 @@ impl Clocks {
 
     /// The most that a call's age was when these readings were taken. It is `Time::MAX` unless two clocks give an age.
     pub fn age_at_most(&self, readings: Moment, start: &Moment) -> Time {
-        let is_trusted = start.0[self.slot].is_some_and(|own| own.time < self.trusted_until);
-        let own = age(readings.0[self.slot], start.0[self.slot]).filter(|_| is_trusted);
-        !second_highest(readings.ages(start).chain(own).map(|age| !age))
+        let own = start.0[self.slot].zip(readings.0[self.slot]).zip(self.trusted_until);
+        match own {
+            Some(((start, now), until)) if start.life == until.life && start.time < until.time => {
+                now.time.saturating_sub(start.time)
+            }
+            _ => !second_highest(readings.ages(start).map(|age| !age)),
+        }
     }
 }
 

@@ -61,6 +61,7 @@ impl Life {
                 caught_up: self.is_caught_up(group),
                 log_end: group.map_or((0, 0), Group::log_end),
                 highest_term: self.identity.highest_term,
+                readings: env.clocks.latest(env.now),
                 low_on_space: disk.is_low,
             };
             env.outbox.send_durably(node, &Message::Peer(PeerMessage::Beat(beat)));
@@ -71,7 +72,7 @@ impl Life {
         if let Standing::Probation { beat_at, .. } = self.standing { beat_at.min(self.beat_at) } else { self.beat_at }
     }
 
-    pub fn hear_heartbeat(&mut self, env: &Env, disk: &mut Disk, slot: usize, header: &Header, beat: Beat) {
+    pub fn hear_heartbeat(&mut self, env: &mut Env, disk: &mut Disk, slot: usize, header: &Header, beat: Beat) {
         // An offer that is no later than a known life is a late one, or its sender is about to learn better.
         if header.offer.is_some_and(|offer| offer <= self.identity.lives[slot] || slot_of(offer) != slot) {
             return;
@@ -83,6 +84,7 @@ impl Life {
             self.beat_at = env.now;
         }
         self.hear_term(disk, beat.highest_term);
+        env.clocks.hear_of(beat.readings);
         if matches!(self.standing, Standing::Probation { .. }) && self.peers.iter().all(|it| self.heard[it.0].at > 0) {
             self.standing = Standing::Trusted;
         }

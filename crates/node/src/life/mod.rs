@@ -190,9 +190,9 @@ impl Life {
 
     /// Makes this replica the only one of its shard that counts. The others' lives and offers are superseded.
     pub fn found(&mut self, env: &mut Env, disk: &mut Disk) {
-        match self.offer() {
-            Some(_) => self.begin(env, disk),
-            None => env.clocks.trust_own(env.now),
+        env.clocks.trust_own(env.now);
+        if self.is_waiting() {
+            self.begin(env, disk);
         }
         for &(slot, _) in &self.peers {
             let latest = self.identity.lives[slot].max(self.heard[slot].offer().unwrap_or(0));

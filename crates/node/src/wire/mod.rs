@@ -9,6 +9,7 @@ pub use raft::{Base, Copied, Hard, Piece, RaftEntry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
+use crate::clocks::Moment;
 use crate::witness::{Progress, Sighting};
 use crate::{Bytes, Delivery, FactsRef, Outcome, Shard, StepId, TableId, Time, Version};
 
@@ -271,6 +272,8 @@ pub struct Beat {
     pub log_end: (u64, u64),
     /// The highest Raft term that the sender has heard of, in any shard.
     pub highest_term: u64,
+    /// The last reading that the sender has had from each replica's clock.
+    pub readings: Moment,
     pub low_on_space: bool,
 }
 

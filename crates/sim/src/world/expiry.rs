@@ -3,7 +3,7 @@
 //!
 //! The runtime promises neither if two clocks of the call's shard were wrong while it was under way.
 
-use becalm_node::{Call, NodeId, Run, SECOND, Shard, Time};
+use becalm_node::{Call, NodeId, Op, Run, SECOND, Shard, Time, Trace};
 
 use super::World;
 use super::clock::DRIFT;
@@ -48,6 +48,9 @@ impl World<'_> {
 
     /// Judges a call that its leader shows as past its retries.
     pub(super) fn check_expiry(&self, call: &BegunCall) -> Result<(), Violation> {
+        if self.cannot_be_timed(call) {
+            return Ok(());
+        }
         let error = self.clock_error(call).saturating_add(self.unopposed_jumps(call));
         let young_until = call.at.saturating_add(call.retry_for.saturating_sub(error));
         let evidence = |what: &str| format!("the call of {}, begun at {} µs, {what}", name(call.run), call.at);
@@ -75,6 +78,37 @@ impl World<'_> {
                 self.lacked_voters_at.insert(shard, self.now);
             }
         }
+    }
+
+    /// Notes which replicas a leader had lately heard from when it began a call. Until the call is sent, its start may yet
+    /// be lost with that leader, and be noted again by another.
+    pub(super) fn note_timekeepers(&mut self, leader: NodeId, trace: &Trace) {
+        let Trace::Began { run: run @ Run::Workflow { shard, .. }, step, op: Op::Call { .. } } = trace else { return };
+        let heard = &self.machines[leader as usize].heard;
+        let life_heard = |node: NodeId| match heard.get(&node) {
+            _ if node == leader => self.life_of(node),
+            heard => heard.filter(|(sent, _)| self.now < sent + SECOND)?.1,
+        };
+        let replicas = self.scenario.layout.replicas(*shard).iter();
+        let present: Vec<_> = replicas.filter_map(|&node| Some((node, life_heard(node)?))).collect();
+        for call in self.flows.calls.iter_mut().filter(|it| (it.run, it.step) == (*run, *step) && !it.is_sent) {
+            call.timekeepers.get_or_insert_with(|| present.clone()).retain(|it| present.contains(it));
+        }
+    }
+
+    pub(super) fn life_of(&self, node: NodeId) -> Option<u64> {
+        self.machines[node as usize].disk.anchor.map(|anchor| anchor.life)
+    }
+
+    /// A clock can show that a call is young only if it saw the call begin, and its replica has kept its disk since.
+    /// Where that rules a replica in reach out, and leaves fewer than two sound clocks, the call may be reported at any age.
+    fn cannot_be_timed(&self, call: &BegunCall) -> bool {
+        let kept_time = |&node: &NodeId| {
+            call.timekeepers.iter().flatten().any(|&(keeper, life)| keeper == node && self.life_of(node) == Some(life))
+        };
+        let in_reach = || self.replicas_of(call).filter(|node| !self.stranded.contains(node));
+        let sound = in_reach().filter(kept_time).filter(|&node| !self.was_wrong(node, call));
+        sound.count() < 2 && !in_reach().all(|node| kept_time(&node))
     }
 
     /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two sound ones are in reach, a

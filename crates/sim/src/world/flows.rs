@@ -30,6 +30,9 @@ pub struct BegunCall {
     pub call: Call,
     pub at: Time,
     pub retry_for: Time,
+    pub is_sent: bool,
+    /// The replicas whose clocks saw it begin, each with the life that it had then.
+    pub timekeepers: Option<Vec<(NodeId, u64)>>,
 }
 
 impl Flows {
@@ -77,7 +80,7 @@ impl Flows {
                 if self.calls.iter().any(|it| (it.run, it.step) == (run, step) && it.call == **call) => {}
             (_, Op::Call { call, retry_seconds, .. }) => {
                 let (call, retry_for) = ((**call).clone(), retry_seconds.saturating_mul(SECOND));
-                self.calls.push(BegunCall { run, step, call, at: now, retry_for });
+                self.calls.push(BegunCall { run, step, call, at: now, retry_for, is_sent: false, timekeepers: None });
             }
             _ => {}
         }

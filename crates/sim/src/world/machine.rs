@@ -1,6 +1,6 @@
 //! The host of one node: it does for the node what the server does, with a simulated disk and clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{CallId, Config, Effect, Input, Node, NodeId, Position, Program, RequestId, Run, Status, Time};
 
@@ -32,6 +32,8 @@ pub struct Machine {
     pub deaf_until: Time,
     pub stalled_until: Time,
     pub disk_fails: bool,
+    /// By sender: when the latest packet that has reached this process was sent, and in which life.
+    pub heard: BTreeMap<NodeId, (Time, Option<u64>)>,
     syncing: bool,
     /// When it is next flushed. A `Wake` for any other time is stale.
     wakes: Time,
@@ -67,6 +69,7 @@ impl Machine {
             deaf_until: 0,
             stalled_until: 0,
             disk_fails: false,
+            heard: BTreeMap::new(),
             syncing: false,
             wakes: Time::MAX,
             recording: None,
@@ -137,6 +140,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
         machine.process.starts += 1;
+        machine.heard.clear();
         (machine.deaf_until, machine.recording, machine.revived_in_a_step) = Default::default();
         (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Time::MAX);
         let (process, lost) = (machine.process, machine.disk.crash(random));
@@ -244,6 +248,7 @@ impl World<'_> {
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
                 Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
                 Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.stranded.contains(&id)) => {
+                    self.note_timekeepers(id, &trace);
                     self.record(Entry::Traced(process, trace))
                 }
                 Effect::Trace(_) => {}

@@ -83,6 +83,8 @@ enum Happening {
     Packet {
         from: NodeId,
         to: NodeId,
+        /// When it was sent, and in which life of its sender.
+        sent: (Time, Option<u64>),
         bytes: Vec<u8>,
     },
     /// Lost if the process has ended by then.
@@ -172,7 +174,9 @@ impl<'s> World<'s> {
             }
         }
         match happening {
-            Happening::Packet { from, to, bytes } => {
+            Happening::Packet { from, to, sent, bytes } => {
+                let heard = self.machines[to as usize].heard.entry(from).or_default();
+                *heard = sent.max(*heard);
                 self.handle(to, becalm_node::Input::Packet { from, bytes: &bytes })
             }
             Happening::Local(process, local) => self.happen_to(process, local),

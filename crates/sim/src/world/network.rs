@@ -24,7 +24,7 @@ impl World<'_> {
             return;
         }
         let climate = &self.storm.climate;
-        let mut leaves = self.now;
+        let (mut leaves, sent) = (self.now, (self.now, self.life_of(from)));
         if self.stormy {
             let applies = |it: &&Barrier| it.until > self.now && it.from.contains(&from) && it.to.contains(&to);
             for barrier in self.barriers.iter().filter(applies) {
@@ -39,7 +39,7 @@ impl World<'_> {
             }
             if random.chance(climate.duplicate_rate) {
                 let at = leaves + random.span(climate.latency, 20 * SECOND);
-                self.schedule(at, Happening::Packet { from, to, bytes: packet.clone() });
+                self.schedule(at, Happening::Packet { from, to, sent, bytes: packet.clone() });
             }
             if random.chance(climate.straggler_rate) {
                 leaves += random.span(5 * MILLISECOND, 20 * SECOND);
@@ -47,6 +47,6 @@ impl World<'_> {
         }
         let at = leaves + random.between(climate.latency, 4 * climate.latency);
         self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
-        self.schedule(at, Happening::Packet { from, to, bytes: packet });
+        self.schedule(at, Happening::Packet { from, to, sent, bytes: packet });
     }
 }

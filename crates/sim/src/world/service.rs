@@ -35,6 +35,7 @@ pub struct Delivery {
 
 impl World<'_> {
     pub(super) fn call(&mut self, random: &mut Random, process: Process, id: CallId, key: String, call: Call) {
+        self.flows.calls.iter_mut().filter(|begun| begun.call == call).for_each(|begun| begun.is_sent = true);
         let climate = &self.storm.climate;
         let latency = if self.stormy { random.span(100, climate.service_latency) } else { 10 * MILLISECOND };
         let fails = self.stormy && random.chance(climate.service_failure_rate);
