@@ -58,6 +58,30 @@ beside it, the call was retried too long. Two seeds of 100,000 showed that as a 
 On one machine all clocks are wrong together. So while workflows are under way a replica logs its clock once a second, and
 after a restart goes on from there if the host's is behind.
 
+## Without estimates
+The design above filled its gaps with estimates, and each had a bug. A clock that was not known at the start was compared with the earliest of
+the others, so one clock that was behind spoiled two ages (D8). A replaced disk forgets how far its clock had been held forward, so two
+replacements made an expired call young (D9). And "heard lately" went by the leader's own clock, so a jump made both peers look absent, and a young
+call was reported as expired until the second of them spoke (D10).
+
+The rule now has no estimate in it. **A call's start on a clock is the last reading that the replica really gave, with its life.** However old
+that reading is, a right clock then gives too high an age and never too low a one, which is the only thing that safety needs. A clock with no
+such reading gives no age. When a round has bounded the age by two clocks, any other clock that gives none, or far too high a one, has its start
+logged again as its reading less that bound. So a call keeps its age while every disk is replaced in turn. A peer is out of reach after five
+*heartbeats* without a word, which no jump can use up.
+
+- **The reading must be from before the round was asked for.** The first draft used the latest. The attack on paper suspended the leader between a
+  peer's answer and its own reading of it: the bound was then 30 hours old and the third clock's reading new, and two clocks called an expired call
+  young for good.
+- **Heartbeats pass readings on,** so that a leader which has just restarted has one for a replica that is away.
+- **Forced recovery accepts the founder's clock with its data.** Otherwise every call under way, which is thousands in a busy shard, would have to be
+  settled by hand. This is the one place where one clock is believed, and only for calls that began before the recovery, by that process.
+
+**The price is D8.** If only two clocks saw a call begin, and one of those then goes wrong or loses its disk before the third has been corrected,
+nothing can show that the call is young. It waits, and `status` reports it. The old estimate went on in that case, and was right more often than not,
+but the same observations fit a leader whose clock stood still, where a retry charges twice. The simulator's rule against stranded calls
+now exempts exactly that case; 14 of 5,000 seeds of `shop` failed without the exemption, before readings were passed on.
+
 ## What cannot be done
 With one replica away and the other two in disagreement, nothing can tell "this clock jumped a day" from "we were both
 suspended for a day, and that clock stood still". Retries then wait for the third replica, and `status` says that they have

@@ -1,5 +1,7 @@
 # Coming back with an old or empty disk
 
+What this says of first starts, missing volumes and `refound` has been [replaced](starting.md).
+
 ## The problem
 To its one reachable peer, an intact node and a rolled-back one look the same. The first must serve at once, and the
 second must not. The design's answer, lives and an anchor, is built as written, with these decisions on top.

@@ -19,7 +19,7 @@ again empty reused terms, and so numbers, that other shards had already put behi
 4. **A superseded life never counts again for a node that knows of a later one.** Every node, gateways too, remembers the latest life of each
    replica that a serving replica has named. It ignores packets from an earlier one, and says why, which makes their sender wait.
 5. **Only an operator founds a shard**, by one command to one running replica. The replica obeys only if it hears every peer, some
-   replica waits, and no majority is caught up. In one batch of its log it then
+   replica waits, no majority is caught up, and no peer's Raft log is further on than its own. In one batch of its log it then
    - takes the life that it offered, if it was waiting, and declares itself caught up;
    - supersedes each peer's life and offer with a *vacant* life, a number that no replica ever takes;
    - commits its whole Raft log, if it has one, and makes itself the group's only voter, in a term above any that the cluster has heard of.
@@ -30,3 +30,51 @@ again empty reused terms, and so numbers, that other shards had already put behi
 6. **Terms outlive a shard.** Operation ids and fencing tokens follow from the term, and other shards remember them. So each replica logs the
    highest term that it has heard of from anyone, and tells its peers. The command passes on the highest that a majority of every shard reports.
    A caller forgets a shard's leader when that leader's life is superseded.
+
+## What they replace
+`lost_data`, `had_group`, `has_group`, `fresh`, the three cases at recovery, the first replica's founding of the group by itself, the
+test for a "last member", and the `--restored` flag. A new shard and a forced recovery are now one mechanism, and so are a blank disk, an old
+disk, a lost anchor and a rollback. A shard that has lost all three anchors, which had no way out, loses nothing.
+
+## Options
+| Option | Why not |
+| --- | --- |
+| `init` writes a complete replica on each machine, with the group's first members | It has to reach every disk, and it can be interrupted between them. Telling "unused since an interrupted `init`" from "empty because it was cut off" needs a second phase. Founding one replica is one batch of one log, and there is nothing to copy in a new shard. |
+| The founder names its peers' offers as the first voters, as `refound` did | A peer that is killed before it has logged that life offers another, and the group then has two voters that never come. |
+| The founder sets a flag that lets it admit peers alone | It has to be cleared at the right moment. A vacant life is the same fact, kept for each peer, and it ends by itself when the place is taken. |
+| A node may create a missing anchor, since it then waits anyway | Machines that restart in turn without that volume would each write a new anchor on the bare disk, and the real ones would all be stale. |
+| A shard that is made again puts a generation in its operation ids | Fencing tokens must also be *ordered* across generations, in lattices that the shard does not own. |
+| Terms follow from the clock | A term has 27 bits, which is four years of seconds; and minutes are too slow for a shard that is young. It is also a guess. |
+
+## The attack on paper
+A reader who had only these rules and the old code found eleven schedules before anything was built. These changed the design:
+
+- **Founding could destroy a log that was not missing.** With five replicas, or from a blank one, the founder reset a peer that had
+  more. Heartbeats now carry the end of the Raft log, and only the replica that is furthest on may found. That also makes a repeated
+  command harmless, and leaves one possible founder.
+- **Two broken shards blocked each other**, unless waiting replicas report terms too. They do.
+- Two were about [clocks](clocks.md#without-estimates).
+
+These were left, and are in the manual:
+
+- A volume that was missing at a forced recovery must be wiped, and never started again. Its lattices may hold a seal that the shard has
+  since forgotten. If all three were lost and the new machines' clocks are behind, its life could even outrank the new ones.
+- A founder that was in the middle of fetching a snapshot has keys of two moments.
+- A disk that is lost while another replica is still joining is a second fault, and needs forced recovery. Nothing is lost by that.
+
+## What it costs
+A whole shard that is rolled back, or whose old volumes come back together after each replica was rebuilt, now stops as soon as any
+witness speaks. Before, it served. If no node remembers better, nothing can tell, which is the contract's one exception.
+
+## Wrong guesses
+- That a witness could record any life that it was shown. A life that the shard itself has not recorded can be lost with a disk and be
+  followed by a lower one, and a gateway that remembered the first would then stop a healthy replica, perhaps much later. So other
+  shards' lives are learnt only from replicas that serve.
+- That a replica could speak as soon as it had chosen its life. A founder that made a voter of a life which a crash then undid had a group
+  of two with one member. A replica now sends nothing until its life is synced.
+
+## How it is tested
+`node/tests/protocols/volumes.rs` runs all 512 combinations of three replicas lacking data, anchor or both, lost together or in turn and
+mounted together or in turn, for a shard of lattices and for one with a group. `founding.rs` kills each replica at each of a founding's first 80
+packets. The simulator founds every shard by command, amid faults in one seed of twenty, and hides each kind of volume. It also forces
+recovery when only anchors are lost, where its oracle allows no loss at all.
