@@ -1,12 +1,12 @@
 //! Flows: the main line is straight code, and each arm is a block that returns.
 
-use becalm_ir::{Arm, End, Op, Outcome, Span, Step, VarId};
+use becalm_ir::{Arm, End, Expr, Op, Outcome, Span, Step, VarId};
 use proc_macro2::{Literal, TokenStream};
 use quote::quote;
 
 use crate::Emitter;
 use crate::print::number;
-use crate::scope::Kind;
+use crate::scope::{Input, Kind};
 use crate::walk::Rest;
 
 impl Emitter<'_> {
@@ -24,6 +24,9 @@ impl Emitter<'_> {
             if let Op::Once { identity, key, .. } = &step.op {
                 return (statements, self.once(step, identity, key, rest.after(index)));
             }
+            if let Op::Call { .. } = step.op {
+                statements.extend(self.prepay(&becalm_ir::expressions_after(&rest.steps[index..], rest.end)));
+            }
             statements.extend(self.step(step));
         }
         let (End::Reply { status, span, .. } | End::Error { status, span, .. }) = rest.end;
@@ -40,6 +43,16 @@ impl Emitter<'_> {
             }
         };
         (statements, answer)
+    }
+
+    /// Pays for the variables that these expressions will use. An event that is too large to finish then faults before
+    /// its call, while it can still be refused.
+    fn prepay(&self, later: &[&Expr]) -> TokenStream {
+        let payments = self.inputs(later).into_iter().filter_map(|input| match input {
+            Input::Variable(variable) => Some(self.variable(variable).borrowed()),
+            Input::Setting(_) => None,
+        });
+        quote!(#(sent(#payments)?;)*)
     }
 
     fn step(&mut self, step: &Step) -> TokenStream {

@@ -82,6 +82,8 @@ fn responses(program: &Program, request: &Request) -> Value {
     codes.extend(request.bearer.map(|_| (401, vec!["unauthorized"])));
     let has_once = request.flow.all_steps().iter().any(|step| matches!(step.op, becalm_ir::Op::Once { .. }));
     codes.extend(has_once.then(|| (409, vec!["cancelled"])));
+    let has_call = request.flow.all_steps().iter().any(|step| matches!(step.op, becalm_ir::Op::Call { .. }));
+    codes.extend(has_call.then(|| (500, vec!["abandoned"])));
     let mut bodies: BTreeMap<u16, Vec<Value>> = BTreeMap::new();
     for line in Rest::of(&request.flow).lines() {
         match line.end {

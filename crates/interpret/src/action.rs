@@ -24,7 +24,7 @@ pub enum Action {
     Call(OutsideCall),
     /// A seal comes with its note. Outcome: `Done`.
     Commit(Vec<(Held, Option<Value>)>),
-    /// Also asked for by a step that faults while its event holds something. Outcome: `Done`.
+    /// Also asked for by a step that faults while its event holds something and has made no call. Outcome: `Done`.
     Release(Vec<Held>),
 }
 

@@ -63,7 +63,7 @@ impl Scope<'_> {
         self.spend(4 * value.size()).map(|()| value)
     }
 
-    /// Pays for sending the event's values that these expressions use to where they will be evaluated.
+    /// Pays for the event's values that these expressions will use, as for values that leave the event.
     pub(crate) fn send_values_for(&mut self, expressions: &[&Expr]) -> Result<(), Fault> {
         let used: BTreeSet<_> = expressions.iter().flat_map(|expr| expr.variables()).collect();
         self.spend(4 * total_size(used.into_iter().filter_map(|name| self.get(name))))

@@ -27,13 +27,19 @@ pub struct Event<'p> {
     holds: BTreeMap<VarId, Held>,
     /// Set while the holds of an event that faulted are being released.
     fault: Option<Fault>,
+    has_called: bool,
     next: Next,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Next {
-    Action { step: StepId, action: Action },
+    Action {
+        step: StepId,
+        action: Action,
+    },
     Answer(Answer),
+    /// The event faulted after a call. It keeps its holds and gets no answer, since an error would pass for a refusal.
+    Faulted(Fault),
 }
 
 /// What became of an outcome. Unless it `Moved`, the event still asks for the same action.
@@ -66,7 +72,7 @@ impl<'p> Event<'p> {
         }
         let Flow { steps, end } = &request.flow;
         let next = Next::Answer(Answer::unknown());
-        let mut event = Event { scope, steps, end, holds: BTreeMap::new(), fault: None, next };
+        let mut event = Event { scope, steps, end, holds: BTreeMap::new(), fault: None, has_called: false, next };
         let turn = event.begin_step();
         event.next = event.follow(turn);
         event
@@ -79,6 +85,11 @@ impl<'p> Event<'p> {
     /// The step whose action is asked for.
     pub fn step(&self) -> Option<&'p Step> {
         self.steps.first().filter(|_| matches!(self.next, Next::Action { .. }))
+    }
+
+    /// Whether the event has asked for an outside call, which may have taken effect whatever its response was.
+    pub fn has_called(&self) -> bool {
+        self.has_called
     }
 
     /// The values that the event has bound so far.
@@ -129,6 +140,7 @@ impl<'p> Event<'p> {
                 Ok(Turn::Ask(action)) => return Next::Action { step: self.steps[0].id, action },
                 Ok(Turn::Answer(answer)) => return Next::Answer(answer),
                 Ok(Turn::Stay(_)) => unreachable!("only an outcome can leave an event where it is"),
+                Err(fault) if self.has_called => return Next::Faulted(fault),
                 Err(fault) if self.holds.is_empty() => return Next::Answer(fault.into()),
                 Err(fault) => {
                     self.fault = Some(fault);
@@ -183,7 +195,12 @@ impl<'p> Event<'p> {
                 scope.send_values_for(&[update])?;
                 Action::Fold { state: *state, key: scope.send(&key.value)? }
             }
-            Op::Call { service, args, .. } => Action::Call(OutsideCall::new(scope, *service, args)?),
+            Op::Call { service, args, .. } => {
+                scope.send_values_for(&ir::expressions_after(self.steps, self.end))?;
+                let call = OutsideCall::new(scope, *service, args)?;
+                self.has_called = true;
+                Action::Call(call)
+            }
             Op::Commit { holds } => {
                 // Every note comes first, so that a fault in one finds all of the holds still to be released.
                 let notes = holds.iter().map(|(_, note)| note.as_ref().map(|note| scope.send(note)).transpose());

@@ -184,3 +184,26 @@ fn a_client_cannot_steer_a_call_and_an_empty_response_can_settle_it() {
         assert!(Machine::new(context).ask(&format!(r#"POST /leave {{"user": "{user}"}}"#)).starts_with("422"));
     }
 }
+
+#[test]
+fn a_fault_after_a_call_keeps_the_holds_and_is_never_answered() {
+    let context = load(
+        r#"role Desk by id: Int, replicas 3
+        state box at Desk: Set<Int> sealed with Int
+        service tell(n: Int) = POST "http://a/" { json { n } retry for 1 day answer 204 told: {} }
+        request shut(id: Int, early: Int, late: Int) = POST "/shut/{id}/{early}/{late}"
+        shut
+          |> once early at Desk[id] ordered "one each"
+          |> seal box[id] as inside ordered "either side" else sealed, busy, unavailable => reply "taken"
+          |> call tell(1 / early) as _
+          |> commit inside with 1 / late
+          |> reply "shut""#,
+    );
+    let mut machine = Machine::new(context);
+    check(&mut machine, &[("POST /shut/0/0/1", "422 out_of_range"), ("POST /shut/0/1/0", "waiting")]);
+    let Next::Action { action: Action::Call(call), .. } = machine.events[1].next() else { panic!("no call") };
+    let told = call.outcome(context, 204, b"").unwrap();
+    assert_eq!(machine.events[1].resume(told), becalm_interpret::Resumed::Moved);
+    check(&mut machine, &[("POST /shut/0/1/0", "waiting"), ("POST /shut/0/2/1", r#"200 "taken""#)]);
+    assert_eq!(machine.answer(1), "faulted");
+}

@@ -3,7 +3,8 @@
 //! An event is a set of named values. Each step adds to them and passes the event down the main line, or turns it
 //! into one of its `else` arms. So an event follows one path through a tree, and every path ends in an answer.
 //!
-//! A fault ends the event with the error 422 `out_of_range`, and releases whatever it holds.
+//! A fault ends the event with the error 422 `out_of_range`, and releases whatever it holds. After a `call`, which may
+//! have taken effect, a fault only stops the event: it keeps its holds, and has no answer until an operator ends it.
 //!
 //! Nothing is atomic across keys. A step on several keys is one small step for each, in any order, and other events
 //! may run between them. Before its `once`, an event may also stop for good between any two.

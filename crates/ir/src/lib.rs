@@ -11,7 +11,7 @@ mod walk;
 pub use expr::*;
 pub use flow::*;
 pub use types::*;
-pub use walk::{entry_keys, expressions};
+pub use walk::{entry_keys, expressions, expressions_after};
 
 pub type SettingId = usize;
 pub type EnumId = usize;

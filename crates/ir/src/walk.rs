@@ -111,6 +111,12 @@ pub fn expressions<'a>(steps: &'a [Step], end: &'a End) -> Vec<&'a Expr> {
     steps.iter().flat_map(|step| step.op.expressions()).chain(in_arms).chain([answer]).collect()
 }
 
+/// The outermost expressions of all that may follow the first of these steps: its own arms, and the rest of the flow.
+pub fn expressions_after<'a>(steps: &'a [Step], end: &'a End) -> Vec<&'a Expr> {
+    let in_arms = steps[0].arms.iter().flat_map(|arm| expressions(&arm.flow.steps, &arm.flow.end));
+    in_arms.chain(expressions(&steps[1..], end)).collect()
+}
+
 /// The keys of the maps that a path goes through.
 pub fn entry_keys(path: &[PathPart]) -> impl Iterator<Item = &Expr> {
     path.iter().filter_map(|part| if let PathPart::Entry(key) = part { Some(key) } else { None })

@@ -37,6 +37,7 @@ bugs! {
     EffectBeforeCommit,
     AnswerForgotten,
     FaultAnsweredAfterCall,
+    FaultReleasesAfterCall,
     AnswerBeforeRelease,
     TrustOldDisk,
     NoWaitForData,

@@ -88,8 +88,27 @@ fn ledger() {
 
 #[test]
 fn oddments() {
-    let paths = ["a fold faulted", "released its holds at a fault", "waits for ever at a threshold", "settled by hand"];
+    let paths = ["a fold faulted", "abandoned with its holds", "waits for ever at a threshold", "settled by hand"];
     check(programs::oddments(), 200, &paths);
+}
+
+#[test]
+fn late_faults() {
+    let paths = [
+        "released its holds at a fault",
+        "a fold faulted",
+        "workflow faulted after a call",
+        "abandoned with its holds",
+        "abandoned after its commit",
+        "abandoned after its release",
+        "ended a workflow that had faulted",
+        "workflow picked up by a new leader",
+        "workflow shelved",
+        "ship 200",
+        "ship 422",
+        "ship 500",
+    ];
+    check(programs::late_faults(), 500, &paths);
 }
 
 #[test]

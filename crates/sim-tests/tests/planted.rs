@@ -15,12 +15,14 @@ fn first_failure(subject: &Subject, options: &Options) -> Option<(u64, Violation
 fn every_bug_planted_in_the_runtime_is_caught() {
     let (quillmart, reach, ledger) = (programs::quillmart(), programs::reach(), programs::ledger());
     let (several_keys, shop) = (programs::several_keys(), programs::shop());
+    let late_faults = programs::late_faults();
     for &bug in Bug::ALL {
         let subject = match bug {
             Bug::ForwardingNotDurable => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::PeekUnconfirmed | Bug::PeekJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
+            Bug::FaultAnsweredAfterCall | Bug::FaultReleasesAfterCall => &late_faults,
             // Too few seeds show it, so the runtime's own tests script it.
             Bug::StaleSnapshotPiece => continue,
             Bug::MergeSkipsAKey

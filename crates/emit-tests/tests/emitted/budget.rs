@@ -46,6 +46,16 @@ fn a_costly_request_faults_from_the_same_size_in_both_forms() {
 }
 
 #[test]
+fn an_event_that_is_too_large_to_finish_faults_before_its_call_in_both_forms() {
+    let status_and_calls = |count| {
+        let mut twins = twins!(costs);
+        (twins.post("/books", numbers(count)).status, twins.emitted.calls)
+    };
+    let least = first_to_fail(1..600, |count| status_and_calls(count).0 == 200);
+    assert_eq!([least - 1, least].map(status_and_calls), [(200, 1), (422, 0)]);
+}
+
+#[test]
 fn the_last_byte_of_the_budget_can_be_spent() {
     // The event pays four times for the identity, which is also the key, so each of its bytes costs eight.
     let passage = |length| {
@@ -133,6 +143,11 @@ fn a_rejected_checkout_has_a_small_answer_however_large_its_cart() {
     assert!(answer["reason"] == "out_of_stock" && answer.to_string().len() < 200, "{answer}");
 }
 
+/// The place of the call among a checkout's operations, after the `once`, the seal, the read and the take.
+const AT_THE_CALL: usize = 4;
+/// The size of a line of an order, with a price and the longest ids.
+const LARGEST_ORDER_LINE: usize = 352;
+
 /// Each of a key's three replicas takes facts up to the limit, so racing writers can leave three times as many.
 #[test]
 fn the_largest_cart_is_bought_with_room_to_spare() {
@@ -153,11 +168,49 @@ fn the_largest_cart_is_bought_with_room_to_spare() {
             send("POST", &format!("/carts/{}/lines", ids[0]), json!({ "id": id, "sku": id, "qty": 999 }));
         }
         let mut checkout = |body| send("POST", &format!("/carts/{}/checkouts", ids[0]), body);
-        let bought = checkout(json!({ "id": ids[0], "payment_method": "p".repeat(255) }));
+        let mut bought = checkout(json!({ "id": ids[0], "payment_method": "p".repeat(255) }));
         let changed = checkout(json!({ "id": ids[0], "payment_method": "p", "seen": ids[..970] }));
         assert_eq!((&bought.body["status"], &changed.body["reason"]), (&json!("confirmed"), &json!("cart_changed")));
         let viewed = send("GET", &format!("/carts/{}", ids[0]), json!({}));
+        // The call pays beforehand for the order's lines, which the commit then pays for out of a new budget.
+        assert!(bought.spent[AT_THE_CALL] < EVENT_BUDGET * 4 / 5);
+        bought.spent[AT_THE_CALL] -= 4 * LARGEST_ORDER_LINE * lines;
         let spent = [bought.spent, changed.spent, viewed.spent].concat();
         assert!(spent.iter().all(|spent| spent * share < EVENT_BUDGET), "{lines} lines: {spent:?}");
+    }
+}
+
+/// The status of a checkout of a cart of any size, with its number of calls and the most that it spent after one.
+/// The provider's response is the largest that a server accepts, and nearly all of it goes into the order.
+fn check_out(lines: usize, are_removed: bool) -> (u16, usize, usize) {
+    let mut emitted = twins!(quillmart).emitted;
+    let response = |id: &str| format!(r#"{{"id":"{id}","status":"succeeded"}}"#);
+    emitted.response = response(&"i".repeat((256 << 10) - response("").len())).into_bytes();
+    let mut send = |method, target: &str, body: serde_json::Value| {
+        let (authorization, body) = (Some("Bearer open sesame"), body.to_string());
+        emitted.run(HttpRequest { method, target, authorization, body: body.as_bytes() })
+    };
+    let sku = "s".repeat(64);
+    send("PUT", &format!("/items/{sku}"), json!({ "price_cents": 1_000_000_000, "version": 0 }));
+    for line in 0..lines {
+        // A line's id is paid for once more than its item's name, so short ids leave the most for after the call.
+        let id = if are_removed { format!("{line:x}") } else { format!("{line:064}") };
+        send("POST", "/carts/c/lines", json!({ "id": id, "sku": sku, "qty": 999 }));
+        if are_removed && line > 0 {
+            send("DELETE", &format!("/carts/c/lines/{id}"), json!({}));
+        }
+    }
+    let checkout = send("POST", "/carts/c/checkouts", json!({ "id": sku, "payment_method": "p" }));
+    (checkout.status, emitted.calls, checkout.spent.into_iter().skip(AT_THE_CALL + 1).max().unwrap_or(0))
+}
+
+/// The lines cost five times their size before the call and four times after it, which leaves a fifth of the budget
+/// for a response that can cost an eighth.
+#[test]
+fn a_cart_of_any_size_is_either_bought_or_refused_before_its_card_is_charged() {
+    for (largest, are_removed) in [(3911, false), (5874, true)] {
+        let (status, calls, spent) = check_out(largest, are_removed);
+        assert!((status, calls) == (200, 1) && spent < EVENT_BUDGET * 9 / 10, "{status} after {calls} calls, {spent}");
+        assert_eq!(check_out(largest + 1, are_removed), (422, 0, 0));
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use becalm_data::budget;
-use becalm_interpret::{self as reference, Action, Context, Event, HttpRequest, Resumed, Scope, Value};
+use becalm_interpret::{self as reference, Action, Answer, Context, Event, HttpRequest, Resumed, Scope, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request};
 use serde_json::Value as Json;
 
-/// What every outside service answers, with status 200.
+/// What every outside service answers, with status 200, unless a test gives the emitted code another response.
 const RESPONSE: &[u8] = br#"{"id": "pi_1", "status": "succeeded", "word": "w", "xs": [3, 1]}"#;
 
 /// All that can be seen of one event.
@@ -45,7 +45,7 @@ impl Twins {
         let context = Context { program, settings: becalm_interpret::settings(program, &given).unwrap().leak() };
         let settings = given.into_iter().map(|(_, value)| value).collect();
         Twins {
-            emitted: Emitted { gateway, roles, settings, facts: BTreeMap::new() },
+            emitted: Emitted { gateway, roles, settings, facts: BTreeMap::new(), response: RESPONSE.into(), calls: 0 },
             reference: Reference { context, facts: BTreeMap::new() },
         }
     }
@@ -80,6 +80,9 @@ pub struct Emitted {
     roles: &'static [&'static Program],
     settings: Rc<[String]>,
     pub facts: BTreeMap<(u16, Bytes), Facts>,
+    pub response: Vec<u8>,
+    /// How many outside calls have been made.
+    pub calls: usize,
 }
 
 impl Emitted {
@@ -126,7 +129,10 @@ impl Emitted {
                 let (_, _, update) = folds.iter().find(|it| it.0 == step).unwrap();
                 update(None, &event).map_or(Outcome::Fault, |after| Outcome::Folded { before: None, after })
             }
-            Op::Call { .. } => Outcome::Response { status: 200, body: RESPONSE.into() },
+            Op::Call { .. } => {
+                self.calls += 1;
+                Outcome::Response { status: 200, body: self.response.clone().into() }
+            }
             Op::Again => panic!("it would wait for ever"),
             _ => Outcome::Done,
         }
@@ -154,6 +160,8 @@ impl Reference {
             }
             let outcome = match event.next() {
                 reference::Next::Answer(answer) => return Passage::new(spent, answer.status, answer.body.clone()),
+                // To withhold the answer is for the runtime, which the emitted code does not have here.
+                reference::Next::Faulted(fault) => return Passage::new(spent, 422, Answer::from(*fault).body),
                 reference::Next::Action { action, .. } => self.perform(action),
             };
             assert_eq!(event.resume(outcome), Resumed::Moved);

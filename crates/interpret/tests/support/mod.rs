@@ -62,11 +62,12 @@ impl Machine {
         }
     }
 
-    /// `STATUS BODY` for a reply, `STATUS CODE` for an error, or `waiting`.
+    /// `STATUS BODY` for a reply, `STATUS CODE` for an error, `waiting`, or `faulted`.
     pub fn answer(&self, event: usize) -> String {
         match self.events[event].next() {
             Next::Answer(answer) => show(answer),
             Next::Action { .. } => "waiting".to_owned(),
+            Next::Faulted(_) => "faulted".to_owned(),
         }
     }
 

@@ -145,7 +145,13 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         }
         let answer = if faulted { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
         let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id as StepId);
-        let answer = if workflow.cancelled { Some(self.cancellation(workflow, answer)?) } else { answer };
+        let answer = if matches!(event.next(), Next::Faulted(_)) || faulted && event.has_called() {
+            Some(self.abandonment(workflow)?)
+        } else if workflow.cancelled.is_some() {
+            Some(self.cancellation(workflow, answer)?)
+        } else {
+            answer
+        };
         let stray = workflow.strays.iter().find(|it| Some(it.step) != waits_at);
         require!(stray.is_none(), "a workflow does only what its log accounts for", "some leader began {stray:?}");
         self.enter(run, &workflow.steps, false, if answer.is_some() { workflow.last_logged } else { NEVER });
@@ -155,6 +161,25 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             self.replayed.waiting.push((run, event));
         }
         Ok(answer)
+    }
+
+    /// A workflow that faults after a call has no answer but the one that an operator gives it. The simulated operator
+    /// ends every such workflow that a node shows.
+    fn abandonment(&mut self, workflow: &Workflow) -> Result<Answer, Violation> {
+        let last = workflow.steps.last();
+        require!(workflow.cancelled.is_some(), "a fault after a call is left to an operator", "it came after {last:?}");
+        let stage = match last.map(|it| it.op) {
+            Some(Op::Settle { holds }) if holds.iter().all(|it| it.1 == Verdict::Release) => "after its release",
+            Some(Op::Settle { .. }) => "after its commit",
+            _ if workflow.steps.iter().any(Performed::holds) => "with its holds",
+            _ => "without holds",
+        };
+        self.counts.add(format!("workflow: abandoned {stage}"), 1);
+        Ok(Answer::problem(
+            500,
+            "abandoned",
+            "This request failed after a call that may have taken effect, and an operator has ended it.",
+        ))
     }
 
     /// It stops where it was, and its holds are judged as released there.
@@ -266,6 +291,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         };
         // What is left at a fault is released some time after the last step has begun.
         let last = steps.last().filter(|_| answered != NEVER).map_or(NEVER, |last| last.began);
+        // A workflow that an operator ended had kept its holds until then.
+        let last = self.runs.workflows.get(&run).and_then(|it| it.cancelled).filter(|_| hold.holds()).unwrap_or(last);
         let (began, ended, committed): (_, _, Option<Bytes>) =
             steps.iter().find_map(settles).unwrap_or((last, answered, None));
         // A take that fails begins to give back at once, whatever its workflow goes on to.
@@ -311,7 +338,7 @@ impl Replayed<'_> {
 fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
     match event.next() {
         Next::Answer(answer) => Some(answer),
-        Next::Action { .. } => None,
+        Next::Action { .. } | Next::Faulted(_) => None,
     }
 }
 

@@ -43,7 +43,8 @@ pub struct Workflow<'h> {
     pub strays: Vec<Performed<'h>>,
     /// When a leader last said that it was over.
     pub finished: Moment,
-    pub cancelled: bool,
+    /// When an operator's cancellation reached the log.
+    pub cancelled: Option<Moment>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +80,14 @@ impl<'h> Admission<'h> {
 impl Performed<'_> {
     pub fn reads(&self) -> bool {
         matches!(self.op, Op::Read { .. } | Op::Peek { .. })
+    }
+
+    /// Whether it is a seal or a take that got what it asked for.
+    pub fn holds(&self) -> bool {
+        matches!(
+            (self.op, self.outcome),
+            (Op::Seal { .. }, Some(Outcome::Cut(_))) | (Op::Take { .. }, Some(Outcome::Done))
+        )
     }
 
     /// Whether a workflow's step got as far as only one whose intent is in the committed log can.
@@ -140,7 +149,10 @@ impl<'h> Runs<'h> {
                     _ = runs.workflows.entry(*run).and_modify(|it| it.finished = moment)
                 }
                 Entry::Traced(_, Trace::Cancelled { run }) => {
-                    _ = runs.workflows.entry(*run).and_modify(|it| (it.cancelled, it.last_logged) = (true, moment))
+                    _ = runs
+                        .workflows
+                        .entry(*run)
+                        .and_modify(|it| (it.cancelled, it.last_logged) = (Some(moment), moment))
                 }
                 Entry::EndedAgain { process, run, step, outcome } => {
                     second_ends.entry(*run).or_default().push(SecondEnd { process: *process, step: *step, outcome })
@@ -175,7 +187,7 @@ const ONE_LOG: &str = "replicas apply one log, of steps that were taken";
 impl<'h> Workflow<'h> {
     fn new(admission: Admission<'h>, admitted: Moment) -> Workflow<'h> {
         let (steps, reads, strays) = Default::default();
-        Workflow { admission, admitted, steps, last_logged: admitted, reads, strays, finished: NEVER, cancelled: false }
+        Workflow { admission, admitted, steps, last_logged: admitted, reads, strays, finished: NEVER, cancelled: None }
     }
 
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had

@@ -17,6 +17,10 @@ impl World<'_> {
             for call in status.stuck_calls.into_iter().filter(|call| call.expired) {
                 self.settle_by_hand(node, call)?;
             }
+            for workflow in status.faulted {
+                self.counts.add("operator: ended a workflow that had faulted", 1);
+                self.handle(node, Input::Cancel { workflow });
+            }
             if !status.parked.is_empty() && self.scenario.variant.edited.is_none() {
                 return Err(Violation::new(
                     "only an edit parks a workflow",

@@ -46,6 +46,7 @@ pub enum Step {
     Found(u64),
     Called(CallId, Option<(u16, Vec<u8>)>),
     Settle(u64, String, u16, Vec<u8>),
+    Cancel(u64),
 }
 
 /// A process as it was after the last step of its recording.
@@ -91,6 +92,7 @@ impl Step {
             Input::Settle { workflow, idempotency_key, status, body } => {
                 Step::Settle(*workflow, idempotency_key.clone(), *status, body.clone())
             }
+            Input::Cancel { workflow } => Step::Cancel(*workflow),
             _ => unreachable!("the world gives a replica no other input"),
         }
     }
@@ -112,6 +114,7 @@ impl Step {
             Step::Settle(workflow, idempotency_key, status, body) => {
                 node.handle(now, Input::Settle { workflow, idempotency_key, status, body })
             }
+            Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
         }
     }
 }

@@ -33,7 +33,9 @@ impl Script {
             Script::Flow(flow) => match flow.resume(outcome) {
                 Next::Fault(_) if !ledger.calls.is_empty() && !planted(Bug::FaultAnsweredAfterCall) => {
                     *self = Script::Faulted;
-                    return None;
+                    let holds = ledger.holds().map(|step| (step, Verdict::Release));
+                    return planted(Bug::FaultReleasesAfterCall)
+                        .then(|| Next::Perform(PARTING, Op::Settle { holds: holds.collect() }));
                 }
                 Next::Reply(reply) | Next::Fault(reply) => reply,
                 perform => return Some(perform),
