@@ -1,4 +1,4 @@
-//! `becalm cancel`: ends workflows that are waiting, and have made no outside call.
+//! `becalm cancel`: ends workflows that are waiting and have made no outside call, or that have faulted after one.
 
 use crate::cluster::Existing;
 use becalm_operate::admin::{Admin, PATIENCE};
@@ -6,7 +6,9 @@ use becalm_operate::admin::{Admin, PATIENCE};
 #[derive(clap::Args)]
 #[command(
     after_help = "Its holds are released, and what it has already stored stays. Its request is answered with 409 \
-                        `cancelled`, now and at every retry. This cannot be undone."
+                        `cancelled`, now and at every retry. A workflow that has faulted after an outside call is \
+                        answered with 500 `abandoned`: first undo or accept that call with its service. A cancellation \
+                        cannot be undone."
 )]
 pub struct Args {
     #[command(flatten)]

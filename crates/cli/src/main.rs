@@ -61,7 +61,7 @@ enum Command {
     Status(status::Args),
     /// List the requests that are past their `once` and have no answer yet
     Workflows(workflows::Args),
-    /// End workflows that are waiting, and have made no outside call
+    /// End workflows that are waiting and have made no outside call, or that have faulted after one
     Cancel(cancel::Args),
     /// Say what a stuck call to an outside service came to
     Settle(settle::Args),

@@ -10,8 +10,8 @@ use std::io::Write;
 use std::path::PathBuf;
 
 /// For people and for `awk`. The key is last, since it can have spaces.
-const COLUMNS: [&str; 8] =
-    ["node", "workflow", "waits_for", "holds", "may_be_cancelled", "stuck_call", "identity", "key"];
+const COLUMNS: [&str; 9] =
+    ["node", "workflow", "waits_for", "holds", "calls", "may_be_cancelled", "stuck_call", "identity", "key"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,6 +48,8 @@ pub fn run(args: Args) -> Result<()> {
 fn line(row: &Value) -> String {
     let cell = |column| match (column, &row[column]) {
         ("stuck_call", call) => call["idempotency_key"].as_str().unwrap_or("-").to_owned(),
+        ("calls", Value::Array(keys)) if keys.is_empty() => "-".to_owned(),
+        ("calls", Value::Array(keys)) => keys.iter().filter_map(Value::as_str).collect::<Vec<_>>().join(","),
         // A client chose the key, so it stays JSON, which has no tabs and no line breaks.
         (column, Value::String(text)) if column != "key" => text.clone(),
         (_, other) => other.to_string(),

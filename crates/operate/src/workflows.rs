@@ -79,7 +79,10 @@ impl<'a> Admin<'a> {
         let listed = self.workflows(leader)?;
         for number in numbers {
             let summary = listed.get(number).with_context(|| format!("`{}` has no workflow {number}", leader.name))?;
-            ensure!(summary.may_be_cancelled, "workflow {number} has made an outside call, or is not waiting");
+            ensure!(
+                summary.may_be_cancelled,
+                "workflow {number} has made an outside call and may yet finish, or is not waiting"
+            );
         }
         numbers
             .iter()

@@ -8,6 +8,8 @@ mod edits;
 mod fleet;
 #[cfg(target_os = "linux")]
 mod intruders;
+#[cfg(target_os = "linux")]
+mod late_fault;
 mod launcher;
 #[cfg(target_os = "linux")]
 mod on_the_path;

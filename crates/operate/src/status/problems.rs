@@ -51,6 +51,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Workflows are parked",
             "Build with `--keep` and the version that admitted them, or end them with `becalm workflows` and `cancel`.",
         ),
+        "faulted_workflows" => (
+            "Workflows have faulted after an outside call",
+            "`becalm workflows` lists their calls' keys. Undo or accept each call with its service, then `becalm cancel`.",
+        ),
         "rules_stopped" => (
             "A rule has gone over its budget",
             "The node's log names the state. Make the rule cheaper or its keys smaller; a restart clears this notice.",
@@ -93,6 +97,7 @@ mod tests {
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { rules_stopped: true, ..well() }, "rule cheaper"),
             (Status { parked: vec![1, 2], ..well() }, "store-1: 2"),
+            (Status { faulted: vec![1], ..well() }, "Undo or accept each call"),
             (Status { stuck_calls: vec![call; 3], ..well() }, "store-1: 3"),
         ];
         assert_eq!(cases.len(), well().problems().len());
