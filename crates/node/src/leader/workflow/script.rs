@@ -94,7 +94,9 @@ fn could_log(next: &Next, ledger: &Ledger, note: &Note) -> bool {
         (Note::Ended(_, Outcome::Response { status, body }), Op::Call { settles, .. }, Some(Intent::Call { .. })) => {
             settles(*status, body)
         }
-        (Note::Began(..), ..)
+        // A seal that finds another's lock ends without having begun.
+        (Note::Ended(_, Outcome::Busy | Outcome::Unavailable), Op::Seal { .. }, None)
+        | (Note::Began(..), ..)
         | (_, Op::Read { .. } | Op::Peek { .. }, None)
         | (_, Op::Merge { .. }, Some(Intent::Merge { .. }))
         | (_, Op::Deliver { .. }, Some(Intent::Deliver { .. }))
