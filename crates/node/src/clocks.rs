@@ -10,9 +10,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::MAX_REPLICAS;
 use crate::{SECOND, Time};
 
+pub const MAX_REPLICAS: usize = 5;
 /// How often a clock is saved while workflows are under way, and so the most that it loses by a restart.
 const SAVE_EVERY: Time = SECOND;
 /// A peer is out of reach when this replica has sent this many heartbeats without hearing from it. They are counted, and

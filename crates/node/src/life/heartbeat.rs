@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use super::{Life, Standing, is_vacant, slot_of};
 use crate::disk::Disk;
 use crate::env::Env;
-use crate::group::Group;
+
 use crate::probe::{Bug, planted};
 use crate::wire::{Beat, Header, Message, PeerMessage};
 use crate::{MILLISECOND, Time};
@@ -17,6 +17,13 @@ pub const LONGEST_REST: Time = 3 * BEAT_EVERY;
 /// A replica that has just started sends absent peers this many heartbeats, this far apart, before it serves.
 pub(super) const PROBATION_BEATS: u32 = 5;
 const PROBATION_PAUSE: Time = 50 * MILLISECOND;
+
+/// How far a replica is in its shard's Raft group. Where there is none, every replica counts as a member.
+#[derive(Clone, Copy)]
+pub struct GroupProgress {
+    pub is_member: bool,
+    pub log_end: (u64, u64),
+}
 
 /// The last heartbeat from a peer's present life, or from its wait for the next.
 #[derive(Clone, Copy, Default)]
@@ -39,7 +46,7 @@ impl Heard {
 }
 
 impl Life {
-    pub fn send_heartbeats(&mut self, env: &mut Env, disk: &Disk, group: Option<&Group>) {
+    pub fn send_heartbeats(&mut self, env: &mut Env, disk: &Disk, group: GroupProgress) {
         if let Standing::Probation { beats_left, beat_at } = self.standing
             && env.now >= beat_at
         {
@@ -59,7 +66,7 @@ impl Life {
             let beat = Beat {
                 your_life: self.heard[slot].offer.unwrap_or(self.identity.lives[slot]),
                 caught_up: self.is_caught_up(group),
-                log_end: group.map_or((0, 0), Group::log_end),
+                log_end: group.log_end,
                 highest_term: self.identity.highest_term,
                 readings: env.clocks.latest(env.now),
                 low_on_space: disk.is_low,
@@ -100,11 +107,11 @@ impl Life {
 
     /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is the one whose
     /// Raft log is furthest on, as in an election, so that nothing is lost which any replica still has.
-    pub fn needs_founding(&self, now: Time, group: Option<&Group>) -> bool {
+    pub fn needs_founding(&self, now: Time, group: GroupProgress) -> bool {
         let is_caught_up = self.is_caught_up(group);
         let is_stuck =
             |slot: usize| self.heard[slot].offer.is_some() && !(is_caught_up && is_vacant(self.identity.lives[slot]));
-        let rank = (group.map_or((0, 0), Group::log_end), self.is_serving(), Reverse(self.slot));
+        let rank = (group.log_end, self.is_serving(), Reverse(self.slot));
         let ranks_lower = |slot: usize| (self.heard[slot].beat.log_end, self.heard[slot].serving, Reverse(slot)) < rank;
         self.peers.iter().all(|&(slot, _)| self.knows_this_replica(now, slot) && ranks_lower(slot))
             && (self.is_waiting() || self.peers.iter().any(|&(slot, _)| is_stuck(slot)))
@@ -112,8 +119,8 @@ impl Life {
     }
 
     /// Whether this replica has the shard's lattices, and is a voter with its group's state.
-    pub fn is_caught_up(&self, group: Option<&Group>) -> bool {
-        self.is_serving() && group.is_none_or(Group::is_member)
+    pub fn is_caught_up(&self, group: GroupProgress) -> bool {
+        self.is_serving() && group.is_member
     }
 
     /// A heartbeat that does not echo this replica's offer may be from before its sender lost its own data.

@@ -12,7 +12,7 @@
 
 mod heartbeat;
 
-pub use heartbeat::LONGEST_REST;
+pub use heartbeat::{GroupProgress, LONGEST_REST};
 use heartbeat::{Heard, PROBATION_BEATS};
 
 use crate::clocks::Clocks;

@@ -9,11 +9,10 @@ pub use raft::{Base, Copied, Hard, Piece, RaftEntry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
+pub use crate::clocks::MAX_REPLICAS;
 use crate::clocks::Moment;
 use crate::witness::{Progress, Sighting};
 use crate::{Bytes, Delivery, FactsRef, Outcome, Shard, StepId, TableId, Time, Version};
-
-pub const MAX_REPLICAS: usize = 5;
 
 /// The latest known life of each replica of a shard, by its slot. See [`crate::life`].
 pub type Lives = [u64; MAX_REPLICAS];

@@ -10,7 +10,7 @@ pub enum Script {
     Flow(Coroutine),
     /// The flow is over, and this is its answer once what it still holds is released.
     Ending(Reply),
-    /// This node lacks the version that admitted the workflow.
+    /// This node lacks the version that admitted the workflow, or the journal is not one that it would write.
     Lost,
     /// The flow met a runtime error after a call that may have taken effect. To answer with that error, or to release
     /// the holds, would pass for a refusal, so it does neither.
@@ -58,13 +58,13 @@ impl Script {
     }
 
     /// Runs the script and the ledger through the notes that follow a workflow's admission. A script that is lost leaves
-    /// the ledger to go on alone. `None` if the workflow cannot have written these notes.
+    /// the ledger to go on alone. `None` if no program could have written these notes.
     pub fn replay(mut self, env: &Env, notes: impl Iterator<Item = Note>) -> Option<Replayed> {
         let (mut ledger, mut locks) = (Ledger::default(), env.new_map());
         let mut next = self.resume(&ledger, None);
         for note in notes {
             if next.as_ref().is_some_and(|next| !could_log(next, &ledger, &note)) {
-                return None;
+                (self, next) = (Script::Lost, None);
             }
             match note {
                 Note::Began(step, intent) => ledger.begin(&mut locks, step, intent)?,

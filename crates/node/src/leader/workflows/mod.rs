@@ -31,7 +31,7 @@ pub struct Workflows {
     timers: BinaryHeap<Reverse<(Time, WorkflowId)>>,
     paging: Paging,
     shared: Shared,
-    /// Only a faulty peer can have logged these. They are left as they are.
+    /// Only a faulty peer can have logged these. They are left as they are, and keep their names from being used again.
     unreadable: Vec<WorkflowId>,
     /// The last version that was asked for and is not here, and when.
     lacked: Option<(Version, Time)>,
@@ -54,7 +54,12 @@ impl Workflows {
             mark("workflow picked up by a new leader");
             match workflows.recall(cx, id, journal, false) {
                 Some(workflow) => recalled.push(workflow),
-                None => workflows.unreadable.push(id),
+                None => {
+                    workflows.unreadable.push(id);
+                    if let Some(Note::Admitted(admission)) = decode_each(journal).next() {
+                        workflows.by_name.insert(name_of(cx, &admission), id);
+                    }
+                }
             }
         }
         recalled.iter_mut().for_each(|workflow| workflow.claim_locks(&mut workflows.shared));
