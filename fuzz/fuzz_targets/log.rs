@@ -25,7 +25,9 @@ fuzz_target!(|lives: Vec<(Vec<Write>, Vec<Damage>)>| {
     let (mut written, mut anchored) = (Vec::<Vec<u8>>::new(), Vec::new());
     let (mut checkpoint, mut durable) = (0, 0);
     for ((writes, damages), life) in lives.into_iter().take(5).chain([Default::default()]).zip(0..) {
-        let (mut anchors, found) = AnchorFile::open(&anchor_path, 7, false).unwrap();
+        // A missing anchor is made blank, as by `becalm prepare`.
+        fs::File::options().create(true).append(true).open(&anchor_path).unwrap();
+        let (mut anchors, found) = AnchorFile::open(&anchor_path, 7).unwrap();
         if let Some(found) = found {
             assert!(anchored.contains(&found.anchor));
             found.patch.apply(&folder).unwrap();

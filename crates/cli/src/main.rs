@@ -11,6 +11,7 @@ mod fmt;
 mod fuzz;
 mod load;
 mod new;
+mod prepare;
 mod refound;
 mod run;
 mod settings;
@@ -53,6 +54,8 @@ enum Command {
     Certs(certs::Args),
     /// Write systemd units, or Kubernetes manifests and a Containerfile
     Deploy(deploy::Args),
+    /// Make blank data folders and anchors, on a new machine or a replaced disk
+    Prepare(prepare::Args),
     /// Start the nodes that a cluster file places on this machine
     Start(start::Args),
     /// Stop the nodes that `start` started
@@ -86,6 +89,7 @@ fn main() -> ExitCode {
         Command::Cluster(args) => cluster::run(args),
         Command::Certs(args) => certs::run(args),
         Command::Deploy(args) => deploy::run(args),
+        Command::Prepare(args) => prepare::run(args),
         Command::Start(args) => start::run(args),
         Command::Stop(args) => stop::run(args),
         Command::Status(args) => status::run(args),

@@ -2,48 +2,60 @@
 
 use crate::cluster::Existing;
 use anyhow::{Result, ensure};
+use becalm_cluster::{Cluster, Node};
 use becalm_operate::machine::Starter;
 use std::path::{PathBuf, absolute};
 
 #[derive(clap::Args)]
+#[command(mut_group("Which", |group| group.required(true)))]
 pub struct Args {
     #[command(flatten)]
     cluster: Existing,
-    /// Which of the cluster's machines this is, by name or by address
-    #[arg(long, required_unless_present = "node")]
-    machine: Option<String>,
-    /// Start this node alone
-    #[arg(long)]
-    node: Option<String>,
+    #[command(flatten)]
+    which: Which,
     /// The binaries that `becalm build` made
     #[arg(long, value_name = "DIR")]
     bin: PathBuf,
-    /// Where the nodes keep their data and their anchors
+    /// Where the nodes keep their data and their anchors, which `becalm prepare` has made
     #[arg(long)]
     dir: PathBuf,
     /// [default: logs, under --dir]
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
-    /// The data and the anchors may both come from a backup or a snapshot
+}
+
+// The nodes that a command is for. (Clap would show a documentation comment as the command's own.)
+#[derive(clap::Args)]
+pub struct Which {
+    /// Which of the cluster's machines this is, by name or by address
     #[arg(long)]
-    restored: bool,
+    machine: Option<String>,
+    /// This node alone
+    #[arg(long)]
+    node: Option<String>,
+}
+
+impl Which {
+    pub fn nodes<'a>(&self, cluster: &'a Cluster) -> Result<Vec<&'a Node>> {
+        let is_here = |node: &&Node| {
+            let machine = cluster.machine_of(node);
+            self.node.as_ref().is_none_or(|name| *name == node.name)
+                && self.machine.as_ref().is_none_or(|name| *name == machine.name || *name == machine.address)
+        };
+        let nodes: Vec<_> = cluster.nodes.iter().filter(is_here).collect();
+        ensure!(!nodes.is_empty(), "the cluster file places no such node");
+        Ok(nodes)
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
-    let is_here = |node: &&becalm_cluster::Node| {
-        let machine = cluster.machine_of(node);
-        args.node.as_ref().is_none_or(|name| *name == node.name)
-            && args.machine.as_ref().is_none_or(|name| *name == machine.name || *name == machine.address)
-    };
-    let nodes: Vec<_> = cluster.nodes.iter().filter(is_here).collect();
-    ensure!(!nodes.is_empty(), "the cluster file places no such node");
+    let nodes = args.which.nodes(&cluster)?;
     let starter = Starter {
         cluster_file: absolute(args.cluster.file())?,
         bin: absolute(&args.bin)?,
         dir: absolute(&args.dir)?,
         logs: args.logs.unwrap_or(args.dir.join("logs")),
-        restored: args.restored,
     };
     let started = starter.start(&nodes)?;
     for node in nodes {

@@ -32,10 +32,10 @@
 //! Each node is the binary of its role, started as
 //!
 //! ```text
-//! BINARY --cluster FILE --name NODE [--data DIR --anchor FILE] [--restored] [--memory SIZE]
+//! BINARY --cluster FILE --name NODE [--data DIR --anchor FILE] [--memory SIZE]
 //! ```
 //!
-//! All but gateways and hubs need `--data` and `--anchor`, and the anchor lies outside the data folder. A node listens on its
+//! All but gateways and hubs need `--data` and `--anchor`, which must have been prepared: see [`Storage`]. A node listens on its
 //! machine's address and also connects from it, so a firewall rule on that address cuts it off. The admin port serves
 //! `GET /metrics` and `/ready` to anyone, and the rest to whoever signs an [`AdminRequest`]. Logs go to standard error.
 
@@ -49,6 +49,7 @@ mod layout;
 mod secrets;
 mod setting;
 mod size;
+mod storage;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -67,6 +68,7 @@ pub use hubs::suggested_hubs;
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use size::Size;
+pub use storage::{LOCK_FILE, Storage};
 
 /// The role of the nodes that serve HTTP and keep nothing.
 pub const GATEWAY: &str = "gateway";

@@ -15,7 +15,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use becalm_cluster::{Node, own_folder};
+use becalm_cluster::{Node, Storage, own_folder};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Long enough for a node to find fault with its cluster file or its data folder.
@@ -27,12 +27,16 @@ pub struct Starter {
     pub bin: PathBuf,
     pub dir: PathBuf,
     pub logs: PathBuf,
-    pub restored: bool,
 }
 
 impl Starter {
-    /// Starts those that are not running, in the background, and returns their names.
+    /// Starts those that are not running, in the background, and returns their names. It starts none, and writes
+    /// nothing, if any lacks its data folder or its anchor.
     pub fn start<'a>(&self, nodes: &[&'a Node]) -> Result<Vec<&'a str>> {
+        // If the folder is not mounted, even a file of process ids would be written in the wrong place.
+        for node in nodes.iter().filter(|node| node.keeps_data()) {
+            Storage::under(&self.dir, &node.name).check().with_context(|| format!("cannot start `{}`", node.name))?;
+        }
         own_folder(&self.dir)?;
         let mut children = Vec::new();
         for &node in nodes {
@@ -64,9 +68,7 @@ impl Starter {
         command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
         if node.keeps_data() {
             ["anchors", "data"].iter().try_for_each(|name| own_folder(&self.dir.join(name)))?;
-            command.arg("--data").arg(self.dir.join("data").join(&node.name));
-            command.arg("--anchor").arg(self.dir.join("anchors").join(&node.name));
-            command.args(self.restored.then_some("--restored"));
+            command.args(Storage::under(&self.dir, &node.name).options());
         }
         // The node never reads its standard input, but by having it open keeps the lock.
         let log = open(&self.log(node))?;

@@ -12,10 +12,10 @@ Runs one node of a Becalm cluster.
   --name NODE      which of its nodes this is
   --data DIR       where the node keeps its data (not for gateways or hubs)
   --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
-  --restored       DIR and the anchor may both come from a backup or a snapshot
   --memory SIZE    the memory budget, such as 512MiB
   --cores LIST     the cores to keep to when busy, such as 4,5,6
 
+A node does not start without DIR and its anchor, and makes neither: `becalm prepare` does.
 Logs go to standard error, as JSON if BECALM_LOG=json.";
 
 #[derive(Default)]
@@ -24,7 +24,6 @@ pub struct Args {
     pub name: String,
     pub data: Option<PathBuf>,
     pub anchor: Option<PathBuf>,
-    pub restored: bool,
     pub memory: Option<Size>,
     pub cores: Vec<usize>,
 }
@@ -39,7 +38,6 @@ impl Args {
                 Long("name") => args.name = parser.value()?.string()?,
                 Long("data") => args.data = Some(parser.value()?.into()),
                 Long("anchor") => args.anchor = Some(parser.value()?.into()),
-                Long("restored") => args.restored = true,
                 Long("memory") => args.memory = Some(parser.value()?.parse()?),
                 Long("cores") => {
                     args.cores = parser.value()?.parse_with(|list| list.split(',').map(str::parse).collect())?

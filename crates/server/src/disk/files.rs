@@ -26,10 +26,14 @@ pub fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path)
 }
 
-/// Creates a folder and its parents, durably. That they exist already proves nothing: whoever made them may have died
-/// before syncing them.
+/// Creates a folder and its parents, durably.
 pub fn create_folder(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)?;
+    sync_parents(path)
+}
+
+/// Makes the name of a file or folder durable. That it exists proves nothing: whoever made it may not have synced it.
+pub fn sync_parents(path: &Path) -> io::Result<()> {
     let (path, device) = (std::path::absolute(path)?, fs::metadata(path)?.dev());
     for parent in path.ancestors().skip(1) {
         if fs::metadata(parent)?.dev() != device {

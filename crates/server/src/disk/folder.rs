@@ -5,12 +5,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use becalm_cluster::LOCK_FILE;
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::errors::{damage, is_damage};
-use super::files::{create_folder, make_private, read_durably, sync, unless_missing};
+use super::files::{create_folder, make_private, read_durably, sync, sync_parents, unless_missing};
 use crate::place::Charter;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -44,10 +45,11 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Locks the folder, and refuses it if it is someone else's.
+    /// Locks a folder that exists, and refuses it if it is someone else's.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder> {
         let name = path.display();
-        let lock = create_folder(path).and_then(|()| make_private(path)).and_then(|()| File::create(path.join("lock")));
+        let lock =
+            sync_parents(path).and_then(|()| make_private(path)).and_then(|()| File::create(path.join(LOCK_FILE)));
         let lock = lock.with_context(|| format!("cannot use the data folder {name}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("the data folder {name} is in use by another process"),
@@ -75,7 +77,7 @@ impl Folder {
 
     /// Opens what is in the folder; or, if that is missing or damaged, empties the folder and opens that.
     pub fn recover<T>(&self, open: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
-        // The sync is for the identity's name, which a killed process may have left unsynced.
+        // The sync is for the names in the folder, which `becalm prepare` or a killed process may have left unsynced.
         let open = || self.owner().and_then(|_| sync(&self.path)).and_then(|()| open(&self.path));
         let opened = match open() {
             Err(error) if is_damage(&error) => self.empty(&error).and_then(|()| open()),

@@ -1,6 +1,7 @@
 //! A stateful node's disk: the write-ahead log, the anchor and the store, and the threads that look after them.
 //!
 //! ```text
+//! DIR/prepared    made by `becalm prepare`; without it this is no data folder, and the node does not start
 //! DIR/lock        held while the node runs
 //! DIR/identity    whose data this is
 //! DIR/log/        the batches since the last checkpoint
@@ -38,13 +39,13 @@ mod throttle;
 mod writers;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
+use becalm_cluster::Storage;
 use becalm_node::{Anchor, Input, Position, Recovered, Status, Store};
 
 use crate::args::Args;
@@ -89,9 +90,7 @@ pub enum News {
 
 #[derive(Clone)]
 struct Options {
-    data: PathBuf,
-    anchor: PathBuf,
-    restored: bool,
+    storage: Storage,
     identity: Identity,
     memory: usize,
     nodes_on_disk: u64,
@@ -120,9 +119,7 @@ impl Disk {
             bail!("a node of the role `{}` needs --data and --anchor", place.node().role);
         };
         let options = Options {
-            data,
-            anchor,
-            restored: args.restored,
+            storage: Storage { data, anchor },
             identity: Identity { charter: place.charter.clone(), node: place.node().name.clone(), id: place.id },
             memory: place.memory,
             nodes_on_disk: space::nodes_on_disk(&place.cluster, place.node()),
@@ -136,8 +133,6 @@ impl Disk {
 
     /// Waits for room, if there is too little even to start.
     fn start(options: &Options, mailbox: &Mailbox) -> Result<(Disk, Recovered)> {
-        let outside = !std::path::absolute(&options.anchor)?.starts_with(std::path::absolute(&options.data)?);
-        ensure!(outside, "the anchor must lie outside the data folder, or it would be rolled back with it");
         os::create_private_files();
         let mut has_warned = false;
         loop {
@@ -154,9 +149,11 @@ impl Disk {
     }
 
     fn recover(options: &Options, mailbox: &Mailbox) -> Result<(Disk, Recovered)> {
-        let folder = Folder::open(&options.data, &options.identity)?;
-        let (anchors, found) = AnchorFile::open(&options.anchor, options.identity.digest(), options.restored)
-            .with_context(|| format!("cannot use the anchor {}", options.anchor.display()))?;
+        // Both are looked for before either is touched.
+        options.storage.check()?;
+        let folder = Folder::open(&options.storage.data, &options.identity)?;
+        let (anchors, found) = AnchorFile::open(&options.storage.anchor, options.identity.digest())
+            .with_context(|| format!("cannot use the anchor {}", options.storage.anchor.display()))?;
         let (tree, log) = folder.recover(|path| {
             let tree = Tree::open(&path.join("store"), options.memory)?;
             found.iter().try_for_each(|found| found.patch.apply(&path.join("log")))?;
@@ -252,7 +249,7 @@ impl Shared {
 
     /// For data that cannot be read while the node runs. If it is damaged, the next start sets it aside.
     fn give_up(&self, error: &io::Error) -> ! {
-        tracing::error!(%error, folder = %self.options.data.display(), "cannot read the data folder");
+        tracing::error!(%error, folder = %self.options.storage.data.display(), "cannot read the data folder");
         let starts_over = is_damage(error) && self.folder.disown().is_ok();
         (self.options.end)(if starts_over { Ending::Restart } else { Ending::Fail })
     }

@@ -55,7 +55,7 @@ impl Shared {
     }
 
     fn is_short(&self, was_low: bool) -> bool {
-        let Some((free, capacity)) = os::free_space(&self.options.data) else { return false };
+        let Some((free, capacity)) = os::free_space(&self.options.storage.data) else { return false };
         let margin = margin(&self.options, self.tree.largest_compaction(), capacity);
         self.metrics.free_bytes.store(free, Relaxed);
         self.metrics.margin_bytes.store(margin, Relaxed);

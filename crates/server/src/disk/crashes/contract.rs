@@ -20,6 +20,8 @@ pub struct Contract {
     anchor: Option<Anchor>,
     /// Something was damaged, so the data may be set aside, though the anchor must still show that.
     pub is_damaged: bool,
+    /// A start has succeeded, so the data folder and the anchor must never need preparing again.
+    pub has_started: bool,
 }
 
 pub struct Checkpoint(Position, BTreeMap<Vec<u8>, Vec<u8>>);
@@ -77,7 +79,14 @@ impl Contract {
             assert!(self.is_damaged || anchor.is_none_or(is_covered), "the log ends at {last}, before {anchor:?}");
         }
         let lives = self.lives[..last as usize].to_vec();
-        Contract { lives, checkpoints: vec![checkpoint], synced: last, anchor, is_damaged: self.is_damaged }
+        Contract {
+            lives,
+            checkpoints: vec![checkpoint],
+            synced: last,
+            anchor,
+            is_damaged: self.is_damaged,
+            has_started: true,
+        }
     }
 
     /// While no checkpoint is being written.

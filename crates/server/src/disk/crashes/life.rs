@@ -8,8 +8,10 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_node::{Input, Store};
+use becalm_cluster::Storage;
+use becalm_node::{Input, Recovered, Store};
 
+use super::super::errors::is_full;
 use super::super::folder::Identity;
 use super::super::tests::scratch;
 use super::super::{Disk, News, Options};
@@ -133,11 +135,12 @@ impl Plan {
         let scrub_every = if self.scrubs { Duration::from_micros(100) } else { PATIENCE };
         let mut options = Options { scrub_every, ..options(root) };
         options.identity.node = self.name.into();
-        let (disk, mut recovered) = Disk::start(&options, mailbox).unwrap_or_else(|error| {
+        // The lock must not be held across a call that is trapped.
+        let has_started = lock(world).contract.has_started;
+        let (disk, mut recovered) = start(&options, mailbox, has_started).unwrap_or_else(|error| {
             assert!(self.fault.is_some(), "{error:#}");
             (options.end)(Ending::Fail)
         });
-        // The lock must not be held across a call that is trapped.
         let before = lock(world).contract.clone();
         let after = before.after(&mut recovered, root.join("data/damaged").exists());
         lock(world).contract = after;
@@ -159,7 +162,8 @@ impl Moment {
         self.volume.write_out(folder.path());
         let check = || {
             let options = Options { look_every: PATIENCE, end: |it| panic!("{it:?}"), ..options(folder.path()) };
-            let (disk, mut recovered) = Disk::start(&options, &Mailbox::new(poll.registry()).unwrap().0).unwrap();
+            let mailbox = Mailbox::new(poll.registry()).unwrap().0;
+            let (disk, mut recovered) = start(&options, &mailbox, self.contract.has_started).unwrap();
             let after = self.contract.after(&mut recovered, folder.path().join("data/damaged").exists());
             after.check_store(&*recovered.store);
             // A compaction may be under way, and must not write into a folder that is being deleted.
@@ -173,12 +177,18 @@ impl Moment {
     }
 }
 
+/// Starts the disk. Until a start has succeeded, it first prepares what is missing, as an operator would.
+pub fn start(options: &Options, mailbox: &Mailbox, has_started: bool) -> anyhow::Result<(Disk, Recovered)> {
+    while !has_started && let Err(error) = options.storage.prepare() {
+        anyhow::ensure!(is_full(&error), error);
+    }
+    Disk::start(options, mailbox)
+}
+
 /// With no block cache to speak of, so that every read of the store reaches its files.
 pub fn options(root: &Path) -> Options {
     Options {
-        data: root.join("data"),
-        anchor: root.join("anchors/anchor"),
-        restored: false,
+        storage: Storage { data: root.join("data"), anchor: root.join("anchors/anchor") },
         identity: Identity { charter: Default::default(), node: "a".into(), id: 0 },
         memory: 4000,
         nodes_on_disk: 3,

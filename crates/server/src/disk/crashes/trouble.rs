@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use becalm_node::Status;
 
-use super::super::tests::scratch;
-use super::super::{Disk, Options};
+use super::super::Disk;
+use super::super::tests::{scratch, snapshot};
 use super::kernel::{Kind, Mount};
-use super::life::{Fault, Moment, Node, PATIENCE, Plan, Site, options};
+use super::life::{Fault, Moment, Node, PATIENCE, Plan, Site, options, start};
 use super::{full_grown, go_on_from, in_parallel, plan, power_cuts};
 use crate::mailbox::{Mailbox, Report};
 use crate::os::Ending;
@@ -199,7 +199,7 @@ fn a_scan_keeps_its_tables_through_a_compaction_and_a_full_disk() {
 fn a_packet_comes_back_once_its_keys_have_been_read() {
     let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
     let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
-    let (mut disk, _) = Disk::start(&options(folder.path()), &mailbox).unwrap();
+    let (mut disk, _) = start(&options(folder.path()), &mailbox, false).unwrap();
     disk.fetcher.fetch(vec![b"key"[..].into()], 4, b"packet".into()).unwrap();
     let mut reports = std::iter::from_fn(|| reports.recv_timeout(PATIENCE).ok());
     assert!(reports.any(|report| report == Report::Fetched(4, b"packet".into())));
@@ -216,9 +216,8 @@ fn only_the_owner_can_read_the_data_and_the_anchor() {
 
     // As a backup tool might leave them.
     let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
-    let options = Options { anchor: folder.path().join("anchor"), ..options(folder.path()) };
-    fs::create_dir(&options.data).and_then(|()| fs::write(&options.anchor, "")).unwrap();
-    let paths = [&options.data, &options.anchor];
+    let options = options(folder.path());
+    let paths = options.storage.prepare().unwrap();
     paths.iter().for_each(|path| fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap());
     Disk::start(&options, &Mailbox::new(poll.registry()).unwrap().0).unwrap();
     assert!(paths.iter().all(|path| is_private(path)));
@@ -228,11 +227,43 @@ fn only_the_owner_can_read_the_data_and_the_anchor() {
 fn the_anchor_is_refused_inside_the_data_folder_and_erased_if_restored() {
     let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
     let mailbox = Mailbox::new(poll.registry()).unwrap().0;
-    let inside = Options { anchor: folder.path().join("data/anchor"), ..options(folder.path()) };
+    let mut inside = options(folder.path());
+    inside.storage.anchor = folder.path().join("data/anchor");
     assert!(Disk::start(&inside, &mailbox).err().unwrap().to_string().contains("outside"));
     full_grown(MOUNT).volume.write_out(folder.path());
-    let (_, recovered) = Disk::start(&Options { restored: true, ..options(folder.path()) }, &mailbox).unwrap();
+    let options = options(folder.path());
+    options.storage.erase_anchor().unwrap();
+    let (_running, recovered) = Disk::start(&options, &mailbox).unwrap();
     assert!(recovered.anchor.is_none() && recovered.checkpoint > 0);
+    assert!(options.storage.erase_anchor().unwrap_err().to_string().contains("stop it first"));
+}
+
+#[test]
+fn nothing_is_touched_without_both_the_data_folder_and_the_anchor() {
+    let (grown, poll) = (full_grown(MOUNT), mio::Poll::new().unwrap());
+    let mailbox = Mailbox::new(poll.registry()).unwrap().0;
+    for (unmounted, words) in
+        [(&["data"][..], "no data folder"), (&["anchors"], "no anchor"), (&["data", "anchors"], "and no anchor")]
+    {
+        let folder = scratch();
+        grown.volume.write_out(folder.path());
+        fs::remove_file(folder.path().join("data/lock")).unwrap();
+        for mount_point in unmounted.iter().map(|name| folder.path().join(name)) {
+            fs::remove_dir_all(&mount_point).and_then(|()| fs::create_dir(&mount_point)).unwrap();
+        }
+        let (before, options) = (snapshot(folder.path()), options(folder.path()));
+        let refusal = Disk::start(&options, &mailbox).err().unwrap().to_string();
+        assert!(refusal.contains(words) && refusal.contains("mount it"), "{refusal}");
+        assert!(snapshot(folder.path()) == before, "it wrote something");
+
+        assert_eq!(options.storage.prepare().unwrap().len(), unmounted.len());
+        assert!(options.storage.prepare().unwrap().is_empty());
+        let after = snapshot(folder.path());
+        assert!(before.iter().all(|(path, bytes)| after[path] == *bytes), "preparing changed what was there");
+        let (_, recovered) = Disk::start(&options, &mailbox).unwrap();
+        assert_eq!(recovered.anchor.is_none(), unmounted.contains(&"anchors"));
+        assert_eq!(recovered.checkpoint == 0, unmounted.contains(&"data"));
+    }
 }
 
 /// A stranger's folder must not be let in because its identity could not be read at the first attempt.

@@ -1,0 +1,66 @@
+//! `becalm prepare`: makes the data folders and anchors without which nodes do not start.
+
+use crate::cluster::Existing;
+use crate::start::Which;
+use anyhow::{Context, Result};
+use becalm_cluster::{Storage, own_folder};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[command(
+    override_usage = "becalm prepare CLUSTER <--machine MACHINE|--node NODE> --dir DIR [--restored]\n       \
+                      becalm prepare --data DIR --anchor FILE [--restored]",
+    after_help = "This is for a new machine or a replaced disk. Mount the volumes first: an unmounted volume looks like a \
+                  new disk. What exists is left as it is, so it is safe to run again."
+)]
+pub struct Args {
+    /// A cluster file, or a folder with a cluster.toml
+    #[arg(required_unless_present = "data", requires = "dir", requires = "Which")]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    which: Which,
+    /// The folder that `start` will be given
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// One node's data folder, as that node is given it
+    #[arg(long, value_name = "DIR", requires = "anchor", conflicts_with_all = ["cluster", "dir", "Which"])]
+    data: Option<PathBuf>,
+    /// That node's anchor
+    #[arg(long, value_name = "FILE", requires = "data")]
+    anchor: Option<PathBuf>,
+    /// The data and the anchors may both come from a backup or a snapshot, so make the anchors blank
+    #[arg(long)]
+    restored: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    for storage in args.storages()? {
+        let made = storage.prepare()?;
+        made.iter().for_each(|path| println!("{} is made, and blank", path.display()));
+        let (data, anchor) = (storage.data.display(), storage.anchor.display());
+        if args.restored {
+            storage.erase_anchor().with_context(|| format!("cannot erase the anchor {anchor}"))?;
+            println!("{anchor} is erased");
+        } else if made.is_empty() {
+            println!("{data} and {anchor} were there already");
+        }
+    }
+    Ok(())
+}
+
+impl Args {
+    fn storages(&self) -> Result<Vec<Storage>> {
+        if let (Some(data), Some(anchor)) = (self.data.clone(), self.anchor.clone()) {
+            return Ok(vec![Storage { data, anchor }]);
+        }
+        let (given, dir) = self.cluster.clone().zip(self.dir.as_ref()).context("give a cluster and --dir")?;
+        let cluster = Existing { given }.load()?;
+        let replicas = self.which.nodes(&cluster)?.into_iter().filter(|node| node.keeps_data());
+        let storages: Vec<_> = replicas.map(|node| Storage::under(dir, &node.name)).collect();
+        own_folder(dir)?;
+        for path in storages.iter().flat_map(|storage| [&storage.data, &storage.anchor]) {
+            path.parent().map(own_folder).transpose()?;
+        }
+        Ok(storages)
+    }
+}
