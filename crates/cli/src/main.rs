@@ -8,11 +8,12 @@ mod cluster;
 mod deploy;
 mod explain;
 mod fmt;
+mod force_recover;
 mod fuzz;
+mod init;
 mod load;
 mod new;
 mod prepare;
-mod refound;
 mod run;
 mod settings;
 mod settle;
@@ -58,6 +59,8 @@ enum Command {
     Prepare(prepare::Args),
     /// Start the nodes that a cluster file places on this machine
     Start(start::Args),
+    /// Found the shards of a new cluster, once its nodes are started
+    Init(init::Args),
     /// Stop the nodes that `start` started
     Stop(stop::Args),
     /// Show how a cluster is: nodes, leaders, lagging replicas, hot keys, and whatever needs an operator
@@ -68,8 +71,8 @@ enum Command {
     Cancel(cancel::Args),
     /// Say what a stuck call to an outside service came to
     Settle(settle::Args),
-    /// Start a shard again from its last replica, after the others have lost their disks
-    Refound(refound::Args),
+    /// Make a shard go on from one replica, after the others have lost their disks
+    ForceRecover(force_recover::Args),
     /// Lay programs out in the standard way
     Fmt(fmt::Args),
     /// Serve an editor, on standard input and output
@@ -91,12 +94,13 @@ fn main() -> ExitCode {
         Command::Deploy(args) => deploy::run(args),
         Command::Prepare(args) => prepare::run(args),
         Command::Start(args) => start::run(args),
+        Command::Init(args) => init::run(args),
         Command::Stop(args) => stop::run(args),
         Command::Status(args) => status::run(args),
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),
         Command::Settle(args) => settle::run(args),
-        Command::Refound(args) => refound::run(args),
+        Command::ForceRecover(args) => force_recover::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),
     };

@@ -1,4 +1,4 @@
-//! `becalm status`: asks every node how it is. It fails unless the cluster is healthy.
+//! `becalm status`: asks every node how it is. It fails unless the cluster is healthy, or with `--ready`, ready.
 
 use crate::cluster::Existing;
 use crate::terminal::printable;
@@ -25,6 +25,10 @@ pub struct Args {
     /// First wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+    /// Ask only that it be safe to stop the next node of a rolling restart: every node is up and caught up, and every
+    /// leader is elected. Stuck calls and the like are shown, but do not count
+    #[arg(long)]
+    ready: bool,
     /// A node that takes longer to answer is down
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     timeout: u32,
@@ -38,7 +42,8 @@ pub fn run(args: Args) -> Result<()> {
     let seconds = |count: u32| Duration::from_secs(count.into());
     let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout))?, Instant::now() + seconds(args.wait));
     let (mut asked, mut answers) = (Instant::now(), admin.ask_all());
-    while Instant::now() < deadline && !Report::new(&cluster, &answers, None, None).healthy {
+    let passes = |report: &Report| if args.ready { report.ready } else { report.healthy };
+    while Instant::now() < deadline && !passes(&Report::new(&cluster, &answers, None, None)) {
         sleep(BETWEEN_TRIES);
         (asked, answers) = (Instant::now(), admin.ask_all());
     }
@@ -53,6 +58,9 @@ pub fn run(args: Args) -> Result<()> {
     let report = Report::new(&cluster, &answers, baseline.as_ref(), program.as_ref());
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(printable(&text).as_bytes())?;
-    ensure!(report.healthy, "the cluster is not healthy");
+    ensure!(passes(&report), "the cluster is not {}", if args.ready { "ready" } else { "healthy" });
+    if args.ready && !args.json {
+        println!("\nIt is safe to stop one replica of each shard.");
+    }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
-use becalm_cluster::{Cluster, Node};
+use becalm_cluster::{Cluster, Node, Storage};
 use becalm_ir::Program;
 use serde::Serialize;
 
@@ -25,6 +25,8 @@ struct Listed<'a> {
     data: Option<PathBuf>,
     /// Starts the node again, from any folder and with no environment.
     argv: Vec<PathBuf>,
+    /// Makes a blank data folder or anchor in place of one that has been lost.
+    prepare: Option<Vec<PathBuf>>,
     http: Option<String>,
     admin: String,
     log: PathBuf,
@@ -40,14 +42,13 @@ pub fn start(
 ) -> Result<Vec<Process>> {
     files::write_durably(&dir.join(CLUSTER_FILE), cluster.to_toml().as_bytes(), files::PRIVATE)?;
     let (mut processes, mut listing) = (Vec::new(), Vec::new());
+    let becalm = std::env::current_exe().context("cannot find the `becalm` command")?;
     for node in &cluster.nodes {
         let role = program.roles.iter().position(|role| node.has_role(&role.name)).unwrap_or(program.roles.len());
-        let data = node.keeps_data().then(|| dir.join("data").join(&node.name));
+        let storage = node.keeps_data().then(|| Storage::under(dir, &node.name));
         let mut argv = vec![binaries[role].clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
         argv.extend(["--name".into(), PathBuf::from(&node.name)]);
-        if let Some(data) = &data {
-            argv.extend(["--data".into(), data.clone(), "--anchor".into(), dir.join("anchors").join(&node.name)]);
-        }
+        argv.extend(storage.iter().flat_map(Storage::options));
         argv.extend(machine::cores_of(cluster, node).into_iter().flat_map(|list| ["--cores".into(), list.into()]));
         // The shell holds the node back until it is listed, and then becomes it.
         let mut gate = Command::new("/bin/sh");
@@ -56,7 +57,9 @@ pub fn start(
         let (pid, log, admin) =
             (process.child.id(), process.log.clone(), format!("http://{}", machine.endpoint(node.admin_port)));
         let (name, role, address) = (&node.name, &node.role, &machine.address);
-        listing.push(Listed { name, role, pid, address, data, argv, http: base_url(node), admin, log });
+        let prepare = storage.as_ref().map(|it| [&[becalm.clone(), "prepare".into()][..], &it.options()].concat());
+        let data = storage.map(|it| it.data);
+        listing.push(Listed { name, role, pid, address, data, argv, prepare, http: base_url(node), admin, log });
         processes.push(process);
     }
     let listing = serde_json::json!({ "nodes": serde_json::to_value(listing).context("a path is not UTF-8")? });

@@ -8,8 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, Size};
+use becalm_cluster::{Cluster, Node, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
+use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::founding::Init;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::companion::Placed;
@@ -23,6 +25,11 @@ use crate::{files, sample};
 const POLL: Duration = Duration::from_millis(50);
 /// Between asking the processes to stop and killing them.
 const GRACE: Duration = Duration::from_secs(3);
+/// A start that takes longer than this may be waiting for an operator, so `up` says where to look.
+const SLOW_START: Duration = Duration::from_secs(10);
+/// Written when the folder's first start is complete. Only until then does `up` prepare, found and seed: afterwards, a
+/// data folder that is missing may be on a volume that is not mounted.
+const SEEDED_FILE: &str = "seeded";
 
 pub struct Options {
     /// The program's folder.
@@ -64,11 +71,16 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     eprintln!("Starting {} nodes", cluster.nodes.len());
     let stop = Arc::new(AtomicBool::new(false));
     [SIGINT, SIGTERM].into_iter().try_for_each(|signal| signal_hook::flag::register(signal, stop.clone()).map(drop))?;
+    let is_new = !dir.join(SEEDED_FILE).try_exists()?;
+    for node in cluster.nodes.iter().filter(|node| is_new && node.keeps_data()) {
+        Storage::under(dir, &node.name).prepare()?;
+    }
     let nodes = nodes::start(&group, &cluster, program, &binaries, dir)?;
     let mut running = Running { group, cluster, settings, nodes, companions, stop };
-    let seeds = if options.settings.is_empty() { demo.seeds.as_slice() } else { &[] };
+    let seeds = if is_new && options.settings.is_empty() { demo.seeds.as_slice() } else { &[] };
     let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway");
-    if running.get_ready(&base, seeds, dir)? {
+    if (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)? {
+        files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
         while running.pause() {}
@@ -123,20 +135,48 @@ impl Running {
         !self.stop.load(Ordering::Relaxed)
     }
 
-    /// Waits for the first gateway, and seeds a new cluster. False if a signal came first.
-    fn get_ready(&mut self, base: &str, seeds: &[Request], dir: &Path) -> Result<bool> {
-        let seeded = dir.join("seeded");
-        for request in [&Request::get("/healthz")].into_iter().chain(seeds.iter().filter(|_| !seeded.exists())) {
-            let (status, body) = loop {
-                match request.send(base, &self.settings)? {
-                    Some(answer) => break answer,
-                    None if self.pause() => self.check_hope()?,
-                    None => return Ok(false),
-                }
-            };
-            ensure!((200..300).contains(&status), "`{}` was answered with {status}: {body}", request.request);
+    /// Calls `is_done` until it says yes. False if a signal came first.
+    fn wait(&mut self, dir: &Path, mut is_done: impl FnMut(&Running) -> Result<bool>) -> Result<bool> {
+        let mut hint_at = Some(Instant::now() + SLOW_START);
+        while !is_done(self)? {
+            if !self.pause() {
+                return Ok(false);
+            }
+            self.check_hope()?;
+            if hint_at.take_if(|time| *time < Instant::now()).is_some() {
+                eprintln!("Still waiting. `becalm status {}` says what for.", dir.display());
+            }
         }
-        files::write(&seeded, b"", files::ORDINARY)?;
+        Ok(true)
+    }
+
+    /// Does what `becalm init` does. False if a signal came first.
+    fn found_shards(&mut self, dir: &Path) -> Result<bool> {
+        // Loading the file resolves the path of its secrets.
+        let cluster = Cluster::load(&dir.join(CLUSTER_FILE))?;
+        let admin = Admin::new(&cluster, PATIENCE)?;
+        let mut init = Init::new(&admin);
+        self.wait(dir, |running| {
+            let awaited = init.step()?;
+            let has_failed = |(node, process): (&Node, &Process)| node.keeps_data() && process.has_failed();
+            let is_whole = !cluster.nodes.iter().zip(&running.nodes).any(has_failed);
+            ensure!(awaited.is_none() || is_whole, "the cluster cannot start: its first start needs every replica");
+            Ok(awaited.is_none())
+        })
+    }
+
+    /// Waits for the first gateway, and sends it the seeds. False if a signal came first.
+    fn get_ready(&mut self, base: &str, seeds: &[Request], dir: &Path) -> Result<bool> {
+        for request in [&Request::get("/healthz")].into_iter().chain(seeds) {
+            let is_answered = |running: &Running| {
+                let Some((status, body)) = request.send(base, &running.settings)? else { return Ok(false) };
+                ensure!((200..300).contains(&status), "`{}` was answered with {status}: {body}", request.request);
+                Ok(true)
+            };
+            if !self.wait(dir, is_answered)? {
+                return Ok(false);
+            }
+        }
         Ok(true)
     }
 

@@ -48,17 +48,6 @@ impl<'a> Admin<'a> {
         answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
-    /// Founds a stopped consensus group again from its last member.
-    pub fn refound(&self, node: &Node) -> Result<()> {
-        ensure!(
-            self.ask(node)?.needs_founding,
-            "`{}` is not the last member of a group that has stopped. Every other replica of its shard must be running, \
-             and have lost the group's state",
-            node.name
-        );
-        self.tell(node, "/refound", "")
-    }
-
     pub(crate) fn tell(&self, node: &Node, target: &str, body: &str) -> Result<()> {
         self.send(node, "POST", target, body.as_bytes())
             .map(drop)

@@ -5,6 +5,7 @@
 
 pub mod admin;
 pub mod deploy;
+pub mod founding;
 pub mod key;
 pub mod machine;
 pub mod place;

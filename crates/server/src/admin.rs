@@ -1,4 +1,4 @@
-//! The admin port: what a node says of itself, and the operator's word on a workflow or a stopped group.
+//! The admin port: what a node says of itself, and the operator's word on a workflow or a stalled shard.
 //!
 //! Probes and Prometheus need no credential, so what they are shown is numbers only: no key and no name.
 
@@ -6,6 +6,7 @@ mod guard;
 
 use std::cell::OnceCell;
 use std::fmt::Write;
+use std::time::SystemTime;
 
 use becalm_node::{Input, Node, Request, Status, Time};
 use mio::Registry;
@@ -43,6 +44,15 @@ struct Cancel {
     workflow: u64,
 }
 
+/// The body of `POST /found`.
+#[derive(Deserialize)]
+struct Found {
+    /// The highest term that any node of the cluster has reported.
+    after_term: u64,
+    /// Set by `becalm init`, whose command must not become a forced recovery by arriving late.
+    only_if_blank: bool,
+}
+
 impl Admin {
     /// Each connection is given a moment to speak, so with too few of them a flood would keep probes waiting.
     pub fn most_connections() -> usize {
@@ -73,6 +83,8 @@ impl Admin {
             let (cpu, peak_memory) = os::usage();
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);
             status.gauges.push(("peak_memory_bytes".into(), peak_memory));
+            let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            status.gauges.push(("clock_seconds".into(), wall_clock.as_secs()));
             status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));
             disk.inspect(|disk| disk.add_metrics(&mut status));
             status
@@ -103,7 +115,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
         ("POST", "/cancel") => cancel(now, node, body),
         ("POST", "/settle") => settle(now, node, body),
-        ("POST", "/refound") => refound(now, node),
+        ("POST", "/found") => found(now, node, body),
         _ => Response::problem(404, "not_found", "This node has no such command."),
     }
 }
@@ -138,11 +150,16 @@ fn settle(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
     Response::json(200, &b"{}"[..])
 }
 
-fn refound(now: Time, node: Option<&mut Node>) -> Response<'static> {
-    let Some(node) = node.filter(|node| node.status(now).needs_founding) else {
-        return Response::problem(409, "conflict", "This node is not the last member of a group that has stopped.");
+fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
+    let Ok(Found { after_term, only_if_blank }) = serde_json::from_slice(body) else {
+        return Response::problem(400, "invalid", "Send JSON with after_term as a number, and only_if_blank.");
     };
-    node.handle(now, Input::Found { after_term: 0 });
+    let may_found = |status: Status| status.needs_founding && (status.blank || !only_if_blank);
+    let Some(node) = node.filter(|node| may_found(node.status(now))) else {
+        return Response::problem(409, "conflict", "This node's shard does not need to be founded in this way.");
+    };
+    tracing::warn!(after_term, only_if_blank, "an operator asked to found the shard from this node");
+    node.handle(now, Input::Found { after_term });
     Response::json(200, &b"{}"[..])
 }
 

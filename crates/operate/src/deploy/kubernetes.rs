@@ -17,6 +17,7 @@ const PEER_PORT: u16 = 7000;
 const ADMIN_PORT: u16 = 7001;
 const HTTP_PORT: u16 = 8080;
 const DEFAULT_MEMORY: Size = Size(1 << 30);
+const STORAGE: [&str; 4] = ["--data", "/data/node", "--anchor", "/anchor/node"];
 const MOUNTS: &str =
     "            - { name: data, mountPath: /data }\n            - { name: anchor, mountPath: /anchor }\n";
 
@@ -79,7 +80,7 @@ fn stateful_set(cluster: &Cluster, node: &Node, group: &str, options: &Options) 
     let (name, role) = (label(&node.name), node.binary());
     let mut command = vec![&*role, "--cluster", "/etc/becalm/cluster.toml", "--name", &node.name];
     if node.keeps_data() {
-        command.extend(["--data", "/data/node", "--anchor", "/anchor/node"]);
+        command.extend(STORAGE);
     }
     let mut sources = "{ configMap: { name: cluster } }, { secret: { name: settings } }".to_owned();
     if cluster.tls.is_some() {
@@ -91,6 +92,7 @@ fn stateful_set(cluster: &Cluster, node: &Node, group: &str, options: &Options) 
         ("zone", &json!(cluster.machine_of(node).zone).to_string()),
         ("image", &json!(options.image).to_string()),
         ("command", &json!(command).to_string()),
+        ("prepare", &json!([&["becalm", "prepare"][..], &STORAGE].concat()).to_string()),
         ("admin_port", &ADMIN_PORT.to_string()),
         ("memory", &quantity(cluster.memory.unwrap_or(DEFAULT_MEMORY))),
         ("disk", &quantity(options.disk)),

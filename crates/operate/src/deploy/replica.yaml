@@ -1,4 +1,14 @@
-      affinity:
+      # A pod does not start without its volumes, so here a volume that is empty really is new.
+      initContainers:
+        - name: prepare
+          image: @image@
+          command: @prepare@
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+@mounts@      affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname

@@ -11,8 +11,13 @@ pub fn files(cluster: &Cluster) -> Vec<File> {
             false => String::new(),
             true => format!(" \\\n    --data /var/lib/becalm/data/{name} --anchor /var/lib/becalm/anchors/{name}"),
         };
+        // `RequiresMountsFor` keeps this from running on a bare mount point.
+        let prepare = match node.keeps_data() {
+            false => String::new(),
+            true => format!("ExecStartPre=/usr/local/lib/becalm/becalm prepare{storage}\n"),
+        };
         let role = node.binary();
-        let values = [("node", &**name), ("cluster", &cluster.name), ("role", &role), ("storage", &storage)];
+        let values = [("node", &**name), ("cluster", &cluster.name), ("role", &role), ("storage", &storage), ("prepare", &prepare)];
         (format!("{}/becalm-{name}.service", node.machine), fill(include_str!("node.service"), &values))
     };
     cluster.nodes.iter().map(unit).collect()

@@ -1,6 +1,9 @@
 //! What the nodes' answers come to. As JSON it is `becalm status --json`.
 
+mod clocks;
 mod problems;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +14,9 @@ use becalm_node::{NodeId, Status, StuckCall};
 use serde::Serialize;
 
 use crate::admin::Answer;
+use crate::founding::{self, Stall};
 use crate::key;
+pub use clocks::WrongClock;
 pub use problems::Problem;
 
 const HOT_KEYS_SHOWN: usize = 5;
@@ -21,9 +26,14 @@ type Numbers = BTreeMap<String, u64>;
 #[derive(Serialize)]
 pub struct Report {
     pub cluster: String,
-    /// Every node is ready, every shard that needs a leader has one, no replica lags and there are no `problems`.
+    /// Every node is ready, every shard that needs a leader has one, and no replica lags. So it is safe to stop one
+    /// replica of each shard.
+    pub ready: bool,
+    /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
     pub problems: Vec<Problem>,
+    /// These do not make the cluster unhealthy, because a shard bears one wrong clock.
+    pub wrong_clocks: Vec<WrongClock>,
     /// The time that counters cover. Without it, they are since each node's start.
     pub seconds: Option<f64>,
     pub roles: Vec<Role>,
@@ -81,8 +91,10 @@ pub struct Shard {
     pub has_majority: bool,
     pub needs_leader: bool,
     pub leader: Option<String>,
-    /// If its consensus group has stopped for good, the replica that still has its state.
-    pub last_member: Option<String>,
+    /// All its replicas run and are blank, so it waits for `becalm init`.
+    pub needs_init: bool,
+    /// If all its replicas run, and no majority has its data: the replica from which forced recovery would lose least.
+    pub recover_from: Option<String>,
     /// Those that answer us, but that a peer finds silent or far behind.
     pub lagging: Vec<String>,
 }
@@ -132,15 +144,15 @@ impl Report {
         hot_keys.truncate(HOT_KEYS_SHOWN);
         stuck_calls.sort_by_key(|stuck| std::cmp::Reverse(stuck.call.seconds));
 
-        let is_shard = |ids: &&Vec<NodeId>| !ids.is_empty() && ids.iter().all(|&id| (id as usize) < nodes.len());
-        let shards: BTreeSet<_> = answered().map(|(_, status)| &status.shard).filter(is_shard).collect();
-        let shards: Vec<_> = shards.into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
-        let all_ready = nodes.iter().all(|node| node.state == State::Ready);
+        let shards: Vec<_> = founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
+        let ready = nodes.iter().all(|node| node.state == State::Ready) && shards.iter().all(Shard::is_healthy);
         let problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         Report {
             cluster: cluster.name.clone(),
-            healthy: all_ready && shards.iter().all(Shard::is_healthy) && problems.is_empty(),
+            ready,
+            healthy: ready && problems.is_empty(),
             problems,
+            wrong_clocks: clocks::find(&nodes),
             seconds: baseline.map(|baseline| baseline.seconds_ago),
             roles: Role::all(&nodes),
             totals: Totals::of(nodes.iter()),
@@ -217,14 +229,17 @@ impl Shard {
         let lags =
             |&(id, node): &(NodeId, &Node)| node.state == State::Ready && statuses().any(|it| it.lagging.contains(&id));
         let name = |(_, node): (NodeId, &Node)| node.name.clone();
+        let stall = Stall::of(ids, answers);
         Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
             needs_leader: statuses().any(|status| status.coordinated),
             leader: replicas().find(|(_, node)| node.leader).map(name),
-            last_member: replicas()
-                .find(|(id, _)| answers[*id as usize].as_ref().is_ok_and(|it| it.needs_founding))
-                .map(name),
+            needs_init: stall == Some(Stall::Blank),
+            recover_from: match stall {
+                Some(Stall::Short { best }) => Some(nodes[best as usize].name.clone()),
+                _ => None,
+            },
             lagging: replicas().filter(lags).map(name).collect(),
         }
     }

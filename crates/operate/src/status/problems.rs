@@ -37,8 +37,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             ("A disk is nearly full", "Free some space or enlarge the volume. New writes resume by themselves.")
         }
         "awaits_data" => (
-            "A node's data is missing",
-            "If its volume is not mounted, mount it and start the node again. If the data is lost, see the manual.",
+            "A node waits, because its data or its anchor is blank, old or damaged",
+            "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
         ),
         "clock_is_slow" => {
             ("A clock has all but stopped", "Mend that machine's clock. The node does not lead meanwhile.")

@@ -4,10 +4,17 @@ use std::fmt::{Display, Formatter, Result};
 
 use becalm_cluster::HUB;
 
-use super::{Node, Numbers, Problem, Report, State, Stuck};
+use super::{Node, Numbers, Problem, Report, State, Stuck, WrongClock};
 
 /// Of any one list.
 const LINES_SHOWN: usize = 8;
+
+const IF_DOWN: &str = "See each node's log. A replica does not start if its volume is not mounted: mount it, and start it.";
+const IF_BLANK: &str = "If they have had data, mount its volumes and start the nodes again.\n  \
+                        If they are new, or all their disks are gone for good, `becalm init` starts them empty.";
+const IF_SHORT: &str = "First mount any missing volume, or put its disk back, and start that node again. Then nothing is lost.\n  \
+                        Only if the data is gone for good, read the manual on `becalm force-recover`, which loses writes.";
+const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> Result {
@@ -17,14 +24,13 @@ impl Display for Report {
         self.write_roles(out)?;
         self.write_traffic(out)?;
 
-        for (title, state) in [("Down", State::Down), ("Catching up", State::CatchingUp)] {
-            list(out, title, self.nodes.iter().filter(|node| node.state == state).map(describe_node))?;
-        }
+        let nodes = |state| self.nodes.iter().filter(move |node| node.state == state).map(describe_node);
+        advise(out, "Down", nodes(State::Down), IF_DOWN)?;
+        list(out, "Catching up", nodes(State::CatchingUp))?;
         for Problem { title, advice, nodes, .. } in &self.problems {
             let case =
                 |(node, count): &(String, u64)| if *count > 1 { format!("{node}: {count}") } else { node.clone() };
-            list(out, title, nodes.iter().map(case))?;
-            writeln!(out, "  {advice}")?;
+            advise(out, title, nodes.iter().map(case), advice)?;
         }
         let damaged = self.nodes.iter().filter(|node| node.gauges.get("disk_damaged") == Some(&1));
         let title = "Damaged data was set aside; look at the disk, and then delete DATA/damaged";
@@ -36,11 +42,13 @@ impl Display for Report {
             shards().filter(|it| !it.has_majority).map(|it| it.replicas.join(", ")),
         )?;
         list(out, "Shards without a leader", shards().filter(|it| it.lacks_leader()).map(|it| it.replicas.join(", ")))?;
-        list(
-            out,
-            "Last members of stopped shards (see `becalm refound`)",
-            shards().filter_map(|it| it.last_member.clone()),
-        )?;
+        let blank = shards().filter(|it| it.needs_init).map(|it| it.replicas.join(", "));
+        advise(out, "Shards whose replicas are all blank", blank, IF_BLANK)?;
+        let short = shards().filter_map(|it| {
+            Some(format!("{}, of which {} has the most", it.replicas.join(", "), it.recover_from.as_ref()?))
+        });
+        advise(out, "Shards that wait for the data of a majority", short, IF_SHORT)?;
+        advise(out, "Clocks that are far from the others", self.wrong_clocks.iter().map(describe_clock), IF_WRONG_CLOCK)?;
         list(out, "Lagging", shards().flat_map(|shard| shard.lagging.clone()))?;
         if shards().count() <= LINES_SHOWN {
             list(out, "Leaders", shards().filter_map(|shard| shard.leader.clone()))?;
@@ -122,9 +130,25 @@ fn describe_node(Node { name, machine, zone, error, .. }: &Node) -> String {
     format!("{name} on {machine} in {zone}{}", error.as_ref().map(|error| format!(": {error}")).unwrap_or_default())
 }
 
+fn describe_clock(WrongClock { machine, seconds_ahead }: &WrongClock) -> String {
+    let (minutes, side) = (seconds_ahead.unsigned_abs() / 60, if *seconds_ahead > 0 { "ahead" } else { "behind" });
+    let span = if minutes < 120 { format!("{minutes} min") } else { format!("{:.1} h", minutes as f64 / 60.0) };
+    format!("{machine} is {span} {side}")
+}
+
 fn describe_call(Stuck { node, call }: &Stuck) -> String {
     let fate = if call.expired { "no longer retried" } else { "still retried" };
     format!("{} at {node} for {} s, {fate}", call.idempotency_key, call.seconds)
+}
+
+/// Writes a list, and under it what to do, unless the list is empty.
+fn advise(out: &mut Formatter, title: &str, lines: impl Iterator<Item = String>, advice: &str) -> Result {
+    let mut lines = lines.peekable();
+    if lines.peek().is_none() {
+        return Ok(());
+    }
+    list(out, title, lines)?;
+    writeln!(out, "  {advice}")
 }
 
 fn list(out: &mut Formatter, title: &str, lines: impl Iterator<Item = String>) -> Result {

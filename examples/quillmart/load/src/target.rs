@@ -111,6 +111,8 @@ pub struct Node {
     pub address: Option<String>,
     pub data: Option<PathBuf>,
     pub argv: Vec<String>,
+    /// The command that readies an empty disk, if the node needs one.
+    pub prepare: Option<Vec<String>>,
     pub http: Option<String>,
     #[serde(flatten)]
     other: serde_json::Map<String, serde_json::Value>,

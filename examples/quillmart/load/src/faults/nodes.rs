@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
 use crate::target::{Cluster, Node};
@@ -68,6 +68,16 @@ impl Nodes {
             // A node that has crashed is reported by `crashed`.
             let _ = Pid::from_raw(self.all()[place].pid).map(|pid| kill_process(pid, signal));
         }
+    }
+
+    /// Does what an operator would after replacing these nodes' disks.
+    pub fn prepare(&self, places: &[usize]) -> Result<()> {
+        for node in places.iter().map(|&place| &self.all()[place]) {
+            let Some([program, arguments @ ..]) = node.prepare.as_deref() else { continue };
+            let status = Command::new(program).args(arguments).stdout(Stdio::null()).status();
+            ensure!(status.is_ok_and(|status| status.success()), "cannot prepare the disk of {}", node.name);
+        }
+        Ok(())
     }
 
     /// Starts the nodes that nothing else keeps down, and writes their new ids into cluster.json. They outlive us.

@@ -1,0 +1,193 @@
+//! Founds shards: new ones for `becalm init`, and those that have lost a majority for `becalm force-recover`.
+//!
+//! Both send one command to one replica, which the others then join. A kill can undo that command before it is synced,
+//! so both look at the cluster over and over, and send it again for as long as it is needed.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use becalm_cluster::Cluster;
+use becalm_node::{NodeId, Status};
+use serde_json::json;
+
+use crate::admin::{Admin, Answer};
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+
+/// A shard that cannot go on without an operator: all of its replicas run, and no majority of them has its data.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stall {
+    /// No replica has ever had data or an anchor.
+    Blank,
+    /// Some replica has. Forced recovery would lose the least if it started from `best`.
+    Short { best: NodeId },
+}
+
+impl Stall {
+    pub fn of(shard: &[NodeId], answers: &[Answer]) -> Option<Stall> {
+        let stalled = |&id: &NodeId| Some((id, answers[id as usize].as_ref().ok().filter(|it| it.needs_founding)?));
+        let replicas: Vec<_> = shard.iter().map(stalled).collect::<Option<_>>()?;
+        // Of equals, `min_by_key` gives the first.
+        let (best, _) = replicas.iter().min_by_key(|(_, it)| (Reverse(it.log_end), it.awaits_data, it.blank))?;
+        Some(if replicas.iter().all(|(_, it)| it.blank) { Stall::Blank } else { Stall::Short { best: *best } })
+    }
+}
+
+/// The replicas of each shard of which some replica answered.
+pub fn shards(answers: &[Answer]) -> BTreeSet<&[NodeId]> {
+    let is_shard = |ids: &&[NodeId]| !ids.is_empty() && ids.iter().all(|&id| (id as usize) < answers.len());
+    answers.iter().flatten().map(|status| &status.shard[..]).filter(is_shard).collect()
+}
+
+/// The founding of every blank shard.
+pub struct Init<'a> {
+    admin: &'a Admin<'a>,
+    /// The first replica of each shard that has been sent the command.
+    told: BTreeSet<NodeId>,
+}
+
+impl<'a> Init<'a> {
+    pub fn new(admin: &'a Admin<'a>) -> Init<'a> {
+        Init { admin, told: BTreeSet::new() }
+    }
+
+    /// Takes steps until every shard serves, or `patience` has passed.
+    pub fn run(&mut self, patience: Duration) -> Result<()> {
+        repeat(patience, || self.step())
+    }
+
+    /// Looks once, and founds the shards that are blank. Returns what it waits for, or `None` if every shard serves.
+    pub fn step(&mut self) -> Result<Option<String>> {
+        let survey = Survey::take(self.admin);
+        if let Some(absence) = survey.absence() {
+            return Ok(Some(absence));
+        }
+        let (mut awaited, mut refused) = (None, Vec::new());
+        for shard in shards(&survey.answers) {
+            let (names, is_ours) = (survey.names(shard), self.told.contains(&shard[0]));
+            let ready = shard.iter().filter(|&&id| survey.says(id, |it| it.ready)).count();
+            match Stall::of(shard, &survey.answers) {
+                Some(Stall::Blank) => {
+                    self.told.insert(shard[0]);
+                    awaited = Some(survey.found(self.admin, shard[0], true));
+                }
+                Some(Stall::Short { .. }) if !is_ours => refused.push(names),
+                _ if ready == shard.len() || !is_ours && 2 * ready > shard.len() => {}
+                _ => awaited = awaited.or(Some(format!("{names} to run and be ready"))),
+            }
+        }
+        // The blank shards are seen through first, so that what is reported of them is true.
+        ensure!(
+            awaited.is_some() || refused.is_empty(),
+            "the shard of {} is not new: it has had data, which a majority now lacks. If volumes are not mounted, mount \
+             them and start those nodes again. `becalm status` says more",
+            refused.join(", and that of ")
+        );
+        Ok(awaited)
+    }
+
+    /// The names of the replicas that have been told to found their shards.
+    pub fn founders(&self) -> impl Iterator<Item = &str> {
+        self.told.iter().map(|&id| &*self.admin.cluster.nodes[id as usize].name)
+    }
+}
+
+/// Makes a stalled shard go on from what the replica `id` has. Unless `even_if_behind`, it must have the most.
+pub fn force_recovery(admin: &Admin, id: NodeId, even_if_behind: bool, patience: Duration) -> Result<()> {
+    let (name, mut has_told) = (&admin.cluster.nodes[id as usize].name, false);
+    repeat(patience, || {
+        let survey = Survey::take(admin);
+        if has_told && survey.says(id, |it| it.ready && !it.awaits_data && !it.needs_founding) {
+            return Ok(None);
+        }
+        let shard = survey.answers[id as usize].as_ref().map_or(&[][..], |status| &status.shard);
+        match Stall::of(shard, &survey.answers) {
+            None if has_told => return Ok(Some(format!("`{name}` to be ready"))),
+            None => bail!(
+                "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \
+                 majority of them may have its data"
+            ),
+            Some(Stall::Blank) => bail!("the shard of `{name}` has nothing to recover. `becalm init` starts it empty"),
+            Some(Stall::Short { best }) => ensure!(
+                best == id || even_if_behind,
+                "recover from `{}`, which has at least as much as `{name}`; or else give --even-if-behind",
+                survey.names(&[best])
+            ),
+        }
+        if let Some(absence) = survey.absence() {
+            return Ok(Some(absence));
+        }
+        has_told = true;
+        Ok(Some(survey.found(admin, id, false)))
+    })
+}
+
+/// Calls `step` until it no longer names something that it waits for.
+fn repeat(patience: Duration, mut step: impl FnMut() -> Result<Option<String>>) -> Result<()> {
+    let deadline = Instant::now() + patience;
+    while let Some(awaited) = step()? {
+        ensure!(Instant::now() < deadline, "gave up waiting for {awaited}. It is safe to run this again");
+        std::thread::sleep(BETWEEN_LOOKS);
+    }
+    Ok(())
+}
+
+/// What every node said at one look.
+struct Survey<'a> {
+    cluster: &'a Cluster,
+    answers: Vec<Answer>,
+}
+
+impl<'a> Survey<'a> {
+    fn take(admin: &Admin<'a>) -> Survey<'a> {
+        Survey { cluster: admin.cluster, answers: admin.ask_all() }
+    }
+
+    fn says(&self, id: NodeId, test: impl Fn(&Status) -> bool) -> bool {
+        self.answers[id as usize].as_ref().is_ok_and(test)
+    }
+
+    fn names(&self, ids: &[NodeId]) -> String {
+        ids.iter().map(|&id| &*self.cluster.nodes[id as usize].name).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Names a silent replica of a shard of which no majority answered. Such a shard may remember a higher term than any
+    /// that was reported, and would then ignore a shard that was founded below it.
+    fn absence(&self) -> Option<String> {
+        let is_heard = |shard: &&[NodeId]| 2 * shard.iter().filter(|&&id| self.says(id, |_| true)).count() > shard.len();
+        let heard: BTreeSet<_> = shards(&self.answers).into_iter().filter(is_heard).flatten().collect();
+        let mut unheard = self.cluster.nodes.iter().zip(0..).filter(|(node, id)| node.keeps_data() && !heard.contains(id));
+        let (node, error) = unheard.find_map(|(node, id)| Some((node, self.answers[id as usize].as_ref().err()?)))?;
+        Some(format!("a majority of every shard to answer (`{}`: {error})", node.name))
+    }
+
+    /// Sends the command, and returns what to wait for. A failure is not final: the next look shows what came of it.
+    fn found(&self, admin: &Admin, id: NodeId, only_if_blank: bool) -> String {
+        let after_term = self.answers.iter().flatten().map(|status| status.highest_term).max().unwrap_or(0);
+        let (node, body) = (&self.cluster.nodes[id as usize], json!({ "after_term": after_term, "only_if_blank": only_if_blank }));
+        let failure = admin.tell(node, "/found", &body.to_string()).err().map(|error| format!(" ({error:#})"));
+        format!("`{}` to found its shard{}", node.name, failure.unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_starts_from_the_longest_log_and_then_from_a_replica_with_data() {
+        let intact = |log_end| Ok(Status { needs_founding: true, log_end, ..Status::default() });
+        let waiting = |log_end| intact(log_end).map(|it| Status { awaits_data: true, ..it });
+        let blank = || waiting((0, 0)).map(|it| Status { blank: true, ..it });
+        let stall = |answers: [Answer; 3]| Stall::of(&[0, 1, 2], &answers);
+        let from = |best| Some(Stall::Short { best });
+        assert_eq!(stall([blank(), blank(), blank()]), Some(Stall::Blank));
+        assert_eq!(stall([blank(), blank(), Err("down".into())]), None);
+        assert_eq!(stall([blank(), blank(), Ok(Status::default())]), None);
+        assert_eq!(stall([intact((2, 9)), waiting((3, 1)), blank()]), from(1));
+        assert_eq!(stall([waiting((2, 9)), blank(), intact((2, 9))]), from(2));
+        assert_eq!(stall([blank(), waiting((0, 0)), waiting((0, 0))]), from(1));
+    }
+}

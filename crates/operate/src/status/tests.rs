@@ -1,0 +1,65 @@
+//! The advice that a report gives, for answers that are made up.
+
+use super::*;
+
+const THREE_NODES: &str = r#"
+    name = "test"
+    version = 1
+    trust_network = true
+    machine = [
+        { name = "m1", address = "127.0.0.1", zone = "z1" },
+        { name = "m2", address = "127.0.0.2", zone = "z2" },
+        { name = "m3", address = "127.0.0.3", zone = "z3" },
+    ]
+    node = [
+        { name = "store-1", role = "store", machine = "m1", peer_port = 1, admin_port = 2 },
+        { name = "store-2", role = "store", machine = "m2", peer_port = 1, admin_port = 2 },
+        { name = "store-3", role = "store", machine = "m3", peer_port = 1, admin_port = 2 },
+    ]"#;
+
+fn report(answers: [Answer; 3]) -> Report {
+    Report::new(&Cluster::parse(THREE_NODES).unwrap(), &answers, None, None)
+}
+
+fn well() -> Status {
+    Status { ready: true, shard: vec![0, 1, 2], ..Status::default() }
+}
+
+#[test]
+fn a_clock_that_is_far_from_the_others_is_named() {
+    const NOW: u64 = 1_800_000_000;
+    let at = |seconds| Ok(Status { gauges: vec![("clock_seconds".into(), seconds)], ..well() });
+    assert!(report([at(NOW), at(NOW + 30), at(NOW - 30)]).wrong_clocks.is_empty());
+    let text = report([at(NOW + 30 * 3600), at(NOW), at(NOW - 600)]).to_string();
+    assert!(text.contains("m1 is 30.0 h ahead") && text.contains("m3 is 10 min behind") && !text.contains("m2"), "{text}");
+}
+
+#[test]
+fn mounting_is_advised_before_any_command() {
+    let advice = |answers| {
+        let text = report(answers).to_string();
+        let places = ["mount", "becalm init", "becalm force-recover"].map(|words| text.find(words));
+        assert!(places[0].is_some() && places[0] == places.into_iter().flatten().min(), "{text}");
+        (places[1].is_some(), places[2].is_some())
+    };
+    let blank = || Ok(Status { ready: false, awaits_data: true, needs_founding: true, blank: true, ..well() });
+    assert_eq!(advice([Err("down".into()), Err("down".into()), Ok(well())]), (false, false));
+    assert_eq!(advice([blank(), Err("down".into()), Ok(well())]), (false, false));
+    assert_eq!(advice([blank(), blank(), blank()]), (true, false));
+    assert_eq!(advice([blank(), blank(), Ok(Status { needs_founding: true, ..well() })]), (false, true));
+}
+
+#[test]
+fn a_cluster_is_ready_for_a_restart_whatever_waits_for_an_operator() {
+    let parked = report([Ok(Status { parked: vec![1], ..well() }), Ok(well()), Ok(well())]);
+    assert!(parked.ready && !parked.healthy);
+    for unsafe_to_stop in [
+        Err("down".into()),
+        Ok(Status { ready: false, ..well() }),
+        Ok(Status { disk_failed: true, ..well() }),
+        Ok(Status { lagging: vec![1], ..well() }),
+        Ok(Status { coordinated: true, leader: false, ..well() }),
+    ] {
+        assert!(!report([unsafe_to_stop, Ok(well()), Ok(well())]).ready);
+    }
+}
