@@ -24,7 +24,7 @@ class Node:
         self.data, self.argv, self.log = entry["data"], entry["argv"], entry["log"]
         self.anchor = self.argv[self.argv.index("--anchor") + 1] if "--anchor" in self.argv else None
         self.admin = entry["admin"]
-        self.restored = False  # Whether the next start is told that the whole machine was rolled back.
+        self.preparation = entry["prepare"]
         self.door = urlsplit(entry["http"] or entry["admin"])
         self.process = os.pidfd_open(entry["pid"])  # Unlike a pid, it can never come to mean another process.
         self.child = None
@@ -37,13 +37,16 @@ class Node:
     def exited(self, wait=0):
         return bool(select.select([self.process], [], [], wait)[0])
 
+    def prepare(self, *options):
+        """What an operator does for a new disk, or with `--restored`, for a machine that was rolled back whole."""
+        subprocess.run([*self.preparation, *options], check=True, stdout=subprocess.DEVNULL)
+
     def start(self):
         os.close(self.process)
         if self.child:
             self.child.wait()
-        argv, self.restored = self.argv + ["--restored"] * self.restored, False
         with open(self.log, "a") as log:
-            self.child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True,
+            self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, start_new_session=True,
                                           env={**os.environ, **self.environment})
         self.process = os.pidfd_open(self.child.pid)
 
@@ -209,8 +212,8 @@ class Cluster:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "becalm-audit", folder], check=True)
         self.mounts.append(folder)
 
-    def refound(self, name):
-        return self.command("refound", name, "--accept-loss")
+    def force_recover(self, name):
+        return self.command("force-recover", name, "--accept-loss")
 
     def connection_limit(self):
         memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]

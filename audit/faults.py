@@ -30,9 +30,14 @@ def corrupt(rng, folder):
     return f"{how} at {at} in {path.relative_to(Path(folder).parent)}"
 
 
-def wipe(node):
+def empty(node):
     shutil.rmtree(node.data)
+    node.prepare()
+
+
+def wipe(node):
     Path(node.anchor).unlink(missing_ok=True)
+    empty(node)
 
 
 def still_open(connection):
@@ -74,7 +79,7 @@ class Faults:
             if name in c.damaged:
                 c.notes.append(f"{name} stopped on corrupt files, and was emptied: {c.last_words(name)}")
                 c.damaged.remove(name)
-                shutil.rmtree(c.nodes[name].data)
+                empty(c.nodes[name])
             else:
                 c.troubles.append(f"{name} stopped by itself: {c.last_words(name)}")
             c.revive([name])
@@ -206,7 +211,7 @@ class Faults:
                 c.revive(bad)
 
     def empty_disk(self):
-        self.amnesia("an empty", lambda node: shutil.rmtree(node.data))
+        self.amnesia("an empty", empty)
 
     def new_machine(self):
         self.amnesia("a new machine's", wipe)
@@ -226,7 +231,7 @@ class Faults:
             shutil.move(node.data + ".old", node.data)
             if whole_machine:
                 Path(node.anchor).write_bytes(anchors[node])
-                node.restored = True
+                node.prepare("--restored")
 
         self.amnesia(name, restore)
 
@@ -324,34 +329,35 @@ class Faults:
             for connection in crowd:
                 connection.close()
 
-    def refound(self):
+    def force_recover(self):
         """Two replicas of three are lost. All else has stopped first, so the third lacks nothing, and nothing is excused."""
         c = self.cluster
         for role in "stock", "checkout":
             survivors, *lost = self.columns([role])
             lost = sum(lost, [])
             time.sleep(5)
-            if c.refound(survivors[0]):
-                c.troubles.append(f"{survivors[0]} was refounded while its shard was healthy")
+            if c.force_recover(survivors[0]):
+                c.troubles.append(f"{survivors[0]} was recovered while its shard was healthy")
             with c.change(f"all killed but {role}", 2):
                 c.kill(self.others(c.of(role)))
-            with c.change(f"two {role} columns lost, and refounded"):
+            with c.change(f"two {role} columns lost, and recovered"):
                 c.kill(lost)
                 for name in lost:
                     wipe(c.nodes[name])
                 c.unsure.update(c.of(role))
-                c.revive(lost)
+                # The command needs a majority of every shard to answer. The gateways stay down.
+                c.revive(lost + [name for name in c.of(*ROLES) if c.nodes[name].role != role])
                 deadline = time.monotonic() + 20
-                while (survivors := [name for name in survivors if not c.refound(name)]) and time.monotonic() < deadline:
+                while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
                     time.sleep(0.2)
-            c.troubles += [f"{name} could not be refounded" for name in survivors]
+            c.troubles += [f"{name} could not be recovered" for name in survivors]
             self.heal(2.2)
 
     DECK = [quiet, relay_of_kills, relay_of_pauses, minority, one_way, crossed, replicas_apart, only_carts, no_stock,
             no_majority, blackout, blackout_with_one_off, storm, packet_loss, empty_disk, new_machine, old_disk,
             restored_machine, corrupt_disk, replace_every_machine]
     WITH_HUBS = [hubs_killed, hubs_paused, hubs_cut_off, hubs_half_cut, no_hubs, back_to_hubs]
-    ALL = [*DECK, *WITH_HUBS, crowd, refound]  # The last two are dealt only when named.
+    ALL = [*DECK, *WITH_HUBS, crowd, force_recover]  # The last two are dealt only when named.
 
     def run(self, seconds, only):
         usual = self.DECK + (self.WITH_HUBS if self.cluster.hubs else [])

@@ -273,7 +273,9 @@ class Operations(Faults):
         self.wrong_clocks(to_lead=False)
 
     def no_volumes(self):
-        """One, two and three replicas of every shard start on empty folders, with their anchors; and then on their own."""
+        """One, two and three replicas of every shard start on empty folders, with their anchors; and then on their own.
+
+        They must refuse the empty folders, which are then prepared, as by an operator who takes them for new disks."""
         c = self.cluster
 
         def unmount(node):
@@ -290,6 +292,11 @@ class Operations(Faults):
                 c.kill(names)
                 for name in names:
                     unmount(c.nodes[name])
+                c.revive(names)
+                self.expect(all(c.nodes[name].exited() and not any(Path(c.nodes[name].data).iterdir()) for name in names),
+                            f"{count} of 3 stop at once on bare mount points, and write nothing")
+                for name in names:
+                    c.nodes[name].prepare()
                 c.revive(names)
                 # One catches up. More must count for nothing, so every rule about a lost majority applies.
                 (c.unsure if count == 1 else c.down).update(names)

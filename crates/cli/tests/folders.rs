@@ -8,7 +8,7 @@ use std::process::Command;
 use tempfile::{TempDir, tempdir};
 
 /// Each command, and a folder that it must be able to trust.
-const COMMANDS: [(&str, &str); 10] = [
+const COMMANDS: [(&str, &str); 12] = [
     ("up a.calm --dir dir", "dir"),
     ("up a.calm --dir dir", "dir/data"),
     ("build a.calm --dir dir", "dir"),
@@ -16,8 +16,10 @@ const COMMANDS: [(&str, &str); 10] = [
     ("build a.calm --dir dir", "cache"),
     ("sim a.calm", ".becalm"),
     ("certs .", "certificates"),
+    ("prepare . --node r-1 --dir dir", "dir"),
+    ("prepare . --node r-1 --dir dir", "dir/data"),
     ("start . --node r-1 --bin bin --dir dir", "dir"),
-    ("start . --node r-1 --bin bin --dir dir --logs logs", "logs"),
+    ("start . --node r-1 --bin bin --dir prepared --logs logs", "logs"),
     ("stop --dir dir", "dir/pids"),
 ];
 const NOBODY: u32 = 65534;
@@ -35,6 +37,7 @@ fn home() -> TempDir {
     fs::write(home.path().join("a.calm"), "role R by k: Int, replicas 3  state s at R: Flag").unwrap();
     fs::write(home.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
     assert_eq!(becalm(home.path(), "cluster a.calm --machines machines"), "");
+    assert_eq!(becalm(home.path(), "prepare . --node r-1 --dir prepared"), "");
     home
 }
 

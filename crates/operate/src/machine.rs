@@ -33,6 +33,8 @@ impl Starter {
     /// Starts those that are not running, in the background, and returns their names. It starts none, and writes
     /// nothing, if any lacks its data folder or its anchor.
     pub fn start<'a>(&self, nodes: &[&'a Node]) -> Result<Vec<&'a str>> {
+        let folders = [self.dir.clone(), self.dir.join("anchors"), self.dir.join("data")];
+        folders.iter().filter(|folder| folder.exists()).try_for_each(|folder| own_folder(folder))?;
         // If the folder is not mounted, even a file of process ids would be written in the wrong place.
         for node in nodes.iter().filter(|node| node.keeps_data()) {
             Storage::under(&self.dir, &node.name).check().with_context(|| format!("cannot start `{}`", node.name))?;

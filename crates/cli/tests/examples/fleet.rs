@@ -19,13 +19,18 @@ pub const MACHINES: [usize; 3] = [1, 2, 3];
 const PEER_PORT: u16 = 16_500;
 const HTTP_PORT: u16 = 16_580;
 
-static BIN: LazyLock<PathBuf> = LazyLock::new(|| {
+const TWO_ROLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/two_roles.calm");
+
+static BIN: LazyLock<PathBuf> = LazyLock::new(|| build(PROGRAM, "operated"));
+static TWO_ROLES_BIN: LazyLock<PathBuf> = LazyLock::new(|| build(TWO_ROLES, "two_roles"));
+
+fn build(program: &str, folder: &str) -> PathBuf {
     let lasting = Path::new(env!("CARGO_TARGET_TMPDIR"));
     let mut build = Command::new(env!("CARGO_BIN_EXE_becalm"));
-    build.env("BECALM_CACHE", lasting.join("cache")).args(["build", PROGRAM, "--dir"]).arg(lasting.join("operated"));
+    build.env("BECALM_CACHE", lasting.join("cache")).args(["build", program, "--dir"]).arg(lasting.join(folder));
     assert!(build.status().unwrap().success());
-    lasting.join("operated/bin")
-});
+    lasting.join(folder).join("bin")
+}
 
 pub struct Fleet {
     pub dir: TempDir,
@@ -55,12 +60,23 @@ impl Fleet {
 
     /// With more options for `becalm cluster`.
     pub fn plan_with(options: &str) -> Fleet {
+        Fleet::plan_for(PROGRAM, options)
+    }
+
+    /// For `two_roles.calm`, so machine N also has `vault-N`.
+    pub fn plan_two_roles() -> Fleet {
+        let fleet = Fleet::plan_for(TWO_ROLES, "");
+        std::os::unix::fs::symlink(&*TWO_ROLES_BIN, fleet.path("bin")).unwrap();
+        fleet
+    }
+
+    fn plan_for(program: &str, options: &str) -> Fleet {
         let (network, _claim) = claim_network();
         let fleet = Fleet { dir: tempfile::tempdir().unwrap(), network, _claim };
         let machines = MACHINES.map(|machine| format!("{} zone-{machine}\n", fleet.address(machine)));
         std::fs::write(fleet.path("machines"), machines.concat()).unwrap();
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
-        std::os::unix::fs::symlink(PROGRAM, fleet.path("program.calm")).unwrap();
+        std::os::unix::fs::symlink(program, fleet.path("program.calm")).unwrap();
         fleet.ok(&format!(
             "cluster . --machines machines --nodes gateway=3 {options} --memory 128MiB --first-port {PEER_PORT} \
              --http-port {HTTP_PORT} --set mail_url=http://127.0.0.1:1 --set-file admin_token=token --set-env mail_key=KEY"
@@ -71,9 +87,15 @@ impl Fleet {
 
     pub fn running() -> Fleet {
         let fleet = Fleet::plan();
-        MACHINES.into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
-        fleet.await_health();
+        fleet.launch();
         fleet
+    }
+
+    /// The first start of the cluster.
+    pub fn launch(&self) {
+        MACHINES.into_iter().for_each(|machine| self.start_prepared(machine));
+        self.ok("init .");
+        self.await_health();
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -113,6 +135,29 @@ impl Fleet {
         let output = self.becalm(words);
         assert!(output.status.success(), "becalm {words}: {}", printed(&output));
         printed(&output)
+    }
+
+    /// What a command that must fail has printed.
+    #[track_caller]
+    pub fn fails(&self, words: &str) -> String {
+        let output = self.becalm(words);
+        assert!(!output.status.success(), "becalm {words}: {}", printed(&output));
+        printed(&output)
+    }
+
+    pub fn prepare(&self, machine: usize) {
+        self.ok(&format!("prepare . --machine {} --dir m{machine}", self.address(machine)));
+    }
+
+    /// Starts a machine that may be new, or have a new disk.
+    pub fn start_prepared(&self, machine: usize) {
+        self.prepare(machine);
+        assert!(self.start(machine).status.success());
+    }
+
+    /// Starts every node that is not running.
+    pub fn start_all(&self) {
+        MACHINES.into_iter().for_each(|machine| assert!(self.start(machine).status.success()));
     }
 
     pub fn start(&self, machine: usize) -> Output {

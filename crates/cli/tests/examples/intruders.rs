@@ -53,7 +53,7 @@ fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
         let host = format!("Host: {address}");
         for (request, body) in [
             ("POST /settle", &*forged),
-            ("POST /refound", ""),
+            ("POST /found", r#"{"after_term": 0, "only_if_blank": false}"#),
             ("POST /cancel", &*forged),
             ("GET /status", ""),
             ("GET /workflows?from=0", ""),
@@ -78,8 +78,7 @@ fn without_tls_a_peer_still_needs_the_key_and_data_still_needs_its_seed() {
     let fleet = Fleet::plan();
     let with_tls = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
     fs::write(fleet.path("cluster.toml"), with_tls.replace("tls = \"certificates\"", "")).unwrap();
-    MACHINES.into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
-    fleet.await_health();
+    fleet.launch();
     let logged = |machine, words: &str| wait_for(|| fleet.log(machine, "desk").contains(words).then_some(()));
 
     fleet.stop(3);

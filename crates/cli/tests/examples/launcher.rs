@@ -104,6 +104,27 @@ fn nodes_are_listed_can_be_restarted_by_hand_and_die_with_the_launcher() {
 }
 
 #[test]
+fn only_the_first_start_makes_data_folders_even_if_it_is_interrupted() {
+    let (dir, settings) = (tempdir().unwrap(), [format!("admin_token={TOKEN}")]);
+    let mut first = up_command(&example("seats"), dir.path(), &settings).spawn().unwrap();
+    while !dir.path().join("cluster.json").exists() {
+        assert!(first.try_wait().unwrap().is_none());
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    first.kill().and_then(|()| first.wait()).unwrap();
+    let mut cluster = Cluster::up(&example("seats"), dir.path(), &settings);
+    cluster.stop("TERM");
+
+    let (data, volume) = (dir.path().join("data"), dir.path().join("volume"));
+    fs::rename(&data, &volume).unwrap();
+    let refusal = up_command(&example("seats"), dir.path(), &settings).output().unwrap();
+    assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("mount it"));
+    assert_eq!(data.read_dir().unwrap().count(), 0);
+    fs::rename(&volume, &data).unwrap();
+    Cluster::up(&example("seats"), dir.path(), &settings);
+}
+
+#[test]
 fn identities_of_two_types_are_two_deliveries_even_if_their_bytes_are_alike() {
     let folder = tempdir().unwrap();
     let program = r#"

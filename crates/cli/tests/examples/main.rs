@@ -19,6 +19,8 @@ mod reach;
 mod seats;
 mod service;
 mod several_keys;
+#[cfg(target_os = "linux")]
+mod starting;
 
 use std::net::TcpListener;
 use std::process::Command;

@@ -94,26 +94,30 @@ fn a_rolling_restart_fails_no_client_that_retries() {
 /// In the end, no disk is one that the cluster began with.
 #[test]
 fn each_machine_in_turn_is_replaced_by_an_empty_one() {
-    under_load(|fleet, machine| fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap());
+    under_load(|fleet, machine| {
+ fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+ fleet.prepare(machine);
+});
 }
 
 #[test]
-fn a_shard_that_lost_two_machines_is_refounded_from_the_third() {
+fn a_shard_that_lost_two_machines_is_recovered_from_the_third() {
     let fleet = Fleet::running();
     send(&fleet, r#"PUT /desks/front/tickets {"count": 3}"#);
     assert_eq!(send(&fleet, r#"POST /desks/front/draws {"id": 1}"#), true);
-    assert!(printed(&fleet.becalm("refound . desk-3 --accept-loss")).contains("is not the last member"));
+    assert!(fleet.fails("force-recover . desk-3 --accept-loss").contains("is not in a shard that has stalled"));
     // With the second away, the third must have whatever is acknowledged.
     fleet.stop(2);
     assert_eq!(send(&fleet, r#"POST /desks/front/draws {"id": 2}"#), true);
     fleet.stop(1);
     for machine in [1, 2] {
         fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
-        assert!(fleet.start(machine).status.success());
+        fleet.start_prepared(machine);
     }
-    wait_for(|| (fleet.status()["shards"][0]["last_member"] == "desk-3").then_some(()));
-    assert!(!fleet.becalm("refound . desk-3").status.success());
-    fleet.ok("refound . desk-3 --accept-loss");
+    wait_for(|| (fleet.status()["shards"][0]["recover_from"] == "desk-3").then_some(()));
+    fleet.fails("force-recover . desk-3");
+    assert!(fleet.fails("force-recover . desk-1 --accept-loss").contains("recover from `desk-3`"));
+    fleet.ok("force-recover . desk-3 --accept-loss");
     fleet.await_health();
 
     fleet.stop(3);
@@ -124,7 +128,6 @@ fn a_shard_that_lost_two_machines_is_refounded_from_the_third() {
 #[test]
 fn hubs_carry_the_traffic_and_are_not_needed() {
     let fleet = Fleet::plan_with("--nodes hub=3");
-    let start = || MACHINES.into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
     let (mut notes, total) = (0..1000, |name: &str| fleet.status()["totals"]["counters"][name].as_u64().unwrap());
     // How many packets the hubs forwarded for one more write, and how many went around them.
     let mut write = || {
@@ -134,12 +137,11 @@ fn hubs_carry_the_traffic_and_are_not_needed() {
         let after = counts();
         (after[0] - before[0], after[1] - before[1])
     };
-    start();
-    fleet.await_health();
+    fleet.launch();
     wait_for(|| matches!(write(), (1.., 0)).then_some(()));
     MACHINES.into_iter().for_each(|n| drop(fleet.ok(&format!("stop --dir m{n} --node hub-{n}"))));
     assert!(matches!(write(), (0, 1..)));
-    start();
+    fleet.start_all();
     fleet.await_health();
     wait_for(|| matches!(write(), (1.., 0)).then_some(()));
 
@@ -164,12 +166,14 @@ fn strangers_are_refused_with_a_reason() {
     // The same, on a folder of its own. It has our certificates.
     fleet.stop(3);
     fs::rename(fleet.path("m3"), fleet.path("kept")).unwrap();
+    fleet.prepare(3);
     fleet.start_from("renamed.toml", 3);
     logged(1, "refused a peer that calls itself `desk-3`, and belongs to the cluster `other-program-");
 
     // It has our cluster file, but certificates from another authority.
     fleet.stop(3);
     fs::remove_dir_all(fleet.path("m3")).unwrap();
+    fleet.prepare(3);
     fs::write(fleet.path("forged.toml"), ours.replace("\"certificates\"", "\"forged\"")).unwrap();
     fleet.ok("certs forged.toml");
     fleet.start_from("forged.toml", 3);
@@ -272,7 +276,7 @@ fn deploy_writes_every_node_and_no_secret() {
     fleet.ok("deploy kubernetes . --program . --image example/operated:1 --out out");
     let files = glob::glob(&format!("{}/**/*", glob::Pattern::escape(fleet.path("out").to_str().unwrap()))).unwrap();
     let text: String = files.filter_map(|path| fs::read_to_string(path.unwrap()).ok()).collect();
-    for (words, times) in [("ExecStart=", 6), ("kind: StatefulSet", 6), ("--anchor", 6), ("generic tls-", 6)] {
+    for (words, times) in [("ExecStart=", 6), ("kind: StatefulSet", 6), ("--anchor", 12), ("generic tls-", 6), ("becalm prepare", 3), (r#"["becalm","prepare","#, 3), ("becalm init", 0), (r#""init""#, 0)] {
         assert_eq!(text.matches(words).count(), times, "{words}");
     }
     assert!(text.contains("--from-file=cluster.secrets="));

@@ -152,11 +152,11 @@ fn a_node_that_is_told_it_was_restored_forgets_its_anchor() {
     faults::kill_all(&Cluster::read(&shop.cluster_file()).unwrap());
     eventually("its end", || metric_if_up(node, "ready").is_none());
     let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
-    let finds_anchor = |flags: &[&str]| {
+    let finds_anchor = || {
         let mut opened = None;
         // The process before may not have let go of the folder yet.
         eventually("a start", || {
-            let mut child = Command::new(&argv[0]).args(&argv[1..]).args(flags).stderr(Stdio::piped()).spawn().unwrap();
+            let mut child = Command::new(&argv[0]).args(&argv[1..]).stderr(Stdio::piped()).spawn().unwrap();
             let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
             opened = lines.find(|line| line.contains("opened the data folder"));
             _ = (child.kill(), child.wait());
@@ -164,7 +164,10 @@ fn a_node_that_is_told_it_was_restored_forgets_its_anchor() {
         });
         opened.unwrap().contains("Anchor {")
     };
-    assert_eq!([finds_anchor(&[]), finds_anchor(&["--restored"])], [true, false]);
+    assert!(finds_anchor());
+    let prepare: Vec<String> = serde_json::from_value(node["prepare"].clone()).unwrap();
+    assert!(Command::new(&prepare[0]).args(&prepare[1..]).arg("--restored").status().unwrap().success());
+    assert!(!finds_anchor());
 }
 
 #[test]

@@ -1,0 +1,241 @@
+//! A node never guesses that it is new: volumes that are not mounted, machines that are replaced, and shards that are
+//! founded, for the first time or again.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::fleet::{Fleet, MACHINES, printed};
+use crate::operations::{send, wait_for};
+
+const NOTES: &str = "GET /desks/front/notes";
+
+fn note(fleet: &Fleet, number: u64) {
+    send(fleet, &format!(r#"POST /desks/front/notes {{"number": {number}}}"#));
+}
+
+fn draw(fleet: &Fleet, id: u64) -> bool {
+    send(fleet, &format!(r#"POST /desks/front/draws {{"id": {id}}}"#)) == true
+}
+
+/// A cluster that has note 1 and has given out its only ticket. It is stopped, and machine 3 has missed both.
+fn stopped_with_one_behind() -> Fleet {
+    let fleet = Fleet::running();
+    send(&fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
+    fleet.stop(3);
+    note(&fleet, 1);
+    assert!(draw(&fleet, 1));
+    [1, 2].into_iter().for_each(|machine| fleet.stop(machine));
+    fleet
+}
+
+#[track_caller]
+fn assert_nothing_was_lost(fleet: &Fleet) {
+    fleet.await_health();
+    assert_eq!(send(fleet, NOTES), json!([1]));
+    assert_eq!([2, 1].map(|id| draw(fleet, id)), [false, true]);
+}
+
+/// Leaves an empty mount point in place of a folder.
+fn unmount(fleet: &Fleet, folder: &str) {
+    fs::rename(fleet.path(folder), fleet.path(&format!("{folder}.volume"))).unwrap();
+    fs::create_dir(fleet.path(folder)).unwrap();
+}
+
+fn mount(fleet: &Fleet, folder: &str) {
+    fs::remove_dir_all(fleet.path(folder)).unwrap();
+    fs::rename(fleet.path(&format!("{folder}.volume")), fleet.path(folder)).unwrap();
+}
+
+/// Waits until `status` finds the shard stalled, and sees that it serves nothing and that `init` leaves it alone.
+#[track_caller]
+fn assert_stalls(fleet: &Fleet) {
+    wait_for(|| fleet.status()["shards"][0]["recover_from"].as_str().map(drop));
+    assert!(printed(&fleet.becalm("status .")).contains("First mount any missing volume"));
+    assert!(fleet.fails("init .").contains("is not new"));
+    assert!(matches!(fleet.client(3).attempt(NOTES).0, 503 | 504));
+}
+
+#[test]
+fn a_new_cluster_serves_nothing_until_init_which_is_safe_to_run_again() {
+    let fleet = Fleet::plan();
+    assert!(printed(&fleet.start(1)).contains("becalm prepare") && !fleet.path("m1").exists());
+    [1, 2].into_iter().for_each(|machine| fleet.start_prepared(machine));
+    assert!(fleet.fails("init . --wait 1").contains("gave up waiting"));
+    fleet.start_prepared(3);
+    wait_for(|| (fleet.status()["shards"][0]["needs_init"] == true).then_some(()));
+    assert!(fleet.fails("status .").contains("`becalm init`"));
+    assert!(fleet.fails("force-recover . desk-1 --accept-loss").contains("nothing to recover"));
+    assert_eq!(fleet.client(1).attempt(NOTES).0, 503);
+
+    assert!(fleet.ok("init .").contains("desk-1 was told to found"));
+    note(&fleet, 1);
+    assert!(fleet.ok("prepare . --node desk-1 --dir m1").contains("were there already"));
+    assert!(fleet.ok("init .").contains("founded already"));
+    assert_eq!(send(&fleet, NOTES), json!([1]));
+}
+
+#[test]
+fn no_node_starts_on_a_bare_mount_point() {
+    let fleet = stopped_with_one_behind();
+    for volume in ["", "/data", "/anchors"] {
+        for machine in MACHINES {
+            let folder = format!("m{machine}{volume}");
+            unmount(&fleet, &folder);
+            let refusal = fleet.start(machine);
+            assert!(!refusal.status.success() && printed(&refusal).contains("mount it"), "{}", printed(&refusal));
+            assert_eq!(fleet.path(&folder).read_dir().unwrap().count(), 0, "something was written in {folder}");
+            mount(&fleet, &folder);
+        }
+    }
+    let advice = fleet.fails("status .");
+    assert!(advice.contains("mount it") && !advice.contains("force-recover") && !advice.contains("init"), "{advice}");
+    fleet.start_all();
+    assert_nothing_was_lost(&fleet);
+}
+
+/// As if an operator, or a service manager that was not told of the mounts, prepared whatever it found.
+#[test]
+fn mount_points_that_are_prepared_by_mistake_harm_nothing() {
+    for (volume, machines) in [("", &[1, 2][..]), ("/anchors", &MACHINES), ("/data", &MACHINES), ("", &MACHINES)] {
+        let (fleet, folder) = (stopped_with_one_behind(), |machine| format!("m{machine}{volume}"));
+        machines.iter().for_each(|machine| unmount(&fleet, &folder(machine)));
+        MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+        if volume.is_empty() && machines == MACHINES {
+            wait_for(|| fleet.fails("status .").contains("If they have had data, mount").then_some(()));
+            assert_eq!(fleet.client(3).attempt(NOTES).0, 503);
+        } else {
+            assert_stalls(&fleet);
+        }
+        for machine in machines {
+            fleet.stop(*machine);
+            mount(&fleet, &folder(machine));
+        }
+        fleet.start_all();
+        assert_nothing_was_lost(&fleet);
+    }
+}
+
+#[test]
+fn a_replaced_machine_does_not_count_as_one_that_has_its_data() {
+    let fleet = stopped_with_one_behind();
+    fs::remove_dir_all(fleet.path("m1")).unwrap();
+    unmount(&fleet, "m2/data");
+    MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+    assert_stalls(&fleet);
+    fleet.stop(2);
+    mount(&fleet, "m2/data");
+    fleet.start_all();
+    assert_nothing_was_lost(&fleet);
+}
+
+/// Only the gateways run throughout, so only they know that the volumes are out of date.
+#[test]
+fn old_volumes_are_not_believed_after_each_replica_was_rebuilt_without_its_own() {
+    let fleet = Fleet::running();
+    let volumes = |machine| ["data", "anchors"].map(|name| format!("m{machine}/{name}"));
+    let stop = |machine| fleet.ok(&format!("stop --dir m{machine} --node desk-{machine}"));
+    note(&fleet, 1);
+    for machine in MACHINES {
+        stop(machine);
+        volumes(machine).iter().for_each(|folder| unmount(&fleet, folder));
+        fleet.start_prepared(machine);
+        fleet.await_health();
+    }
+    note(&fleet, 2);
+    MACHINES.into_iter().for_each(|machine| assert_eq!(fleet.client(machine).ok(NOTES), json!([1, 2])));
+
+    for machine in MACHINES {
+        stop(machine);
+        for folder in volumes(machine) {
+            fs::rename(fleet.path(&folder), fleet.path(&format!("{folder}.hidden"))).unwrap();
+            fs::rename(fleet.path(&format!("{folder}.volume")), fleet.path(&folder)).unwrap();
+        }
+    }
+    fleet.start_all();
+    for machine in MACHINES {
+        assert!(matches!(fleet.client(machine).attempt(NOTES).0, 503 | 504), "an old volume was believed");
+    }
+    assert_stalls(&fleet);
+
+    // The way out is to go back to the newer data, which the mounts hide.
+    for machine in MACHINES {
+        stop(machine);
+        for folder in volumes(machine) {
+            fs::remove_dir_all(fleet.path(&folder)).unwrap();
+            fs::rename(fleet.path(&format!("{folder}.hidden")), fleet.path(&folder)).unwrap();
+        }
+    }
+    fleet.start_all();
+    fleet.await_health();
+    assert_eq!(send(&fleet, NOTES), json!([1, 2]));
+}
+
+#[test]
+fn a_shard_of_workflows_that_starts_again_empty_works() {
+    shard_starts_again("desk");
+}
+
+#[test]
+fn a_shard_of_counters_that_starts_again_empty_works() {
+    shard_starts_again("vault");
+}
+
+/// The other shard and the gateways remember a later term, and another leader, than a new shard would begin with.
+fn shard_starts_again(role: &str) {
+    let fleet = Fleet::plan_two_roles();
+    fleet.launch();
+    let stop = |machine| fleet.ok(&format!("stop --dir m{machine} --node {role}-{machine}"));
+    let leader = || {
+        let nodes = fleet.status()["nodes"].take();
+        let leads = |machine: &usize| {
+            let name = format!("{role}-{machine}");
+            nodes.as_array().unwrap().iter().any(|node| node["name"] == name && node["leader"] == true)
+        };
+        MACHINES.into_iter().find(leads)
+    };
+    // A draw may be turned down while a leader is being found, so each gateway tries new ones until it wins.
+    let mut ids = 0..;
+    let mut draw_at_every_gateway = |vault: &str| {
+        send(&fleet, &format!(r#"PUT /vaults/{vault} {{"count": 100}}"#));
+        for client in MACHINES.map(|machine| fleet.client(machine)) {
+            let mut draw = || client.ok(&format!("POST /vaults/{vault}/draws/{}", ids.next().unwrap()));
+            wait_for(|| (draw() == true).then_some(()));
+        }
+        fleet.client(1).eventually(&format!("GET /vaults/{vault}"), json!(97));
+    };
+    let mut elections = 0;
+    while elections < 3 || wait_for(leader) == 1 {
+        stop(wait_for(leader));
+        wait_for(leader);
+        fleet.start_all();
+        fleet.await_health();
+        elections += 1;
+    }
+    draw_at_every_gateway("old");
+
+    for machine in MACHINES {
+        stop(machine);
+        fs::remove_dir_all(fleet.path(&format!("m{machine}/data/{role}-{machine}"))).unwrap();
+        fs::remove_file(fleet.path(&format!("m{machine}/anchors/{role}-{machine}"))).unwrap();
+    }
+    MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+    assert_eq!(fleet.ok("init .").matches("was told to found").count(), 1);
+    fleet.await_health();
+    draw_at_every_gateway("new");
+}
+
+#[test]
+fn a_rolling_restart_goes_on_while_a_call_is_stuck() {
+    let fleet = Fleet::running();
+    fleet.client(1).assert_waits("PUT /invitations/ann {}");
+    for machine in MACHINES {
+        wait_for(|| fleet.status()["stuck_calls"].get(0).map(drop));
+        fleet.fails("status .");
+        assert!(fleet.ok("status . --ready --wait 60").contains("It is safe to stop"));
+        fleet.stop(machine);
+        fleet.fails("status . --ready");
+        fleet.start_all();
+        fleet.ok("status . --ready --wait 60");
+    }
+}
