@@ -6,9 +6,11 @@ use becalm_operate::founding::force_recovery;
 use std::time::Duration;
 
 #[derive(clap::Args)]
-#[command(after_help = "If volumes are only unmounted, mount them instead: then nothing is lost. This command forgets \
+#[command(
+    after_help = "If volumes are only unmounted, mount them instead: then nothing is lost. This command forgets \
                         whatever only the missing data had, even if it was acknowledged: a request may run twice, and \
-                        units may be taken twice or stay held. It cannot be undone. See docs/operations.md.")]
+                        units may be taken twice or stay held. It cannot be undone. See docs/operations.md."
+)]
 pub struct Args {
     #[command(flatten)]
     cluster: Existing,
@@ -17,9 +19,6 @@ pub struct Args {
     /// Accept that acknowledged requests may be forgotten
     #[arg(long, required = true)]
     accept_loss: bool,
-    /// Go on from NODE although another replica has more
-    #[arg(long)]
-    even_if_behind: bool,
     /// Give up after this long
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
@@ -28,7 +27,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let (admin, id) = (Admin::new(&cluster, PATIENCE)?, cluster.node_id(&args.node)?);
-    force_recovery(&admin, id, args.even_if_behind, Duration::from_secs(args.wait.into()))?;
+    force_recovery(&admin, id, Duration::from_secs(args.wait.into()))?;
     println!("The shard goes on from {}. `becalm status --wait` shows when the others have caught up.", args.node);
     Ok(())
 }

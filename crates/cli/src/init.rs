@@ -23,6 +23,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let outcome = init.run(Duration::from_secs(args.wait.into()));
     init.founders().for_each(|name| println!("{name} was told to found its shard, which starts empty"));
     outcome?;
-    println!("{}", if init.founders().next().is_some() { "Every shard serves." } else { "Every shard was founded already." });
+    println!(
+        "{}",
+        if init.founders().next().is_some() { "Every shard serves." } else { "Every shard was founded already." }
+    );
     Ok(())
 }

@@ -3,7 +3,6 @@
 //! Both send one command to one replica, which the others then join. A kill can undo that command before it is synced,
 //! so both look at the cluster over and over, and send it again for as long as it is needed.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -17,21 +16,20 @@ use crate::admin::{Admin, Answer};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// A shard that cannot go on without an operator: all of its replicas run, and no majority of them has its data.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Stall {
-    /// No replica has ever had data or an anchor.
-    Blank,
-    /// Some replica has. Forced recovery would lose the least if it started from `best`.
-    Short { best: NodeId },
+#[derive(Clone, Copy)]
+pub struct Stall {
+    /// The replica that has the most. The replicas work this out themselves, and only that one obeys the command.
+    pub founder: NodeId,
+    /// No replica shows that the shard has ever had data.
+    pub is_blank: bool,
 }
 
 impl Stall {
     pub fn of(shard: &[NodeId], answers: &[Answer]) -> Option<Stall> {
-        let stalled = |&id: &NodeId| Some((id, answers[id as usize].as_ref().ok().filter(|it| it.needs_founding)?));
-        let replicas: Vec<_> = shard.iter().map(stalled).collect::<Option<_>>()?;
-        // Of equals, `min_by_key` gives the first.
-        let (best, _) = replicas.iter().min_by_key(|(_, it)| (Reverse(it.log_end), it.awaits_data, it.blank))?;
-        Some(if replicas.iter().all(|(_, it)| it.blank) { Stall::Blank } else { Stall::Short { best: *best } })
+        let replicas = shard.iter().map(|&id| Some((id, answers[id as usize].as_ref().ok()?)));
+        let replicas: Vec<_> = replicas.collect::<Option<_>>()?;
+        let &(founder, _) = replicas.iter().find(|(_, status)| status.needs_founding)?;
+        Some(Stall { founder, is_blank: replicas.iter().all(|(_, status)| status.blank) })
     }
 }
 
@@ -44,7 +42,7 @@ pub fn shards(answers: &[Answer]) -> BTreeSet<&[NodeId]> {
 /// The founding of every blank shard.
 pub struct Init<'a> {
     admin: &'a Admin<'a>,
-    /// The first replica of each shard that has been sent the command.
+    /// The replicas that have been sent the command.
     told: BTreeSet<NodeId>,
 }
 
@@ -66,14 +64,14 @@ impl<'a> Init<'a> {
         }
         let (mut awaited, mut refused) = (None, Vec::new());
         for shard in shards(&survey.answers) {
-            let (names, is_ours) = (survey.names(shard), self.told.contains(&shard[0]));
+            let (names, is_ours) = (survey.names(shard), shard.iter().any(|id| self.told.contains(id)));
             let ready = shard.iter().filter(|&&id| survey.says(id, |it| it.ready)).count();
             match Stall::of(shard, &survey.answers) {
-                Some(Stall::Blank) => {
-                    self.told.insert(shard[0]);
-                    awaited = Some(survey.found(self.admin, shard[0], true));
+                Some(Stall { founder, is_blank: true }) => {
+                    self.told.insert(founder);
+                    awaited = Some(survey.found(self.admin, founder, true));
                 }
-                Some(Stall::Short { .. }) if !is_ours => refused.push(names),
+                Some(_) => refused.push(names),
                 _ if ready == shard.len() || !is_ours && 2 * ready > shard.len() => {}
                 _ => awaited = awaited.or(Some(format!("{names} to run and be ready"))),
             }
@@ -94,8 +92,8 @@ impl<'a> Init<'a> {
     }
 }
 
-/// Makes a stalled shard go on from what the replica `id` has. Unless `even_if_behind`, it must have the most.
-pub fn force_recovery(admin: &Admin, id: NodeId, even_if_behind: bool, patience: Duration) -> Result<()> {
+/// Makes a stalled shard go on from what the replica `id` has, which must be the one that has the most.
+pub fn force_recovery(admin: &Admin, id: NodeId, patience: Duration) -> Result<()> {
     let (name, mut has_told) = (&admin.cluster.nodes[id as usize].name, false);
     repeat(patience, || {
         let survey = Survey::take(admin);
@@ -109,11 +107,13 @@ pub fn force_recovery(admin: &Admin, id: NodeId, even_if_behind: bool, patience:
                 "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \
                  majority of them may have its data"
             ),
-            Some(Stall::Blank) => bail!("the shard of `{name}` has nothing to recover. `becalm init` starts it empty"),
-            Some(Stall::Short { best }) => ensure!(
-                best == id || even_if_behind,
-                "recover from `{}`, which has at least as much as `{name}`; or else give --even-if-behind",
-                survey.names(&[best])
+            Some(Stall { is_blank: true, .. }) => {
+                bail!("the shard of `{name}` has nothing to recover. `becalm init` starts it empty")
+            }
+            Some(Stall { founder, .. }) => ensure!(
+                founder == id,
+                "recover from `{}`, which has at least as much as `{name}`",
+                survey.names(&[founder])
             ),
         }
         if let Some(absence) = survey.absence() {
@@ -156,9 +156,11 @@ impl<'a> Survey<'a> {
     /// Names a silent replica of a shard of which no majority answered. Such a shard may remember a higher term than any
     /// that was reported, and would then ignore a shard that was founded below it.
     fn absence(&self) -> Option<String> {
-        let is_heard = |shard: &&[NodeId]| 2 * shard.iter().filter(|&&id| self.says(id, |_| true)).count() > shard.len();
+        let is_heard =
+            |shard: &&[NodeId]| 2 * shard.iter().filter(|&&id| self.says(id, |_| true)).count() > shard.len();
         let heard: BTreeSet<_> = shards(&self.answers).into_iter().filter(is_heard).flatten().collect();
-        let mut unheard = self.cluster.nodes.iter().zip(0..).filter(|(node, id)| node.keeps_data() && !heard.contains(id));
+        let mut unheard =
+            self.cluster.nodes.iter().zip(0..).filter(|(node, id)| node.keeps_data() && !heard.contains(id));
         let (node, error) = unheard.find_map(|(node, id)| Some((node, self.answers[id as usize].as_ref().err()?)))?;
         Some(format!("a majority of every shard to answer (`{}`: {error})", node.name))
     }
@@ -166,28 +168,9 @@ impl<'a> Survey<'a> {
     /// Sends the command, and returns what to wait for. A failure is not final: the next look shows what came of it.
     fn found(&self, admin: &Admin, id: NodeId, only_if_blank: bool) -> String {
         let after_term = self.answers.iter().flatten().map(|status| status.highest_term).max().unwrap_or(0);
-        let (node, body) = (&self.cluster.nodes[id as usize], json!({ "after_term": after_term, "only_if_blank": only_if_blank }));
+        let (node, body) =
+            (&self.cluster.nodes[id as usize], json!({ "after_term": after_term, "only_if_blank": only_if_blank }));
         let failure = admin.tell(node, "/found", &body.to_string()).err().map(|error| format!(" ({error:#})"));
         format!("`{}` to found its shard{}", node.name, failure.unwrap_or_default())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn recovery_starts_from_the_longest_log_and_then_from_a_replica_with_data() {
-        let intact = |log_end| Ok(Status { needs_founding: true, log_end, ..Status::default() });
-        let waiting = |log_end| intact(log_end).map(|it| Status { awaits_data: true, ..it });
-        let blank = || waiting((0, 0)).map(|it| Status { blank: true, ..it });
-        let stall = |answers: [Answer; 3]| Stall::of(&[0, 1, 2], &answers);
-        let from = |best| Some(Stall::Short { best });
-        assert_eq!(stall([blank(), blank(), blank()]), Some(Stall::Blank));
-        assert_eq!(stall([blank(), blank(), Err("down".into())]), None);
-        assert_eq!(stall([blank(), blank(), Ok(Status::default())]), None);
-        assert_eq!(stall([intact((2, 9)), waiting((3, 1)), blank()]), from(1));
-        assert_eq!(stall([waiting((2, 9)), blank(), intact((2, 9))]), from(2));
-        assert_eq!(stall([blank(), waiting((0, 0)), waiting((0, 0))]), from(1));
     }
 }

@@ -95,9 +95,9 @@ fn a_rolling_restart_fails_no_client_that_retries() {
 #[test]
 fn each_machine_in_turn_is_replaced_by_an_empty_one() {
     under_load(|fleet, machine| {
- fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
- fleet.prepare(machine);
-});
+        fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+        fleet.prepare(machine);
+    });
 }
 
 #[test]
@@ -276,7 +276,16 @@ fn deploy_writes_every_node_and_no_secret() {
     fleet.ok("deploy kubernetes . --program . --image example/operated:1 --out out");
     let files = glob::glob(&format!("{}/**/*", glob::Pattern::escape(fleet.path("out").to_str().unwrap()))).unwrap();
     let text: String = files.filter_map(|path| fs::read_to_string(path.unwrap()).ok()).collect();
-    for (words, times) in [("ExecStart=", 6), ("kind: StatefulSet", 6), ("--anchor", 12), ("generic tls-", 6), ("becalm prepare", 3), (r#"["becalm","prepare","#, 3), ("becalm init", 0), (r#""init""#, 0)] {
+    for (words, times) in [
+        ("ExecStart=", 6),
+        ("kind: StatefulSet", 6),
+        ("--anchor", 12),
+        ("generic tls-", 6),
+        ("becalm prepare", 3),
+        (r#"["becalm","prepare","#, 3),
+        ("becalm init", 0),
+        (r#""init""#, 0),
+    ] {
         assert_eq!(text.matches(words).count(), times, "{words}");
     }
     assert!(text.contains("--from-file=cluster.secrets="));

@@ -17,7 +17,13 @@ pub fn files(cluster: &Cluster) -> Vec<File> {
             true => format!("ExecStartPre=/usr/local/lib/becalm/becalm prepare{storage}\n"),
         };
         let role = node.binary();
-        let values = [("node", &**name), ("cluster", &cluster.name), ("role", &role), ("storage", &storage), ("prepare", &prepare)];
+        let values = [
+            ("node", &**name),
+            ("cluster", &cluster.name),
+            ("role", &role),
+            ("storage", &storage),
+            ("prepare", &prepare),
+        ];
         (format!("{}/becalm-{name}.service", node.machine), fill(include_str!("node.service"), &values))
     };
     cluster.nodes.iter().map(unit).collect()

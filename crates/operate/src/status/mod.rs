@@ -144,7 +144,8 @@ impl Report {
         hot_keys.truncate(HOT_KEYS_SHOWN);
         stuck_calls.sort_by_key(|stuck| std::cmp::Reverse(stuck.call.seconds));
 
-        let shards: Vec<_> = founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
+        let shards: Vec<_> =
+            founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
         let ready = nodes.iter().all(|node| node.state == State::Ready) && shards.iter().all(Shard::is_healthy);
         let problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         Report {
@@ -235,11 +236,8 @@ impl Shard {
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
             needs_leader: statuses().any(|status| status.coordinated),
             leader: replicas().find(|(_, node)| node.leader).map(name),
-            needs_init: stall == Some(Stall::Blank),
-            recover_from: match stall {
-                Some(Stall::Short { best }) => Some(nodes[best as usize].name.clone()),
-                _ => None,
-            },
+            needs_init: stall.is_some_and(|it| it.is_blank),
+            recover_from: stall.filter(|it| !it.is_blank).map(|it| nodes[it.founder as usize].name.clone()),
             lagging: replicas().filter(lags).map(name).collect(),
         }
     }

@@ -31,7 +31,10 @@ fn a_clock_that_is_far_from_the_others_is_named() {
     let at = |seconds| Ok(Status { gauges: vec![("clock_seconds".into(), seconds)], ..well() });
     assert!(report([at(NOW), at(NOW + 30), at(NOW - 30)]).wrong_clocks.is_empty());
     let text = report([at(NOW + 30 * 3600), at(NOW), at(NOW - 600)]).to_string();
-    assert!(text.contains("m1 is 30.0 h ahead") && text.contains("m3 is 10 min behind") && !text.contains("m2"), "{text}");
+    assert!(
+        text.contains("m1 is 30.0 h ahead") && text.contains("m3 is 10 min behind") && !text.contains("m2"),
+        "{text}"
+    );
 }
 
 #[test]
@@ -42,10 +45,11 @@ fn mounting_is_advised_before_any_command() {
         assert!(places[0].is_some() && places[0] == places.into_iter().flatten().min(), "{text}");
         (places[1].is_some(), places[2].is_some())
     };
-    let blank = || Ok(Status { ready: false, awaits_data: true, needs_founding: true, blank: true, ..well() });
+    let blank = || Ok(Status { ready: false, awaits_data: true, blank: true, ..well() });
+    let founder = blank().map(|it| Status { needs_founding: true, ..it });
     assert_eq!(advice([Err("down".into()), Err("down".into()), Ok(well())]), (false, false));
     assert_eq!(advice([blank(), Err("down".into()), Ok(well())]), (false, false));
-    assert_eq!(advice([blank(), blank(), blank()]), (true, false));
+    assert_eq!(advice([founder, blank(), blank()]), (true, false));
     assert_eq!(advice([blank(), blank(), Ok(Status { needs_founding: true, ..well() })]), (false, true));
 }
 

@@ -9,7 +9,8 @@ use super::{Node, Numbers, Problem, Report, State, Stuck, WrongClock};
 /// Of any one list.
 const LINES_SHOWN: usize = 8;
 
-const IF_DOWN: &str = "See each node's log. A replica does not start if its volume is not mounted: mount it, and start it.";
+const IF_DOWN: &str =
+    "See each node's log. A replica does not start if its volume is not mounted: mount it, and start it.";
 const IF_BLANK: &str = "If they have had data, mount its volumes and start the nodes again.\n  \
                         If they are new, or all their disks are gone for good, `becalm init` starts them empty.";
 const IF_SHORT: &str = "First mount any missing volume, or put its disk back, and start that node again. Then nothing is lost.\n  \
@@ -48,7 +49,12 @@ impl Display for Report {
             Some(format!("{}, of which {} has the most", it.replicas.join(", "), it.recover_from.as_ref()?))
         });
         advise(out, "Shards that wait for the data of a majority", short, IF_SHORT)?;
-        advise(out, "Clocks that are far from the others", self.wrong_clocks.iter().map(describe_clock), IF_WRONG_CLOCK)?;
+        advise(
+            out,
+            "Clocks that are far from the others",
+            self.wrong_clocks.iter().map(describe_clock),
+            IF_WRONG_CLOCK,
+        )?;
         list(out, "Lagging", shards().flat_map(|shard| shard.lagging.clone()))?;
         if shards().count() <= LINES_SHOWN {
             list(out, "Leaders", shards().filter_map(|shard| shard.leader.clone()))?;

@@ -174,9 +174,9 @@ impl<'a> Nemesis<'a> {
             Action::Pause => self.nodes.pause(&places),
             Action::Partition => self.planned[index].partition = Some(self.partition(&places)?),
             Action::EmptyDisk => {
- self.disks(index)?.iter().try_for_each(|folder| disk::empty(folder))?;
- self.nodes.prepare(&places)?;
-}
+                self.disks(index)?.iter().try_for_each(|folder| disk::empty(folder))?;
+                self.nodes.prepare(&places)?;
+            }
             Action::CorruptDisk => self.disks(index)?.iter().try_for_each(|folder| disk::corrupt(folder))?,
             Action::OldDisk => {
                 for (folder, old) in self.disks(index)?.iter().zip(std::mem::take(&mut self.planned[index].old_disks)) {
