@@ -166,7 +166,7 @@ fn a_node_that_is_told_it_was_restored_forgets_its_anchor() {
     };
     assert!(finds_anchor());
     let prepare: Vec<String> = serde_json::from_value(node["prepare"].clone()).unwrap();
-    assert!(Command::new(&prepare[0]).args(&prepare[1..]).arg("--restored").status().unwrap().success());
+    assert!(Command::new(&prepare[0]).args(&prepare[1..]).arg("--restored").output().unwrap().status.success());
     assert!(!finds_anchor());
 }
 
