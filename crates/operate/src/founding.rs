@@ -97,12 +97,13 @@ pub fn force_recovery(admin: &Admin, id: NodeId, patience: Duration) -> Result<(
     let (name, mut has_told) = (&admin.cluster.nodes[id as usize].name, false);
     repeat(patience, || {
         let survey = Survey::take(admin);
-        if has_told && survey.says(id, |it| it.ready && !it.awaits_data && !it.needs_founding) {
+        let shard = survey.answers[id as usize].as_ref().map_or(&[][..], |status| &status.shard);
+        // Its peers stop waiting only once the founder has synced the command, so a kill can no longer undo that.
+        if has_told && !shard.is_empty() && shard.iter().all(|&id| survey.says(id, |it| !it.awaits_data)) {
             return Ok(None);
         }
-        let shard = survey.answers[id as usize].as_ref().map_or(&[][..], |status| &status.shard);
         match Stall::of(shard, &survey.answers) {
-            None if has_told => return Ok(Some(format!("`{name}` to be ready"))),
+            None if has_told => return Ok(Some(format!("every replica of the shard of `{name}` to run and join it"))),
             None => bail!(
                 "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \
                  majority of them may have its data"
