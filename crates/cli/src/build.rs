@@ -11,7 +11,7 @@ pub struct Args {
     /// Where everything is put [default: .becalm, beside the program]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// An earlier version whose workflows may still be under way. The last three built in DIR are kept anyway
+    /// An earlier version to carry, such as the one that is running. The last three built in DIR are kept anyway
     #[arg(long, value_name = "PATH")]
     keep: Vec<PathBuf>,
 }
@@ -32,6 +32,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let earlier = args.earlier(&loaded)?;
     let binaries = becalm_launch::build(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
+    let version = |loaded: &Loaded| format!("{:016x}", becalm_emit::version(loaded.to_emit()));
+    eprintln!("This is version {}", version(&loaded));
+    earlier
+        .iter()
+        .for_each(|it| eprintln!("It also carries version {}, from {}", version(it), it.source.path.display()));
     binaries.iter().for_each(|binary| println!("{}", binary.display()));
     Ok(())
 }

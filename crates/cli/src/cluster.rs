@@ -87,6 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster {
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
+        serve: None,
         memory: args.memory,
         batch_ms: args.batch_ms,
         hub_batch_ms: args.hub_batch_ms,

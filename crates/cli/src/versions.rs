@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use becalm_launch::private_folder;
 
 use crate::load::{Loaded, Source, load};
@@ -13,17 +13,22 @@ const REMEMBERED: usize = 3;
 
 /// Those that were `named`, and the last few that were built in `dir`. The present one is remembered there in turn.
 pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path) -> Result<Vec<Loaded>> {
-    let fingerprint = becalm_emit::fingerprint(present.to_emit());
-    let shares_data = |other: &Loaded| becalm_emit::fingerprint(other.to_emit()) == fingerprint;
+    let fingerprint = becalm_emit::fingerprint(&present.program);
+    let objection = |other: &Loaded| {
+        let before = becalm_emit::fingerprint(&other.program);
+        (before != fingerprint).then(|| becalm_cluster::differences(&before, &fingerprint))
+    };
     let mut versions = Vec::new();
     for path in named {
         let version = load(path)?;
-        ensure!(shares_data(&version), "{} has another fingerprint, so it shares no data with this", path.display());
+        if let Some(changes) = objection(&version) {
+            bail!("this edit of {} cannot be made to a program that has data: {changes}", path.display());
+        }
         versions.push(version);
     }
     becalm_cluster::own_folder(dir)?;
     let remembered = remember(&present.source.text, &dir.join("versions"))?;
-    versions.extend(remembered.into_iter().filter_map(Source::load_quietly).filter(shares_data));
+    versions.extend(remembered.into_iter().filter_map(Source::load_quietly).filter(|it| objection(it).is_none()));
     let mut seen = vec![present.source.text.clone()];
     versions.retain(|it| (!seen.contains(&it.source.text)).then(|| seen.push(it.source.text.clone())).is_some());
     Ok(versions)

@@ -20,52 +20,6 @@ fn a_small_program_reads_well() {
     insta::assert_snapshot!(rust.fold(text.to_owned(), |all, (path, text)| format!("{all}\n==== {path}\n\n{text}")));
 }
 
-/// That of the program after one edit.
-fn fingerprint(text: &str, from: &str, to: &str) -> String {
-    assert!(text.contains(from), "{from}");
-    let library = with_source("edited", &text.replace(from, to), becalm_emit::library);
-    library.lines().find(|line| line.contains("fingerprint:")).unwrap().to_owned()
-}
-
-#[test]
-fn only_what_stored_data_depends_on_changes_the_fingerprint() {
-    let fingerprint = |from, to| fingerprint(include_str!("emitted/raffle.calm"), from, to);
-    let original = fingerprint("", "");
-    assert_eq!(fingerprint("lucky % count(all)", "(lucky + 1) % count(all)"), original);
-    assert_eq!(fingerprint("1..64", "1..80"), original);
-    assert_eq!(fingerprint("|> commit", "|> let unused = 1 |> commit"), original);
-    assert_ne!(fingerprint("lucky % count(all)", "0"), original, "the event has lost a variable");
-    assert_ne!(fingerprint("replicas 3", "replicas 5"), original);
-    assert_ne!(fingerprint("|> commit all with winner", "|> release all"), original);
-}
-
-#[test]
-fn an_edit_that_would_give_one_request_the_answers_of_another_changes_the_fingerprint() {
-    let (lend, borrow) = (
-        "request lend(id: Text, who: Text) = POST \"/lend\"\n",
-        "request borrow(id: Text, who: Text) = POST \"/borrow\"\n",
-    );
-    let text = format!(
-        r#"setting low: Int
-setting high: Int
-role Desk by who: Text, replicas 3
-fn tag(id: Text) -> Text = "a{{id}}"
-{lend}{borrow}
-lend |> let tagged = tag(id) |> once tagged at Desk[who] ordered "first" |> reply low - high
-borrow |> let tagged = tag(id) |> once tagged at Desk[who] ordered "first" |> reply low + high"#
-    );
-    let changes = |from: &str, to: &str| fingerprint(&text, from, to) != fingerprint(&text, "", "");
-    assert!(changes(&format!("{lend}{borrow}"), &format!("{borrow}{lend}")), "workflows are numbered by their places");
-    assert!(changes("once tagged", "once who"));
-    assert!(changes("Desk[who]", "Desk[id]"));
-    assert!(changes("= tag(id)", "= tag(who)"));
-    assert!(changes("a{id}", "b{id}"));
-    assert!(changes("low - high", "low"), "the event has lost a setting");
-    assert!(!changes("setting low: Int\nsetting high: Int", "setting high: Int = 9\nsetting low: Int"));
-    assert!(!changes("tagged", "marked"));
-    assert!(!changes("/lend", "/loans"));
-}
-
 #[test]
 fn openapi_tells_a_lower_bound_from_a_final_answer() {
     let text = r#"role Poll by poll: Text, replicas 3

@@ -46,6 +46,8 @@ pub enum Error {
     NoSuchRoleForHubs(String),
     #[error("the program has no setting `{0}`")]
     UnknownSetting(String),
+    #[error("`serve` names version `{wanted}` of the program, and this build has only {carried}")]
+    UnknownVersion { wanted: String, carried: String },
     #[error("setting `{name}` {problem}")]
     Setting { name: String, problem: String },
     #[error("`{0}` is not a size: write it like \"512MiB\" or \"2GiB\"")]

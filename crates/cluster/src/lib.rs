@@ -3,6 +3,7 @@
 //! ```toml
 //! name = "production-7f3a"
 //! version = 1
+//! serve = "9f2c41d07be3a655"  # optional: the version of the program that gateways serve; the newest by default
 //! memory = "1GiB"             # optional: each node's budget
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
 //! hub_batch_ms = 6            # optional: the same for what goes to and through hubs; 4 by default
@@ -42,6 +43,7 @@
 #[cfg(feature = "certificates")]
 mod certificates;
 mod error;
+mod fingerprint;
 #[cfg(feature = "folders")]
 mod folder;
 mod hubs;
@@ -62,6 +64,7 @@ use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use error::Error;
+pub use fingerprint::differences;
 #[cfg(feature = "folders")]
 pub use folder::own_folder;
 pub use hubs::suggested_hubs;
@@ -83,6 +86,9 @@ pub struct Cluster {
     pub name: String,
     /// The version of the layout. Nodes that differ in it do not talk to each other.
     pub version: u64,
+    /// The version of the program that gateways serve, of those that their build carries. By default, the newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serve: Option<String>,
     /// Each node's memory budget, unless its command line gives one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory: Option<Size>,

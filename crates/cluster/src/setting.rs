@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use becalm_node::Setting;
+use becalm_node::{Reader, Schema, Setting, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cluster, Error};
@@ -24,15 +24,32 @@ pub enum SettingValue {
 }
 
 impl Cluster {
-    /// The value of each of the program's settings, checked against its type.
-    pub fn resolve_settings(&self, declared: &[Setting]) -> Result<Vec<String>, Error> {
-        if let Some(name) = self.settings.keys().find(|name| !declared.iter().any(|setting| setting.name == *name)) {
+    /// Says which of a build's versions gateways serve. The first of them is the newest.
+    pub fn served(&self, versions: &[&Schema]) -> Result<usize, Error> {
+        let Some(wanted) = &self.serve else { return Ok(0) };
+        let name = |schema: &&Schema| format!("{:016x}", schema.version);
+        versions.iter().position(|schema| name(schema) == *wanted).ok_or_else(|| Error::UnknownVersion {
+            wanted: wanted.clone(),
+            carried: Vec::from_iter(versions.iter().map(name)).join(", "),
+        })
+    }
+
+    /// The values of each version's settings, found by name and checked against that version's types.
+    ///
+    /// A setting that only gateways read is needed only by the version that they serve. In the others it is left empty.
+    pub fn resolve_settings(&self, versions: &[&Schema]) -> Result<Vec<Vec<String>>, Error> {
+        let is_declared = |name: &str| versions.iter().flat_map(|it| it.settings).any(|setting| setting.name == name);
+        if let Some(name) = self.settings.keys().find(|name| !is_declared(name)) {
             return Err(Error::UnknownSetting(name.clone()));
         }
-        let resolve = |setting: &Setting| {
+        let served = versions[self.served(versions)?].version;
+        let resolve = |version: Version, setting: &Setting| {
+            if setting.reader == Reader::Gateway && version != served {
+                return Ok(String::new());
+            }
             self.resolve_setting(setting).map_err(|problem| Error::Setting { name: setting.name.into(), problem })
         };
-        declared.iter().map(resolve).collect()
+        versions.iter().map(|it| it.settings.iter().map(|setting| resolve(it.version, setting)).collect()).collect()
     }
 
     fn resolve_setting(&self, setting: &Setting) -> Result<String, String> {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use becalm_node::Setting;
+use becalm_node::{Reader, Schema, Setting};
 
 use crate::*;
 
@@ -76,20 +76,39 @@ fn mistakes_are_refused() {
     check(|c| c.machines[0].address = "10.0.0.1".into(), "mutual TLS");
 }
 
+const LIMIT: Setting = Setting {
+    name: "limit",
+    check: |value| value.parse::<u8>().map(drop).map_err(|_| "must be small".into()),
+    default: Some("3"),
+    reader: Reader::Gateway,
+};
+const KEY: Setting = Setting { name: "key", check: |_| Ok(()), default: None, reader: Reader::Call };
+const OLD: Schema = Schema { name: "", fingerprint: &[], version: 1, settings: &[LIMIT, KEY], roles: &[], tables: &[] };
+
+#[test]
+fn each_version_finds_its_settings_by_name() {
+    const NEW: Schema =
+        Schema { version: 2, settings: &[KEY, Setting { name: "hour", default: None, ..LIMIT }], ..OLD };
+    let (mut cluster, both) = (three(), [&NEW, &OLD]);
+    cluster.serve = Some("0000000000000001".into());
+    assert!(cluster.resolve_settings(&both).unwrap_err().to_string().contains("`key` has no default"));
+    cluster.settings.extend([("key".into(), SettingValue::Text("k".into())), ("limit".into(), SettingValue::Int(5))]);
+    assert_eq!(cluster.resolve_settings(&both).unwrap(), [["k", ""], ["5", "k"]]);
+    cluster.serve = None;
+    assert!(cluster.resolve_settings(&both).unwrap_err().to_string().contains("`hour` has no default"));
+    cluster.settings.insert("hour".into(), SettingValue::Int(18));
+    assert_eq!(cluster.resolve_settings(&both).unwrap(), [["k", "18"], ["", "k"]]);
+    cluster.serve = Some("3".into());
+    assert!(cluster.resolve_settings(&both).unwrap_err().to_string().contains("has only 0000000000000002, "));
+}
+
 #[test]
 fn settings_are_checked_and_never_quoted() {
-    let declared = [
-        Setting {
-            name: "limit",
-            check: |value| value.parse::<u8>().map(drop).map_err(|_| "must be small".into()),
-            default: Some("3"),
-        },
-        Setting { name: "key", check: |_| Ok(()), default: None },
-    ];
+    let declared = [&OLD];
     let mut cluster = three();
     assert!(cluster.resolve_settings(&declared).unwrap_err().to_string().contains("`key` has no default"));
     cluster.settings.insert("key".into(), SettingValue::Text("hunter2".into()));
-    assert_eq!(cluster.resolve_settings(&declared).unwrap(), ["3", "hunter2"]);
+    assert_eq!(cluster.resolve_settings(&declared).unwrap(), [["3", "hunter2"]]);
     cluster.settings.insert("limit".into(), SettingValue::Int(300));
     assert!(cluster.resolve_settings(&declared).unwrap_err().to_string().contains("`limit` must be small"));
     assert!(!format!("{cluster:?}").contains("hunter2"));

@@ -162,7 +162,7 @@ impl Emitter<'_> {
     pub fn settle(&mut self, step: &Step, verdicts: Vec<(Hold, TokenStream)>) -> TokenStream {
         let holds = verdicts.iter().map(|(hold, verdict)| {
             let (_, taken) = self.scope.holds.iter().find(|it| it.0 == hold.name).expect("`check` found this hold");
-            let taken = number(self.numbers[taken]);
+            let taken = number(*taken);
             quote!((#taken, #verdict))
         });
         let number = self.number(step);

@@ -138,6 +138,6 @@ impl Emitter<'_> {
     }
 
     pub fn number(&self, step: &Step) -> Literal {
-        number(self.numbers[&step.id])
+        number(step.id)
     }
 }

@@ -19,11 +19,14 @@ mod shared;
 mod types;
 mod walk;
 
+use std::collections::BTreeMap;
+
 use becalm_ir::{Program, RoleId, StepId};
 use becalm_plan::Placement;
 use proc_macro2::{Ident, TokenStream};
 use quote::{format_ident, quote};
 
+pub use fingerprint::Fingerprint;
 pub use openapi::openapi;
 pub use parts::parameters;
 
@@ -50,40 +53,50 @@ pub struct Package {
     pub mains: Vec<String>,
 }
 
-/// One binary for each role and one for the gateway. The roles of the `earlier` versions, which must have the same
-/// fingerprint, go along to finish the workflows that they admitted.
+/// One binary for each role and one for the gateway. Each also carries its part of the `earlier` versions, which must
+/// have the same fingerprint: a role to run their workflows, and the gateway to serve one of them if it is told to.
 pub fn package(source: Source, earlier: &[Source]) -> Package {
-    let mut emitter = Emitter::for_cluster(source);
+    let mut emitter = Emitter::new(source);
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
     let mut files = vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared #(pub mod #names;)*)))];
     for (name, &source) in names.iter().zip(earlier) {
-        files.push((format!("src/{name}.rs"), Emitter::for_cluster(source).library()));
+        files.push((format!("src/{name}.rs"), library(source)));
+    }
+    let documents: Vec<_> = ["openapi.json".to_owned()]
+        .into_iter()
+        .chain(names.iter().map(|name| format!("{name}.openapi.json")))
+        .collect();
+    for (name, &source) in documents.iter().zip([&source].into_iter().chain(earlier)) {
+        files.push((format!("src/{name}"), format!("{:#}\n", openapi(source))));
     }
     let mains: Vec<_> = parts.iter().map(|part| format!("src/bin/{}.rs", part.name)).collect();
     for (Module { role, items, .. }, path) in parts.iter().zip(&mains) {
-        let openapi = if role.is_none() { quote!(Some(include_str!("../openapi.json"))) } else { quote!(None) };
+        let documents = documents.iter().filter(|_| role.is_none()).map(|name| format!("../{name}"));
+        let openapi = quote!(&[#(include_str!(#documents)),*]);
         let (header, gap) = (emitter.header(*role), emitter.printer.gap());
         let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi) });
         files.push((path.clone(), emitter.printer.file(quote!(#header use shared::*; #items #gap #main))));
     }
-    files.push(("src/openapi.json".to_owned(), format!("{:#}\n", openapi(source))));
     Package { files, mains }
 }
 
 /// The whole program as the contents of one module, for running all of its roles in one process.
 ///
 /// The module has `GATEWAY: &Program`, and `ROLES: &[&Program]` in the program's order. It needs `becalm-data` and
-/// `becalm-node`. Its steps have the numbers that the program gave them, so that traces can be compared.
+/// `becalm-node`.
 pub fn library(source: Source) -> String {
-    Emitter::new(source, walk::all_steps(source.program).map(|step| (step.id, step.id)).collect()).library()
+    Emitter::new(source).library()
 }
 
 /// Versions of a program that agree in this can run on each other's data.
-pub fn fingerprint(source: Source) -> u64 {
-    let mut emitter = Emitter::for_cluster(source);
-    emitter.modules();
-    fingerprint::of(source.program, &emitter.events)
+pub fn fingerprint(program: &Program) -> Fingerprint {
+    fingerprint::of(program)
+}
+
+/// The version of a whole program, by which a cluster file selects it.
+pub fn version(source: Source) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(source.text.as_bytes())
 }
 
 /// The code of a role, or of the gateway.
@@ -101,9 +114,8 @@ struct Emitter<'a> {
     printer: Printer,
     /// The settings that each function of the program uses.
     function_settings: Vec<walk::Settings>,
-    /// The number by which the runtime knows each step.
-    numbers: fingerprint::Numbers,
-    events: fingerprint::Events,
+    /// The version of the workflow that each step is part of.
+    versions: BTreeMap<StepId, u64>,
     /// The name of the request being written.
     request: String,
     /// The variables of the function being written.
@@ -117,7 +129,7 @@ struct Emitter<'a> {
 }
 
 impl<'a> Emitter<'a> {
-    fn new(source: Source<'a>, numbers: fingerprint::Numbers) -> Emitter<'a> {
+    fn new(source: Source<'a>) -> Emitter<'a> {
         let program = source.program;
         let mut types = Types::new(program);
         let globals = Globals::new(program, &mut types.names);
@@ -130,18 +142,13 @@ impl<'a> Emitter<'a> {
             types,
             printer,
             function_settings: walk::settings_of_functions(program),
-            numbers,
-            events: Default::default(),
+            versions: fingerprint::versions(program),
             request: String::new(),
             scope,
             placement: becalm_plan::placement(program),
             parts,
             earlier: Vec::new(),
         }
-    }
-
-    fn for_cluster(source: Source<'a>) -> Emitter<'a> {
-        Emitter::new(source, fingerprint::lasting_numbers(source.program))
     }
 
     fn library(mut self) -> String {

@@ -6,7 +6,7 @@ use quote::quote;
 
 use crate::Emitter;
 use crate::names::Case;
-use crate::print::{number, option};
+use crate::print::{hexadecimal, number, option};
 use crate::scope::{Input, Kind};
 use crate::walk::Rest;
 
@@ -49,12 +49,12 @@ impl Emitter<'_> {
 
     pub fn gateway(&mut self) -> TokenStream {
         let (routes, flows): (Vec<_>, Vec<_>) = self.program.requests.iter().map(|it| self.request(it)).unzip();
-        let gap = self.printer.gap();
+        let (gap, versions) = (self.printer.gap(), &self.earlier);
         quote! {
             #gap
             pub static PROGRAM: Program = Program {
                 schema: &SCHEMA,
-                earlier: &[],
+                earlier: &[#(&#versions::gateway::PROGRAM),*],
                 part: Part::Gateway { route: |cx, request| becalm_data::route(ROUTES, cx, request) },
             };
             #gap
@@ -126,18 +126,18 @@ impl Emitter<'_> {
 
     /// Gives the rest of the flow to the role, and returns the gateway's expression for its answer.
     pub fn once(&mut self, step: &Step, identity: &[Expr], key: &Key, rest: Rest) -> TokenStream {
-        let role = self.host(step.id);
+        let (role, version) = (self.host(step.id), hexadecimal(self.versions[&step.id]));
         let (live, name) = (self.inputs(&rest.expressions(self.program)), format!("{} once", self.request));
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, step.span, &live, rest));
         let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.given(&cx))));
         self.parts[role].items.extend(item);
-        self.parts[role].workflows.push(quote!((#step_number, SCHEMA.version, |cx, event| {
+        self.parts[role].workflows.push(quote!((#step_number, #version, |cx, event| {
             let mut event = Decoder::new(event);
             flow::start(#function(cx.clone(), #(#args),*))
         })));
         let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
-        let (key, event, role) = (self.sent(&key.value), self.event(step, live), number(role));
-        quote!(flow::once(&cx, #step_number, #role, SCHEMA.version, #key, Encoder::default()#(.put(#identity))*, #event).await)
+        let (key, event, role) = (self.sent(&key.value), self.event(&live), number(role));
+        quote!(flow::once(&cx, #step_number, #role, #version, #key, Encoder::default()#(.put(#identity))*, #event).await)
     }
 
     /// Gives the update to the role that keeps the state, and returns the statement that asks for it.
@@ -167,17 +167,17 @@ impl Emitter<'_> {
                 }
             }
         });
-        let number = self.number(step);
+        let (number, version) = (self.number(step), hexadecimal(self.versions[&step.id]));
         let host = self.host(step.id);
         let part = &mut self.parts[host];
         part.items.extend(item);
-        part.folds.push(quote!((#number, SCHEMA.version, #function)));
-        let (key, event) = (self.sent(&key.value), self.event(step, free));
+        part.folds.push(quote!((#number, #version, #function)));
+        let (key, event) = (self.sent(&key.value), self.event(&free));
         let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
         quote!(let (#before, #after) = #name.fold(&cx, #number, #key, #event).await?;)
     }
 
-    fn event(&mut self, step: &Step, inputs: Vec<Input>) -> TokenStream {
+    fn event(&mut self, inputs: &[Input]) -> TokenStream {
         let values: Vec<_> = inputs
             .iter()
             .map(|&input| match input {
@@ -185,7 +185,6 @@ impl Emitter<'_> {
                 Input::Setting(_) => self.input(input).borrowed(),
             })
             .collect();
-        self.events.insert(step.id, inputs);
         quote!(Encoder::default()#(.put(#values))*)
     }
 }

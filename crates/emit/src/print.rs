@@ -80,3 +80,7 @@ pub fn int(n: i64) -> TokenStream {
 pub fn option(value: Option<impl quote::ToTokens>) -> TokenStream {
     value.map_or(quote!(None), |value| quote!(Some(#value)))
 }
+
+pub fn hexadecimal(digest: u64) -> Literal {
+    format!("{digest:#018x}").parse().expect("hexadecimal is a literal")
+}

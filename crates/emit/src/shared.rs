@@ -1,14 +1,14 @@
 //! What every role has: the schema, the states, the functions, the services and the types.
 
-use becalm_ir::{Answer, Encoding, FunctionId, Lattice, ServiceId, Setting, StateId, StateKind, Type};
+use becalm_ir::{Answer, Encoding, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
 use crate::names::{Case, Namespace, imports};
-use crate::print::{number, option};
+use crate::print::{hexadecimal, number, option};
 use crate::scope::{Input, Kind};
 use crate::types::Named;
-use crate::{Emitter, fingerprint};
+use crate::{Emitter, fingerprint, walk};
 
 impl<'a> Emitter<'a> {
     pub fn shared(&mut self) -> TokenStream {
@@ -23,10 +23,10 @@ impl<'a> Emitter<'a> {
 
     fn schema(&mut self) -> TokenStream {
         let (name, program) = (self.source.name, self.program);
-        let digests = [fingerprint::of(program, &self.events), xxhash_rust::xxh3::xxh3_64(self.source.text.as_bytes())];
-        let [fingerprint, version] =
-            digests.map(|digest| format!("{digest:#018x}").parse::<Literal>().expect("hexadecimal is a literal"));
-        let settings: Vec<_> = program.settings.iter().map(|setting| self.declared_setting(setting)).collect();
+        let fingerprint = fingerprint::of(program).into_iter().map(|(name, digest)| (name, hexadecimal(digest)));
+        let fingerprint = fingerprint.map(|(name, digest)| quote!((#name, #digest)));
+        let (version, of_rules) = (hexadecimal(crate::version(self.source)), walk::settings_of_rules(program));
+        let settings: Vec<_> = (0..program.settings.len()).map(|id| self.declared_setting(id, &of_rules)).collect();
         let roles = program.roles.iter().enumerate().map(|(id, role)| {
             let (name, coordinated, replicas) = (&role.name, self.placement[id].consensus, number(role.replicas));
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
@@ -46,7 +46,7 @@ impl<'a> Emitter<'a> {
         quote! {
             pub static SCHEMA: Schema = Schema {
                 name: #name,
-                fingerprint: #fingerprint,
+                fingerprint: &[#(#fingerprint),*],
                 version: #version,
                 settings: &[#(#settings),*],
                 roles: &[#(#roles),*],
@@ -55,10 +55,23 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    fn declared_setting(&mut self, Setting { name, ty, default, .. }: &Setting) -> TokenStream {
+    fn declared_setting(&mut self, id: SettingId, of_rules: &walk::Settings) -> TokenStream {
+        let Setting { name, ty, default, .. } = &self.program.settings[id];
         let shape = if *ty == Type::Secret { quote!(Shape::SECRET) } else { self.types.shape(ty) };
         let default = option(default.as_ref());
-        quote!(Setting { name: #name, check: |value| #shape.check_word(value), default: #default })
+        let reader = if of_rules.contains(&id) {
+            quote!(Rule)
+        } else if self.program.services.iter().any(|service| service.bearer == Some(id)) {
+            quote!(Call)
+        } else {
+            quote!(Gateway)
+        };
+        quote!(Setting {
+            name: #name,
+            check: |value| #shape.check_word(value),
+            default: #default,
+            reader: becalm_node::Reader::#reader,
+        })
     }
 
     fn state(&mut self, id: StateId) -> TokenStream {

@@ -50,10 +50,6 @@ impl<'a> Rest<'a> {
     }
 }
 
-pub fn all_steps(program: &Program) -> impl Iterator<Item = &Step> {
-    program.requests.iter().flat_map(|request| Rest::of(&request.flow).all_steps())
-}
-
 pub type Settings = BTreeSet<SettingId>;
 
 /// The settings that an expression uses, itself or through functions.
@@ -73,4 +69,10 @@ pub fn settings_of_functions(program: &Program) -> Vec<Settings> {
     let mut all = Vec::new();
     program.functions.iter().for_each(|function| all.push(settings(&function.body, &all)));
     all
+}
+
+pub fn settings_of_rules(program: &Program) -> Settings {
+    let of_functions = settings_of_functions(program);
+    let expressions = program.rules.iter().flat_map(|rule| rule.merge.expressions());
+    expressions.flat_map(|expr| settings(expr, &of_functions)).collect()
 }

@@ -12,7 +12,7 @@
 use crate::{Clause, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
 
 /// Numbers the steps of the whole program from 0: request by request, a step before its arms and those before the
-/// next step; and then the rules.
+/// next step; and then the rules. The `let` steps come after all of those, so that adding one moves no other number.
 pub type StepId = usize;
 
 #[derive(Clone, Debug)]

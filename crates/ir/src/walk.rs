@@ -93,7 +93,7 @@ impl Merge {
 }
 
 impl Flow {
-    /// In the order of their ids, those of its arms included.
+    /// Its steps, each followed by those of its arms.
     pub fn all_steps(&self) -> Vec<&Step> {
         let mut all = Vec::new();
         for step in &self.steps {

@@ -2,6 +2,7 @@
 //!
 //! A value does not carry its type, so `by id` and `by { id }` would be stored alike, and one delivery to a counter
 //! taken for a repeat of another. Where a state has several types of identity, each is paired with its type's number.
+//! That number is part of the merge, so the fingerprint refuses any edit that would change it.
 
 use becalm_ir::{Expr, ExprKind, Flow, Merge, Op, Program, Type};
 use std::collections::BTreeSet;

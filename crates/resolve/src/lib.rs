@@ -12,6 +12,7 @@ mod flow;
 mod identities;
 mod items;
 mod names;
+mod numbering;
 mod order;
 mod routes;
 mod types;
@@ -62,6 +63,7 @@ pub fn analyse(source: &str) -> Analysis {
     resolver.rules(&module.rules);
     let Resolver { mut program, links, mut diagnostics, .. } = resolver;
     identities::tell_apart(&mut program);
+    numbering::number_steps(&mut program);
     diagnostics.sort_by_key(|diagnostic| diagnostic.primary.span);
     Analysis { program, links, diagnostics }
 }
@@ -92,7 +94,6 @@ struct Resolver {
     without_settings: Option<&'static str>,
     /// The state that each `seal` or `take` holds, by the name that it bound.
     holds: HashMap<VarId, StateId>,
-    steps: usize,
 }
 
 /// What some code would amount to with its functions inlined and its types written out.

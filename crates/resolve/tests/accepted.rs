@@ -117,7 +117,7 @@ fn streams_are_spliced_into_their_request_whatever_their_order() {
     );
     let request = &program.requests[0];
     let steps: Vec<_> = request.flow.steps.iter().map(|step| (step.id, step.stream.as_deref())).collect();
-    assert_eq!(steps, [(0, Some("first")), (1, None), (3, Some("second")), (4, None)]);
+    assert_eq!(steps, [(1, Some("first")), (0, None), (3, Some("second")), (4, None)]);
     assert_eq!(request.flow.steps[1].arm(&Outcome::Diverted).unwrap().flow.steps[0].id, 2);
     assert_eq!(request.path, [Segment::Literal("go".to_owned()), Segment::Param(request.params[0])]);
     assert_eq!(program.functions.iter().map(|function| &function.name).collect::<Vec<_>>(), ["plus", "twice"]);

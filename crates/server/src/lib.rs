@@ -42,9 +42,9 @@ pub mod fuzz {
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Runs the node that the command line names, until the process is told to stop. A gateway serves `openapi` at
-/// `/openapi.json`.
-pub fn main(program: &'static Program, openapi: Option<&'static str>) -> ExitCode {
+/// Runs the node that the command line names, until the process is told to stop. A gateway has an `openapi`
+/// document for each of [`Program::versions`], and gives that of the version which it serves at `/openapi.json`.
+pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
     let args = match Args::from_env() {
         Ok(args) => args,
         Err(error) => {
@@ -56,7 +56,7 @@ pub fn main(program: &'static Program, openapi: Option<&'static str>) -> ExitCod
     os::exit_on_signals();
     let Err(error) = Place::find(program, &args).and_then(|place| match place.node().is_hub() {
         true => hub::run(&place),
-        false => Driver::start(&place, &args, openapi)?.run(),
+        false => Driver::start(&place, &args, openapi.get(place.served).copied())?.run(),
     });
     tracing::error!(node = %args.name, "{error:#}");
     ExitCode::FAILURE

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, GATEWAY, Secrets};
-use becalm_node::{Config, Layout, NodeId, Part, Program, Tuning};
+use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,6 +28,8 @@ pub struct Place {
     pub charter: Charter,
     layout: Arc<Layout>,
     settings: Vec<Vec<String>>,
+    /// Which of [`Program::versions`] gateways serve.
+    pub served: usize,
 }
 
 /// What a node must have in common with its peers, and with whoever wrote its data folder.
@@ -35,7 +37,12 @@ pub struct Place {
 pub struct Charter {
     pub format: u32,
     pub cluster: String,
+    /// A digest of `declarations`.
     pub fingerprint: u64,
+    /// The program's fingerprint and the values of the settings that rules read, so that a refusal can name what has
+    /// changed. Peers do not send it, because a stranger could read it, and it has no limit to its size.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub declarations: Vec<(String, u64)>,
     pub layout_version: u64,
     /// A digest of who holds what, which catches an edited file whose version was left alone.
     pub shards: u64,
@@ -60,20 +67,22 @@ impl Place {
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
         let secrets = cluster.load_secrets()?;
         let layout = Arc::new(Layout { seed: secrets.hash_seed, ..cluster.layout(&roles)? });
+        let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
+        let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
+        let declarations = declarations(schema, &settings[0]);
         let charter = Charter {
             format: FORMAT,
             cluster: cluster.name.clone(),
-            fingerprint: schema.fingerprint,
+            fingerprint: xxh3_64(&serde_json::to_vec(&declarations)?),
+            declarations,
             layout_version: layout.version,
             shards: xxh3_64(&serde_json::to_vec(&layout.roles)?),
             seed: secrets.seed_fingerprint(),
         };
         let memory = args.memory.or(cluster.memory).map_or(DEFAULT_MEMORY, |size| size.0);
         ensure!(memory >= LEAST_MEMORY, "a node needs a memory budget of at least {} MiB", LEAST_MEMORY >> 20);
-        let settings =
-            program.versions().map(|it| cluster.resolve_settings(it.schema.settings)).collect::<Result<_, _>>()?;
         let ip = own_address(&cluster.machine_of(node).endpoint(node.peer_port))?;
-        Ok(Place { program, cluster, secrets, id, ip, memory: memory as usize, charter, layout, settings })
+        Ok(Place { program, cluster, secrets, id, ip, memory: memory as usize, charter, layout, settings, served })
     }
 
     pub fn node(&self) -> &becalm_cluster::Node {
@@ -109,7 +118,7 @@ impl Place {
             near: self.cluster.near(self.id),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
-            version: None,
+            version: self.program.versions().nth(self.served).map(|it| it.schema.version),
             seed: os::random(),
             tuning,
             trace: false,
@@ -125,8 +134,11 @@ impl Charter {
         } else if other.format != self.format {
             format!("uses format {} of Becalm's runtime, not {}", other.format, self.format)
         } else if other.fingerprint != self.fingerprint {
-            let (theirs, ours) = (other.fingerprint, self.fingerprint);
-            format!("belongs to an incompatible program (fingerprint {theirs:016x}, not {ours:016x})")
+            let changes = match other.declarations.is_empty() {
+                true => "its code, or a setting that a rule reads, differs in a way that no edit may".into(),
+                false => becalm_cluster::differences(&other.declarations, &self.declarations),
+            };
+            format!("belongs to an incompatible program: {changes}")
         } else if other.layout_version != self.layout_version {
             format!("has version {} of the layout, not {}", other.layout_version, self.layout_version)
         } else if other.shards != self.shards {
@@ -137,6 +149,15 @@ impl Charter {
             return None;
         })
     }
+}
+
+fn declarations(schema: &Schema, values: &[String]) -> Vec<(String, u64)> {
+    let of_rules = schema.settings.iter().zip(values).filter(|(setting, _)| setting.reader == Reader::Rule);
+    let name = |setting: &str| format!("the value of the setting `{setting}`, which a rule reads,");
+    let mut of_rules: Vec<_> =
+        of_rules.map(|(setting, value)| (name(setting.name), xxh3_64(value.as_bytes()))).collect();
+    of_rules.sort();
+    schema.fingerprint.iter().map(|&(name, digest)| (name.to_owned(), digest)).chain(of_rules).collect()
 }
 
 /// An orchestrator may publish a machine's name a little after starting it.

@@ -1,4 +1,4 @@
-//! `becalm sim` for the programs as the tests have them, which for the shop is in two versions:
+//! `becalm sim` for the programs as the tests have them, which for the shop is in several versions:
 //! `cargo run -p becalm-sim-tests --example simulate -- shop --seed 7`.
 
 use std::process::ExitCode;

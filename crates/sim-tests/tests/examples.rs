@@ -119,7 +119,10 @@ fn corners() {
 #[test]
 fn shop() {
     let paths = [
-        "restart with edited code",
+        "restart with both versions, serving the first",
+        "restart with both versions, serving the edited one",
+        "restart with edited code alone",
+        "brought back the code that a leader was asked for",
         "workflow parked",
         "brought back the code of a parked workflow",
         "stopped clock",

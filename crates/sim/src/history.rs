@@ -2,8 +2,8 @@
 
 use becalm_node::{Call, NodeId, Outcome, Reply, RequestId, Run, StepId, Time, Trace};
 
+use crate::release::Release;
 use crate::scenario::Http;
-use crate::subject::Release;
 
 /// An index into the history. Unlike times, no two are equal, so "before" is never in doubt.
 pub type Moment = usize;
@@ -13,8 +13,6 @@ pub type Moment = usize;
 pub struct Process {
     pub node: NodeId,
     pub starts: u32,
-    /// Whether it runs the edited version of the program.
-    pub edited: bool,
 }
 
 pub type History<'s> = Vec<(Time, Entry<'s>)>;

@@ -15,6 +15,7 @@ mod command;
 mod history;
 mod oracle;
 mod random;
+mod release;
 mod report;
 mod scenario;
 mod shrink;

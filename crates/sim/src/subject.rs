@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 
 use becalm_interpret::{Context, Value};
-use becalm_ir::{self as ir, StateKind, Step, StepId, Type};
+use becalm_ir::{self as ir, StateKind, Step, StepId};
 use becalm_node::{Part, Program, Schema, Table, TableKind};
 
-use crate::values::{Literals, nth_int, nth_text};
+use crate::release::{Build, Release, settings};
+use crate::values::Literals;
 
 /// A program's source, and the code that was emitted from it.
 pub struct Subject {
     pub(crate) source: String,
     /// The first is the program as it was written.
     pub(crate) variants: Vec<Variant>,
-    /// The first settings and the changed ones, each as text and as values.
-    settings: [(Vec<String>, Vec<Value>); 2],
     pub(crate) literals: Literals,
     steps: BTreeMap<StepId, Step>,
 }
@@ -27,18 +26,16 @@ pub struct Variant {
     /// A gateway that reads any key that it is asked for.
     pub inspector: &'static Program,
     pub roles: Vec<&'static Program>,
-    pub edited: Option<Box<Variant>>,
+    /// The first settings and the changed ones, each as text and as values.
+    settings: [(Vec<String>, Vec<Value>); 2],
+    pub edit: Option<Box<Edit>>,
 }
 
-/// The code and the settings that a process was started with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Release {
-    pub edited: bool,
-    pub changed_settings: bool,
-}
-
-impl Release {
-    pub const FIRST: Release = Release { edited: false, changed_settings: false };
+/// A second version of a program, in its two builds.
+#[derive(Clone)]
+pub struct Edit {
+    alone: Variant,
+    keeping_the_first: Variant,
 }
 
 impl Subject {
@@ -51,46 +48,24 @@ impl Subject {
         let program = becalm_resolve::resolve(source).expect("the source is that of the emitted code");
         let has_limit = |state: &ir::State| matches!(state.kind, StateKind::Lattice { limit: Some(_), .. });
         let limits: &[usize] = if program.states.iter().any(has_limit) { &[usize::MAX, 8, 3] } else { &[usize::MAX] };
-        let first = program.settings.iter().map(setting).collect();
-        let changed = (0..program.settings.len()).map(|id| changed_setting(&program, id)).collect();
-        let settings = [first, changed].map(|texts: Vec<String>| {
-            let names = program.settings.iter().map(|setting| setting.name.clone());
-            let given: Vec<_> = names.zip(texts.iter().cloned()).collect();
-            (texts, becalm_interpret::settings(&program, &given).expect("each setting has a value of its type"))
-        });
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         Subject {
             source: source.to_owned(),
             variants: limits.iter().map(|&limit| Variant::new(program.clone(), gateway, roles, limit)).collect(),
-            settings,
             literals: Literals::of(source),
             steps: steps.map(|step| (step.id, step.clone())).collect(),
         }
     }
 
-    /// Some seeds will go over to the edited program, node by node. It may differ only in expressions after a `once`,
-    /// other than the update of a `fold`. In half of those seeds it carries this one, to finish what this one admitted.
+    /// Some seeds will go over to one of the edited programs, node by node, and perhaps back again.
     ///
     /// # Panics
     ///
-    /// If a cluster would refuse the edit, or if it has other steps.
-    pub fn with_edit(mut self, edited: Subject) -> Subject {
-        assert!(self.steps.keys().eq(edited.steps.keys()), "an edit keeps the steps");
-        let both_ways = |(first, edited): (&Variant, Variant)| {
-            assert_eq!(first.gateway.schema.fingerprint, edited.gateway.schema.fingerprint);
-            [edited.carrying(first), edited].map(|edited| Variant { edited: Some(Box::new(edited)), ..first.clone() })
-        };
-        self.variants = self.variants.iter().zip(edited.variants).flat_map(both_ways).collect();
+    /// If a cluster would refuse one of the edits.
+    pub fn with_edits(mut self, edits: &[Subject]) -> Subject {
+        let pairs = edits.iter().flat_map(|edited| self.variants.iter().zip(&edited.variants));
+        self.variants = pairs.map(|(first, edited)| first.with_edit(edited.clone())).collect();
         self
-    }
-
-    pub(crate) fn settings(&self, release: Release) -> &[String] {
-        &self.settings[usize::from(release.changed_settings)].0
-    }
-
-    pub(crate) fn context<'s>(&'s self, variant: &'s Variant, release: Release) -> Context<'s> {
-        let (_, settings) = &self.settings[usize::from(release.changed_settings)];
-        Context { program: &variant.version(release).program, settings }
     }
 
     pub(crate) fn step(&self, id: becalm_node::StepId) -> &Step {
@@ -121,46 +96,54 @@ impl Variant {
         let copy = |original: &Program| leak(original.part);
         let inspector = leak(Part::Gateway { route: crate::world::inspection_route });
         let roles = roles.iter().map(|role| copy(role)).collect();
-        Variant { program, gateway: copy(gateway), inspector, roles, edited: None }
-    }
-
-    fn carrying(&self, earlier: &Variant) -> Variant {
-        let both = |(own, &earlier): (&&Program, &&'static Program)| {
-            &*Box::leak(Box::new(Program { earlier: vec![earlier].leak(), ..**own }))
-        };
-        Variant { roles: self.roles.iter().zip(&earlier.roles).map(both).collect(), ..self.clone() }
-    }
-
-    pub fn version(&self, release: Release) -> &Variant {
-        self.edited.as_deref().filter(|_| release.edited).unwrap_or(self)
-    }
-}
-
-fn setting(setting: &ir::Setting) -> String {
-    setting.default.clone().unwrap_or_else(|| match setting.ty {
-        Type::Int(range) => range.map_or(3, |(least, most)| 3.clamp(least, most)).to_string(),
-        Type::Bool => "true".to_owned(),
-        Type::Text(Some(ref rule)) => nth_text(0, Some(rule)),
-        _ => format!("http://{}.test", setting.name),
-    })
-}
-
-/// Secrets stay as they are, since clients would have to learn the new ones. So does whatever is read outside any one
-/// event, as by a rule: there is no saying which value that should see.
-fn changed_setting(program: &ir::Program, id: ir::SettingId) -> String {
-    let answers: Vec<_> = program.services.iter().map(|service| &service.answers).collect();
-    let outside_events = format!("{:?}", (&program.rules, &program.states, &program.functions, answers));
-    let first = setting(&program.settings[id]);
-    match &program.settings[id].ty {
-        _ if outside_events.contains(&format!("{:?}", ir::ExprKind::Setting(id))) => first,
-        Type::Int(range) => {
-            let range = range.unwrap_or((i64::MIN, i64::MAX));
-            let mut others = [1, 0].into_iter().map(|index| nth_int(index, range).to_string());
-            others.find(|other| *other != first).unwrap_or(first)
+        Variant {
+            settings: settings(&program, &program),
+            program,
+            gateway: copy(gateway),
+            inspector,
+            roles,
+            edit: None,
         }
-        Type::Bool => (first != "true").to_string(),
-        Type::Text(Some(rule)) => nth_text(1, Some(rule)),
-        Type::Text(None) => format!("{first}.changed"),
-        _ => first,
+    }
+
+    fn with_edit(&self, mut alone: Variant) -> Variant {
+        assert_eq!(self.gateway.schema.fingerprint, alone.gateway.schema.fingerprint);
+        alone.settings = settings(&alone.program, &self.program);
+        let both = |own: &Program, first: &'static Program| {
+            &*Box::leak(Box::new(Program { earlier: vec![first].leak(), ..*own }))
+        };
+        let roles = alone.roles.iter().zip(&self.roles).map(|(own, first)| both(own, first)).collect();
+        let keeping_the_first = Variant { roles, gateway: both(alone.gateway, self.gateway), ..alone.clone() };
+        Variant { edit: Some(Box::new(Edit { alone, keeping_the_first })), ..self.clone() }
+    }
+
+    /// The binaries that a node with this release runs.
+    pub fn build(&self, release: Release) -> &Variant {
+        match (release.build, &self.edit) {
+            (Build::First, _) | (_, None) => self,
+            (Build::Edited, Some(edit)) => &edit.alone,
+            (Build::Both, Some(edit)) => &edit.keeping_the_first,
+        }
+    }
+
+    /// The version that a gateway with this release serves.
+    pub fn served(&self, release: Release) -> &Variant {
+        self.edit.as_ref().filter(|_| release.serves_edited).map_or(self, |edit| &edit.alone)
+    }
+
+    pub fn settings(&self, release: Release) -> &[String] {
+        &self.settings[usize::from(release.changed_settings)].0
+    }
+
+    /// The settings of each version in a node's binary, as a host finds them by name.
+    pub fn settings_of_build(&self, release: Release) -> Vec<Vec<String>> {
+        let kept = (release.build == Build::Both).then_some(self);
+        [self.build(release)].into_iter().chain(kept).map(|it| it.settings(release).to_vec()).collect()
+    }
+
+    /// What the reference needs to run a request as a gateway with this release does.
+    pub fn context(&self, release: Release) -> Context<'_> {
+        let served = self.served(release);
+        Context { program: &served.program, settings: &served.settings[usize::from(release.changed_settings)].1 }
     }
 }

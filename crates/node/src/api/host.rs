@@ -200,7 +200,7 @@ pub enum Trace {
     /// For a workflow this may be undone by a change of leader, and then the step is begun again.
     Ended { run: Run, step: StepId, outcome: Outcome },
     /// The log says that this event is the first with its identity. Each replica says so as it applies the entry.
-    Admitted { run: Run, step: StepId, key: Bytes, identity: Bytes, event: Bytes },
+    Admitted { run: Run, step: StepId, version: Version, key: Bytes, identity: Bytes, event: Bytes },
     /// The log says that this is the step's outcome, so nothing can undo it. This too comes from each replica.
     Logged { run: Run, step: StepId, outcome: Outcome },
     /// The log says that an operator has ended the workflow. This too comes from each replica.

@@ -20,8 +20,8 @@ pub type Version = u64;
 #[derive(Debug)]
 pub struct Schema {
     pub name: &'static str,
-    /// Changes whenever stored data or messages would change their meaning.
-    pub fingerprint: u64,
+    /// Each declaration that may not be edited once there is data, as a message names it, with its digest.
+    pub fingerprint: &'static [(&'static str, u64)],
     pub version: Version,
     pub settings: &'static [Setting],
     pub roles: &'static [Role],
@@ -34,6 +34,18 @@ pub struct Setting {
     /// Says what the value must be, if it is not that. It never quotes the value, which may be a secret.
     pub check: fn(&str) -> Result<(), String>,
     pub default: Option<&'static str>,
+    pub reader: Reader,
+}
+
+/// What reads a setting from its own node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reader {
+    /// Only a gateway does, which sends the value along with each event that needs it.
+    Gateway,
+    /// An outside call does: this is a service's secret.
+    Call,
+    /// A rule does, so stored facts depend on the value.
+    Rule,
 }
 
 /// The value of each of [`Schema::settings`], already checked.

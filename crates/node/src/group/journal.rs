@@ -72,8 +72,8 @@ pub fn trace_notes(env: &mut Env, entry: &[u8]) {
         let run = Run::Workflow { shard, number };
         for note in decode_each(notes) {
             match note {
-                Note::Admitted(Admission { step, key, identity, event, .. }) => {
-                    env.trace(|| Trace::Admitted { run, step, key, identity, event });
+                Note::Admitted(Admission { step, version, key, identity, event, .. }) => {
+                    env.trace(|| Trace::Admitted { run, step, version, key, identity, event });
                 }
                 Note::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
                 Note::Cancelled => env.trace(|| Trace::Cancelled { run }),

@@ -44,10 +44,9 @@ impl Resolver {
         Ok(Flow { steps: steps?, end: end? })
     }
 
-    /// Leaves the step's name in scope for those that follow.
+    /// Leaves the step's name in scope for those that follow. Steps are numbered when all are known.
     fn step(&mut self, step: &ast::Step, stream: Option<&Name>, after_once: bool) -> Resolved<Step> {
         self.go_on()?;
-        let id = self.next_step_id();
         let op = self.scoped(|resolver| resolver.op(step));
         let arms = self.arms(step, op.as_ref().ok(), after_once);
         let bound = op.as_ref().map(step::bound).unwrap_or_default();
@@ -55,12 +54,7 @@ impl Resolver {
             self.bring_into_scope(name, bound.get(index).copied().ok_or(Reported));
         }
         let (ordered, stream) = (step.ordered.clone(), stream.map(|name| name.text.clone()));
-        Ok(Step { id, op: op?, ordered, arms: arms?, stream, span: step.span })
-    }
-
-    fn next_step_id(&mut self) -> usize {
-        self.steps += 1;
-        self.steps - 1
+        Ok(Step { id: 0, op: op?, ordered, arms: arms?, stream, span: step.span })
     }
 
     fn end(&mut self, step: &ast::Step, after_once: bool) -> Resolved<End> {

@@ -34,7 +34,7 @@ impl Resolver {
         let (mut merge, mut clauses) = (self.rule_merge(last)?, clauses?);
         clauses.append(&mut merge.clauses);
         merge.clauses = clauses;
-        Ok(Rule { id: self.next_step_id(), state: state?, key: key?, name: name?, merge, span: item.span })
+        Ok(Rule { id: 0, state: state?, key: key?, name: name?, merge, span: item.span })
     }
 
     fn watched(&mut self, state: StateId, name: &Name) -> Resolved<StateId> {

@@ -63,6 +63,7 @@ impl Roster {
     ) -> Roster {
         let member = |(name, endpoint)| Arc::new(Member { name, endpoint, resolved: Mutex::new(None) });
         let members: Vec<_> = nodes.map(member).collect();
+        let charter = Charter { declarations: Vec::new(), ..charter };
         let hello =
             Hello { charter, id, name: members[id as usize].name.clone(), process: os::random(), nonce: String::new() };
         Roster { hello, address, members, key, tls, resolver: None }

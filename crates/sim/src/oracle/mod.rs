@@ -27,8 +27,9 @@ use becalm_ir::{StateId, StateKind};
 use becalm_node::{Bytes, Layout, Outcome, TableId};
 
 use crate::history::History;
+use crate::release::Release;
 use crate::scenario::Scenario;
-use crate::subject::{Release, Variant};
+use crate::subject::Variant;
 use crate::{Counts, Subject, Violation};
 use ledger::{Cell, Ledger};
 use replay::Replayed;
@@ -68,7 +69,7 @@ impl<'s> Case<'s> {
         counts: &mut Counts,
     ) -> Result<Case<'s>, Violation> {
         let (variant, layout) = (scenario.variant, scenario.layout.clone());
-        let context = subject.context(variant, Release::FIRST);
+        let context = variant.context(Release::FIRST);
         let judge = Judge { subject, variant, context, wire: Wire(context.program), layout };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history)?, counts)?;
         calls::check(&replayed.ledger, history)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_interpret::{self as reference, Action, Answer, Context, Event, Fault, HttpRequest, Next, Resumed};
+use becalm_interpret::{self as reference, Action, Answer, Event, Fault, HttpRequest, Next, Resumed};
 use becalm_ir as ir;
 use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
 
@@ -12,9 +12,12 @@ use super::tally::Tally;
 use super::translate::is_same_answer;
 use super::{Judge, require};
 use crate::history::{Moment, is_definite, is_refusal};
-use crate::subject::Release;
+use crate::release::Release;
+use crate::scenario::Http;
 use crate::trace::name;
 use crate::{Counts, Violation};
+
+const EITHER_VERSION: &str = "either version does the same before a `once`";
 
 pub struct Replayed<'s> {
     pub ledger: Ledger<'s>,
@@ -37,9 +40,12 @@ struct Replay<'r, 's, 'h> {
 }
 
 pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result<Replayed<'s>, Violation> {
-    let mut replay = Replay::of_attempts(judge, runs, counts, false)?;
-    if judge.variant.edited.is_some() {
-        replay.choose_versions()?;
+    let mut replay = Replay::new(judge, runs, counts);
+    for (id, attempt) in &runs.attempts {
+        replay.attempt(*id, attempt).map_err(|violation| violation.at(name(Run::Request(*id))))?;
+    }
+    if judge.variant.edit.is_some() {
+        Replay::new(judge, runs, &mut Counts::default()).attempts_under_the_other_version()?;
     }
     let mut answers = BTreeMap::new();
     for (run, workflow) in &runs.workflows {
@@ -62,44 +68,36 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
 }
 
 impl<'r, 's, 'h> Replay<'r, 's, 'h> {
-    /// An edit leaves what gateways do as it is, so every attempt is a run of both versions.
-    fn of_attempts(
-        judge: &'r Judge<'s>,
-        runs: &'r Runs<'h>,
-        counts: &'r mut Counts,
-        edited: bool,
-    ) -> Result<Self, Violation> {
+    fn new(judge: &'r Judge<'s>, runs: &'r Runs<'h>, counts: &'r mut Counts) -> Self {
         let replayed = Replayed { ledger: Ledger::default(), waiting: Vec::new(), end: runs.end };
         let (offered, told, told_at) = Default::default();
-        let mut replay = Replay { judge, runs, counts, replayed, offered, told, told_at };
-        for (id, attempt) in &runs.attempts {
-            let context = judge.subject.context(judge.variant, Release { edited, ..attempt.release });
-            replay.attempt(*id, attempt, context).map_err(|violation| violation.at(name(Run::Request(*id))))?;
-        }
-        Ok(replay)
+        Replay { judge, runs, counts, replayed, offered, told, told_at }
     }
 
-    /// A workflow must be a run of one version from its start to its answer, with the settings that its gateway had.
-    /// Those that are runs of the edited version are judged as such, and all others as runs of the first.
-    fn choose_versions(&mut self) -> Result<(), Violation> {
-        let counts = &mut Counts::default();
-        let mut edited = Replay::of_attempts(self.judge, self.runs, counts, true)?;
-        for (run, workflow) in &self.runs.workflows {
-            let Ok(Some(answer)) = edited.workflow(*run, workflow) else { continue };
-            let mut told = self.told.iter().filter(|(_, to, _)| to.identity() == workflow.admission.identity());
-            if told.all(|(.., reply)| same_answer(Some(&answer), reply).is_ok()) {
-                self.offered.extend(edited.offered.remove_entry(&workflow.admission));
+    /// A retry may meet the other version, so that must ask for the same operations, up to the key and identity of a
+    /// `once`. It may only stop short of them at a fault, in a `let` that is its own.
+    fn attempts_under_the_other_version(mut self) -> Result<(), Violation> {
+        for (id, Attempt { http, release, steps, .. }) in &self.runs.attempts {
+            let context = self.judge.variant.context(Release { serves_edited: !release.serves_edited, ..*release });
+            let Ok(routed) = context.route(request(http)) else {
+                require!(steps.is_empty(), EITHER_VERSION, "{} is valid for only one", name(Run::Request(*id)));
+                continue;
+            };
+            let mut event = Event::start(context, routed);
+            if let Err(violation) = self.follow(Run::Request(*id), &mut event, steps, true) {
+                let detail = format!("{}: {violation}", name(Run::Request(*id)));
+                require!(answer_of(&event).is_some_and(is_fault), EITHER_VERSION, "{detail}");
             }
         }
         Ok(())
     }
 
-    fn attempt(&mut self, id: RequestId, attempt: &Attempt<'h>, context: Context<'s>) -> Result<(), Violation> {
+    /// An attempt is a run of the version that its gateway serves, and so is any workflow that it is admitted as.
+    fn attempt(&mut self, id: RequestId, attempt: &Attempt<'h>) -> Result<(), Violation> {
+        let context = self.judge.variant.context(attempt.release);
         let (http, reply) = (attempt.http, attempt.reply);
-        let (authorization, body) = (http.authorization.as_deref(), http.body.as_bytes());
         let refused = reply.is_some_and(is_refusal);
-        let routed = context.route(HttpRequest { method: http.method, target: &http.target, authorization, body });
-        let routed = match routed {
+        let routed = match context.route(request(http)) {
             Ok(routed) => routed,
             Err(answer) => {
                 self.counts.add("answer: not a valid request", 1);
@@ -223,8 +221,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                 let detail = format!("@{began} asked for {op:?} at step {step}, and the reference for {expected:?}");
                 return Err(Violation::new("the same operations as the reference", detail));
             };
-            if let Op::Once { key, identity, event: bytes, .. } = op {
-                let admission = Admission { step, key, identity, event: bytes };
+            if let Op::Once { version, key, identity, event: bytes, .. } = op {
+                let admission = Admission { step, version: *version, key, identity, event: bytes };
                 if !refused {
                     let offer = self.offered.entry(admission).or_insert_with(|| (began, event.clone()));
                     offer.0 = offer.0.min(began);
@@ -335,6 +333,14 @@ impl Replayed<'_> {
     }
 }
 
+fn request(Http { method, target, authorization, body }: &Http) -> HttpRequest<'_> {
+    HttpRequest { method, target, authorization: authorization.as_deref(), body: body.as_bytes() }
+}
+
+fn is_fault(answer: &Answer) -> bool {
+    (answer.status, answer.code()) == (422, Some("out_of_range"))
+}
+
 fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
     match event.next() {
         Next::Answer(answer) => Some(answer),
@@ -343,7 +349,6 @@ fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
 }
 
 fn same_answer(expected: Option<&Answer>, reply: &Reply) -> Result<(), Violation> {
-    let is_fault = |answer: &Answer| (answer.status, answer.code()) == (422, Some("out_of_range"));
     let same = expected.is_some_and(|answer| is_same_answer(answer, reply, !is_fault(answer)));
     require!(same, "the same answer as the reference", "got {reply:?}, not {expected:?}");
     Ok(())

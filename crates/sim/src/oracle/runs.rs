@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use becalm_node::{Bytes, Op, Outcome, PARTING, Reply, RequestId, Run, StepId, Trace};
+use becalm_node::{Bytes, Op, Outcome, PARTING, Reply, RequestId, Run, StepId, Trace, Version};
 
 use super::ledger::NEVER;
 use super::require;
 use crate::Violation;
 use crate::history::{Entry, History, Moment, Process};
+use crate::release::Release;
 use crate::scenario::Http;
-use crate::subject::Release;
 use crate::trace::name;
 
 pub struct Runs<'h> {
@@ -50,6 +50,7 @@ pub struct Workflow<'h> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Admission<'h> {
     pub step: StepId,
+    pub version: Version,
     pub key: &'h Bytes,
     pub identity: &'h Bytes,
     pub event: &'h Bytes,
@@ -136,8 +137,9 @@ impl<'h> Runs<'h> {
                     };
                     (last.outcome, last.ended) = (Some(outcome), moment);
                 }
-                Entry::Traced(_, Trace::Admitted { run, step, key, identity, event }) => {
-                    let workflow = Workflow::new(Admission { step: *step, key, identity, event }, moment);
+                Entry::Traced(_, Trace::Admitted { run, step, version, key, identity, event }) => {
+                    let workflow =
+                        Workflow::new(Admission { step: *step, version: *version, key, identity, event }, moment);
                     require!(runs.workflows.insert(*run, workflow).is_none(), ONE_LOG, "@{moment}, of {}", name(*run));
                 }
                 Entry::Traced(_, Trace::Logged { run, step, outcome }) => {
@@ -191,8 +193,7 @@ impl<'h> Workflow<'h> {
     }
 
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had
-    /// another is on a path that was lost with its term, and what it plans there is never begun. So is one whose
-    /// step another version had to take again, even to the same outcome.
+    /// another is on a path that was lost with its term, and what it plans there is never begun.
     fn note_tries(&mut self, tries: &[(Process, Performed<'h>)], second_ends: &[SecondEnd]) {
         self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
         let is_logged =
@@ -205,10 +206,7 @@ impl<'h> Workflow<'h> {
             }
             let logged = self.steps.iter().find(|it| it.step == tried.step && is_same(it.op, tried.op));
             self.strays.extend(logged.is_none().then_some(tried));
-            let logger = tries.iter().find(|(_, it)| logged.is_some_and(|logged| logged.ended == it.ended));
-            let redone_by_other_code = logger.is_some_and(|(logger, _)| logger.edited != process.edited);
-            match tried.outcome.is_some() && (tried.outcome != logged.and_then(|it| it.outcome) || redone_by_other_code)
-            {
+            match tried.outcome.is_some() && tried.outcome != logged.and_then(|it| it.outcome) {
                 true => left_the_log_at.insert(process, tried.step),
                 false => left_the_log_at.remove(&process),
             };
@@ -248,11 +246,10 @@ mod tests {
     /// The steps that a first leader strayed to, if a second then takes 1 unit at step 1, and that is all of the log.
     fn strays(first: Vec<Trace>) -> Vec<StepId> {
         let (key, identity, event) = Default::default();
-        let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
+        let admitted = Trace::Admitted { run: RUN, step: 0, version: 0, key, identity, event };
         let second = [take(1, 1), ended(1, Outcome::Done), Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done }];
         let traces = [admitted].into_iter().chain(first).map(|it| (0, it)).chain(second.map(|it| (1, it)));
-        let history =
-            traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0, edited: false }, it))).collect();
+        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
         Runs::of(&history).unwrap().workflows[&RUN].strays.iter().map(|it| it.step).collect()
     }
 
@@ -277,7 +274,7 @@ mod tests {
     /// step, ends the step again, and goes on with `then`. Gives the strays, or the promise that was broken.
     fn strays_after_resuming(outcome: Outcome, then: Vec<Trace>) -> Result<Vec<StepId>, &'static str> {
         let (key, identity, event) = Default::default();
-        let [first, resumed] = [0, 1].map(|starts| Process { node: 0, starts, edited: false });
+        let [first, resumed] = [0, 1].map(|starts| Process { node: 0, starts });
         let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
         let logged = Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done };
         let before = [admitted, take(1, 1), ended(1, Outcome::Done), logged].map(|it| Entry::Traced(first, it));

@@ -4,7 +4,7 @@ use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Shard, Time};
 
 use super::{Request, Scenario};
 use crate::random::Random;
-use crate::subject::Release;
+use crate::release::Release;
 
 #[derive(Clone, Debug)]
 pub struct Fault {

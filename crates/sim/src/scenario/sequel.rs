@@ -13,7 +13,7 @@ use super::{
 };
 use crate::Subject;
 use crate::random::Random;
-use crate::subject::Release;
+use crate::release::Release;
 
 const STREAM: u64 = 2;
 /// A run is too short to outlast a longer `retry for`.
@@ -69,16 +69,32 @@ impl Plot<'_> {
     fn upgrade(&mut self) {
         self.requests(SECOND, 6 * SECOND, None);
         self.background();
-        let edited = self.scenario.variant.edited.is_some() && self.random.chance(0.6);
-        let release = Release { edited, changed_settings: !edited || self.random.chance(0.3) };
+        let edited = self.scenario.variant.edit.is_some() && self.random.chance(0.8);
+        let releases = match edited {
+            true => self.releases_of_an_edit(),
+            false => vec![Release { changed_settings: true, ..Release::FIRST }],
+        };
         for node in 0..self.scenario.layout.nodes as NodeId {
-            let mut times = [self.moment(), self.moment()];
+            let mut times = vec![self.moment(), self.moment()];
+            times.extend((1..releases.len()).map(|_| self.moment()));
             times.sort_unstable();
-            let restarts = self.random.pick(&[1, 1, 2]);
-            for (at, release) in times.into_iter().zip([release, Release::FIRST]).take(restarts) {
+            let restarts = releases.len() - 1 + self.random.pick(&[1, 1, 2]);
+            for (at, &release) in times.into_iter().zip(releases.iter().chain([&Release::FIRST])).take(restarts) {
                 let lasts = self.random.span(10 * MILLISECOND, SECOND);
                 self.add(at, lasts, FaultKind::Deploy(node, release));
             }
+        }
+    }
+
+    /// The manual's two passes, those and the way back, or any stages in any order. No node waits for another.
+    fn releases_of_an_edit(&mut self) -> Vec<Release> {
+        let stages @ [_, carrying, serving, alone] = Release::stages(self.random.chance(0.3));
+        match self.random.below(5) {
+            0 => vec![carrying, serving],
+            1 => vec![carrying, serving, carrying],
+            2 => vec![serving],
+            3 => vec![alone],
+            _ => (0..3).map(|_| self.random.pick(&stages)).collect(),
         }
     }
 

@@ -13,7 +13,7 @@ use serde_json::{Value as Json, json};
 
 use crate::Subject;
 use crate::random::Random;
-use crate::subject::Release;
+use crate::release::Release;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 #[derive(Clone, Debug)]
@@ -251,7 +251,8 @@ fn http(random: &mut Random, domains: &Domains, subject: &Subject, request: &ir:
         }
         target = format!("{target}?{}", query.finish());
     }
-    let authorization = request.bearer.map(|secret| format!("Bearer {}", subject.settings(Release::FIRST)[secret]));
+    let authorization =
+        request.bearer.map(|secret| format!("Bearer {}", subject.variants[0].settings(Release::FIRST)[secret]));
     Http { method: request.method.name(), target, authorization, body }
 }
 

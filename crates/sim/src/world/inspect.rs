@@ -6,6 +6,7 @@ use becalm_node::{Bytes, Cx, Input, Op, Outcome, Reply, Request, Routed, SECOND,
 use super::{Purpose, World};
 use crate::Violation;
 use crate::history::Entry;
+use crate::release::Release;
 
 const READ: &str = "READ";
 const PEEK: &str = "PEEK";
@@ -31,6 +32,7 @@ impl World<'_> {
         let (gateway, inspector) = (self.scenario.gateways[0], self.scenario.variant.inspector);
         let before = self.history.len();
         self.crash(&mut self.random(Purpose::Start, gateway.into()), gateway);
+        self.machines[gateway as usize].release = Release::FIRST;
         self.start_with(gateway, inspector);
         self.wait("a new gateway becomes ready", 10 * SECOND, |world| world.unready([gateway]))?;
         let mut outcomes = Vec::new();

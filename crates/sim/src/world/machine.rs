@@ -10,8 +10,8 @@ use super::rollback::{Recording, Step};
 use super::{Happening, Purpose, World};
 use crate::history::{Entry, Process};
 use crate::random::Random;
+use crate::release::Release;
 use crate::scenario::FaultKind;
-use crate::subject::Release;
 
 pub struct Machine {
     /// What it runs, or will run when it is started.
@@ -59,7 +59,7 @@ impl Machine {
         Machine {
             release: Release::FIRST,
             node: None,
-            process: Process { node, starts: 0, edited: false },
+            process: Process { node, starts: 0 },
             disk: Disk::default(),
             clock: Clock::RIGHT,
             wrong_clock: None,
@@ -94,29 +94,26 @@ impl Machine {
 
 impl World<'_> {
     pub(super) fn start(&mut self, id: NodeId) {
-        let code = self.scenario.variant.version(self.machines[id as usize].release);
+        let code = self.scenario.variant.build(self.machines[id as usize].release);
         let role = self.scenario.layout.place_of(id).map(|(shard, _)| code.roles[usize::from(shard.role)]);
         self.start_with(id, role.unwrap_or(code.gateway));
     }
 
     pub(super) fn start_with(&mut self, id: NodeId, program: &'static Program) {
         let (scenario, random) = (self.scenario, &mut self.random(Purpose::Start, id.into()));
+        let release = self.machines[id as usize].release;
         let config = Config {
             near: Vec::new(),
             node: id,
             layout: scenario.layout.clone(),
             cluster: "sim".to_owned(),
-            settings: vec![
-                self.subject.settings(self.machines[id as usize].release).to_vec();
-                program.versions().count()
-            ],
-            version: None,
+            settings: scenario.variant.settings_of_build(release),
+            version: Some(scenario.variant.served(release).gateway.schema.version),
             seed: random.seed(),
             tuning: scenario.tuning.clone(),
             trace: true,
         };
         let machine = &mut self.machines[id as usize];
-        machine.process.edited = machine.release.edited;
         let climate = &self.storm.climate;
         machine.set_clock(self.now, Clock::roughly_right(random, climate.skew));
         if self.stormy && climate.start_latency > 0 {

@@ -59,8 +59,6 @@ pub struct World<'s> {
     fair_from: Time,
     /// When each shard was last seen with too few voters to have a leader.
     lacked_voters_at: BTreeMap<Shard, Time>,
-    /// When the operator last gave a shard other code.
-    deployed_at: Time,
     barriers: Vec<Barrier>,
     /// Cut off from everyone, beyond the end of the storm.
     stranded: BTreeSet<NodeId>,
@@ -122,7 +120,6 @@ impl<'s> World<'s> {
             storm_ends: 0,
             fair_from: 0,
             lacked_voters_at: BTreeMap::new(),
-            deployed_at: 0,
             barriers: Vec::new(),
             stranded: BTreeSet::new(),
             mending: scenario.layout.shards().map(|shard| (shard, Mending::Forming)).collect(),

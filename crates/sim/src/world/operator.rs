@@ -1,34 +1,26 @@
 //! The operator, who reads each node's status and does what the manual says.
 
-use becalm_node::{Input, NodeId, Run, SECOND, StuckCall, Time};
+use becalm_node::{Input, NodeId, Run, Status, StuckCall};
 
 use super::World;
 use super::strike::Mending;
 use crate::Violation;
 use crate::random::Random;
-
-/// Enough for the workflows that one version can finish to do so.
-const BETWEEN_DEPLOYMENTS: Time = 8 * SECOND;
+use crate::release::Build;
 
 impl World<'_> {
     pub(super) fn operate(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
             let Some(status) = self.status(node) else { continue };
-            for call in status.stuck_calls.into_iter().filter(|call| call.expired) {
+            for call in status.stuck_calls.iter().cloned().filter(|call| call.expired) {
                 self.settle_by_hand(node, call)?;
             }
-            for workflow in status.faulted {
+            for &workflow in &status.faulted {
                 self.counts.add("operator: ended a workflow that had faulted", 1);
                 self.handle(node, Input::Cancel { workflow });
             }
-            if !status.parked.is_empty() && self.scenario.variant.edited.is_none() {
-                return Err(Violation::new(
-                    "only an edit parks a workflow",
-                    format!("node {node}: {:?}", status.parked),
-                ));
-            }
-            if !status.parked.is_empty() && self.now > self.deployed_at + BETWEEN_DEPLOYMENTS {
-                self.deploy_the_other_version(node, &status.shard);
+            if !status.parked.is_empty() || status.lacks_version.is_some() {
+                self.deploy_both_versions(node, &status)?;
             }
         }
         Ok(())
@@ -59,16 +51,21 @@ impl World<'_> {
         }
     }
 
-    /// A parked workflow goes on when the code that began it is back.
-    fn deploy_the_other_version(&mut self, leader: NodeId, replicas: &[NodeId]) {
-        let edited = !self.machines[leader as usize].release.edited;
-        self.remark(format!("node {leader} has parked workflows, so its shard gets the other version"));
-        self.counts.add("operator: brought back the code of a parked workflow", 1);
-        (self.deployed_at, self.fair_from) = (self.now, self.now);
-        for &node in replicas {
-            self.machines[node as usize].release.edited = edited;
+    /// A leader that lacks a version goes on when its shard is given a build that has it.
+    fn deploy_both_versions(&mut self, leader: NodeId, status: &Status) -> Result<(), Violation> {
+        if self.scenario.variant.edit.is_none() || self.machines[leader as usize].release.build == Build::Both {
+            let detail = format!("node {leader} has parked {:?}, and lacks {:?}", status.parked, status.lacks_version);
+            return Err(Violation::new("a node runs every version that it has", detail));
+        }
+        self.remark(format!("node {leader} lacks a version, so its shard gets both"));
+        let why = if status.parked.is_empty() { "that a leader was asked for" } else { "of a parked workflow" };
+        self.counts.add(format!("operator: brought back the code {why}"), 1);
+        self.fair_from = self.now;
+        for &node in &status.shard {
+            self.machines[node as usize].release.build = Build::Both;
             self.restart(self.machines[node as usize].process);
         }
+        Ok(())
     }
 
     /// Asks the service what became of a call that is no longer retried.

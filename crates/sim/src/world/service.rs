@@ -11,7 +11,7 @@ use super::{Happening, Purpose, World};
 use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
-use crate::subject::Release;
+use crate::release::Release;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 type Response = (u16, Vec<u8>);
@@ -88,7 +88,7 @@ impl World<'_> {
 
     /// Draws bodies of the declared types until the reference says that one settles the call.
     fn respond(&self, call: &Call) -> Result<Response, Violation> {
-        let context = self.subject.context(self.scenario.variant, Release::FIRST);
+        let context = self.scenario.variant.context(Release::FIRST);
         let program = context.program;
         let step = self.flows.calls.iter().rfind(|begun| begun.call == *call).map(|begun| begun.step);
         let Some(&ir::Op::Call { service, .. }) = step.map(|step| &self.subject.step(step).op) else {

@@ -13,6 +13,7 @@ use super::replacement::Replacement;
 use super::{Happening, Purpose, World};
 use crate::Violation;
 use crate::random::Random;
+use crate::release::Build;
 use crate::scenario::{Damage, FaultKind, Treatment, Victim};
 
 /// Lasts until every replica is ready and settled.
@@ -120,7 +121,12 @@ impl World<'_> {
             FaultKind::Deploy(_, release) => {
                 machine.release = *release;
                 self.crash_until(random, node, until);
-                if release.edited { "fault: restart with edited code" } else { "fault: restart with a release" }
+                match release.build {
+                    Build::First => "fault: restart with a release",
+                    Build::Both if release.serves_edited => "fault: restart with both versions, serving the edited one",
+                    Build::Both => "fault: restart with both versions, serving the first",
+                    Build::Edited => "fault: restart with edited code alone",
+                }
             }
             FaultKind::RollBack { .. } => self.begin_rollback(index, node, until),
             FaultKind::Replace(_) => {

@@ -1,0 +1,129 @@
+//! Which edits a program with data may have, which of them give a workflow a new version, and how the rest are named.
+
+use becalm_emit::Source;
+use becalm_ir::Program;
+
+const PROGRAM: &str = include_str!("fingerprint.calm");
+
+fn checked(text: &str) -> Program {
+    let program = becalm_resolve::resolve(text).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}"));
+    becalm_check::check(&program).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}"));
+    program
+}
+
+/// The edit replaces every `old` with `new`. Several edits are separated by `;;`.
+fn edited(old: &str, new: &str) -> String {
+    old.split(";;").zip(new.split(";;")).fold(PROGRAM.to_owned(), |text, (old, new)| {
+        assert!(text.contains(old), "there is no `{old}`");
+        text.replace(old, new)
+    })
+}
+
+fn objection(text: &str) -> Option<String> {
+    let [before, after] = [PROGRAM, text].map(|text| becalm_emit::fingerprint(&checked(text)));
+    (before != after).then(|| becalm_cluster::differences(&before, &after))
+}
+
+/// The step and the version that the gateway names for each workflow.
+fn workflows(text: &str) -> Vec<(String, String)> {
+    let code: String =
+        becalm_emit::library(Source { name: "p", text, program: &checked(text) }).split_whitespace().collect();
+    let arguments = code.split("flow::once(").skip(1).map(|call| Vec::from_iter(call.split(',').take(4)));
+    arguments.map(|arguments| (arguments[1].to_owned(), arguments[3].to_owned())).collect()
+}
+
+/// Checks that the edit is accepted and moves no step, and says which workflows it gives a new version.
+fn new_versions(old: &str, new: &str) -> Vec<bool> {
+    let text = edited(old, new);
+    assert_eq!(objection(&text), None, "`{old}` to `{new}`");
+    let pairs = workflows(PROGRAM).into_iter().zip(workflows(&text));
+    pairs.inspect(|(old, new)| assert_eq!(old.0, new.0)).map(|(old, new)| old.1 != new.1).collect()
+}
+
+#[test]
+fn these_edits_change_no_workflow() {
+    for (old, new) in [
+        ("// One of", "\n\n//   Some of"),
+        ("one purchase for an id", "because"),
+        ("doubled", "twice"),
+        ("Id", "Name"),
+        ("reply banner", "let greeting = \"{banner}!\" |> reply { greeting }"),
+        ("There is no such user.", "Who?"),
+        ("reply \"too many\"", "reply qty"),
+        ("setting banner", "setting closing_hour: Int = 18\nsetting banner"),
+        ("setting banner: Text = \"hello\"\n;;reply banner", ";;reply \"hello\""),
+        ("fee: Int = 1", "fee: Int(0..9) = 2"),
+        ("fn tag", "fn unused(n: Int) -> Int = n\nfn tag"),
+    ] {
+        assert_eq!(new_versions(old, new), [false, false], "`{old}` to `{new}`");
+    }
+}
+
+#[test]
+fn these_edits_give_one_workflow_a_new_version() {
+    for (old, new) in [
+        ("qty * 100", "qty * 100 + 5"),
+        ("2 * n", "3 * n"),
+        ("take qty", "take 1"),
+        ("qty == 3", "qty == 4"),
+        ("price + fee", "price"),
+        ("price + fee", "price + quorum"),
+        ("reply { after }", "reply { before, after }"),
+        ("json { amount }", "json { amount, currency: \"usd\" }"),
+        ("/charge", "/v2/charge"),
+        ("|> commit stock", "|> let unused = 1 |> commit stock"),
+        ("price", "cost"),
+    ] {
+        assert_eq!(new_versions(old, new), [true, false], "`{old}` to `{new}`");
+    }
+}
+
+#[test]
+fn every_other_edit_is_refused_by_name() {
+    let (shipment, returned) = ("enum Shipment { shipment(Text) }\n", "enum Return { order(Text) }\n");
+    let enums = [format!("{shipment}{returned}"), format!("{returned}{shipment}")];
+    let like = "request like(item: Id, user: Int) = POST \"/items/{item}/fans\"\n";
+    let requests = [format!("{like};;request receive"), format!(";;{like}request receive")];
+    let limit = "Set<Int> limit 3 ordered \"first come\"\n;;fans[item] else full => reply 0 |> reply";
+    for (old, new, named) in [
+        (&enums[0][..], &enums[1][..], "enum `Return` was moved ahead of enum `Shipment`"),
+        (&requests[0], &requests[1], "request `like` was moved ahead of request `receive`"),
+        ("order(Text)", "order(Text), gift", "enum `Return` was changed"),
+        ("1..64", "1..80", "role `Desk` was changed"),
+        ("item: Id, replicas 3", "item: Id, replicas 5", "role `Stock` was changed"),
+        ("Set<Int>\n;;fans[item] |> reply", limit, "state `fans` was changed"),
+        ("Ordered<Int> = 0", "Ordered<Int> = 1", "state `takings` was changed"),
+        ("state points", "state more at Stock: Flag\nstate points", "state `more` was added"),
+        ("popular", "liked", "state `popular` was removed"),
+        ("23 hours", "24 hours", "service `charge` was changed"),
+        ("answer 200", "answer 201", "service `charge` was changed"),
+        ("bearer pay_key", "bearer admin_token", "service `charge` was changed"),
+        (" bearer admin_token", "", "request `receive` was changed"),
+        ("merge 1 into", "merge 2 into", "request `receive` was changed"),
+        ("user < 0", "user < 1", "request `like` was changed"),
+        ("merge user into", "merge user + 1 into", "request `like` was changed"),
+        ("error 400", "error 404", "request `like` was changed"),
+        ("/buy/", "/purchase/", "request `buy` was changed"),
+        ("qty > 8", "qty > 7", "request `buy` was changed"),
+        ("qty > 8", "price > 8", "request `buy` was changed"),
+        ("a{id}", "b{id}", "request `buy` was changed"),
+        ("= tag(id)", "= tag(item)", "request `buy` was changed"),
+        ("once tagged", "once id", "request `buy` was changed"),
+        ("tagged at Desk[id]", "tagged at Desk[item]", "request `buy` was changed"),
+        ("|> commit stock", "|> release stock", "request `buy` was changed"),
+        ("|> commit stock", "|> commit stock |> if qty == 1 => reply 1", "request `buy` was changed"),
+        ("qty + 0", "qty + 1", "request `give_back` was changed"),
+        ("by order(id)", "by order(item)", "request `give_back` was changed"),
+        ("count(votes)", "count(votes) + 1", "rule 1 (on `fans`) was changed"),
+        ("quorum: Int = 10", "quorum: Int = 3", "setting `quorum` was changed"),
+        ("merge 10 into", "merge 20 into", "rule 2 (on `fans`) was changed"),
+        (
+            "by user",
+            "by user\nwatch popular[item] as it |> merge it into popular[\"any\"]",
+            "rule 3 (on `popular`) was added",
+        ),
+    ] {
+        let objection = objection(&edited(old, new)).unwrap_or_else(|| panic!("`{old}` to `{new}` was accepted"));
+        assert!(objection.contains(named), "`{old}` to `{new}`: {objection}");
+    }
+}

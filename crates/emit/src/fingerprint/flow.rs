@@ -1,0 +1,148 @@
+//! The digest of a flow. Its steps are always covered, and so are their expressions until a `once` has been passed.
+
+use becalm_ir::{Arm, End, Expr, Flow, Hold, Key, Mark, Merge, Op, PathPart, Pattern, Step};
+
+use super::{Cover, Digester, list, node, text, variant};
+
+impl Digester<'_> {
+    pub(super) fn flow(&mut self, Flow { steps, end }: &Flow, mut in_workflow: bool) -> u64 {
+        let (mut digests, mut once) = (Vec::new(), None);
+        for step in steps {
+            if matches!(step.op, Op::Once { .. }) {
+                once = Some((step.id, digests.len()));
+            }
+            digests.extend(self.step(step, in_workflow));
+            in_workflow |= once.is_some();
+        }
+        digests.push(self.end(end));
+        self.workflows.extend(once.map(|(id, index)| (id, list(digests[index..].iter().copied()))));
+        list(digests)
+    }
+
+    fn end(&mut self, end: &End) -> u64 {
+        match end {
+            End::Reply { status, so_far, body, span: _ } => {
+                node("reply", [(*status).into(), so_far.is_some().into(), self.editable(|this| this.expr(body))])
+            }
+            End::Error { status, code, detail, span: _ } => {
+                node("error", [(*status).into(), text(code), self.editable(|this| this.expr(detail))])
+            }
+        }
+    }
+
+    /// Gives `None` for a step that is not covered. A step's `id` follows from the steps that are.
+    fn step(&mut self, Step { id: _, op, ordered, arms, stream: _, span: _ }: &Step, in_workflow: bool) -> Option<u64> {
+        let is_covered = self.cover == Cover::Everything || !matches!(op, Op::Let { .. });
+        self.steps += u64::from(is_covered);
+        self.binding = (self.steps, 0);
+        let (position, op) = (self.steps, self.op(op, in_workflow));
+        let arms = arms.iter().zip(0..).map(|(Arm { outcome, binds, flow, span: _ }, index)| {
+            let bound = binds.map(|name| self.define(name, node("arm", [position, index])));
+            list([variant(outcome), list(bound), self.flow(flow, in_workflow)])
+        });
+        Some(list([op, mark(ordered), list(arms)])).filter(|_| is_covered)
+    }
+
+    fn op(&mut self, op: &Op, in_workflow: bool) -> u64 {
+        let operands = |this: &mut Self, digest: &dyn Fn(&mut Self) -> u64| match in_workflow {
+            true => this.editable(digest),
+            false => digest(this),
+        };
+        match op {
+            Op::Let { name, value } => {
+                let value = self.alone(value);
+                self.define(*name, value)
+            }
+            Op::Narrow { pattern, value } => {
+                let value = self.alone(value);
+                node("narrow", [self.narrowed(pattern, value), operands(self, &|_| value)])
+            }
+            Op::If { condition } => node("if", [operands(self, &|this| this.expr(condition))]),
+            Op::Merge(merge) if merge.identity.is_some() => self.merge(merge),
+            Op::Merge(merge) => node("merge", [self.state_name(merge.state), operands(self, &|it| it.merge(merge))]),
+            Op::Read { state, key, clauses, name, until } => {
+                let read = [self.state_name(*state), self.bind(*name), until.is_some().into()];
+                let rest = operands(self, &|it| list([it.clauses(clauses), it.key(key), it.optional(until.as_ref())]));
+                node("read", [list(read), rest])
+            }
+            Op::Close { state, key, path, item, identity, manifest, name } => {
+                let close = [self.state_name(*state), self.bind(*name), self.bind(*item)];
+                let rest = operands(self, &|this| {
+                    list([this.key(key), this.path(path), this.expr(identity), this.optional(manifest.as_ref())])
+                });
+                node("close", [list(close), rest])
+            }
+            Op::Once { identity, role, key } => {
+                node("once", [text(&self.program.roles[*role].name), self.key(key), self.exprs(identity)])
+            }
+            Op::Seal { state, key, name } => {
+                node("seal", [self.state_name(*state), self.bind(*name), operands(self, &|this| this.key(key))])
+            }
+            Op::Take { amount, state, key, clauses, name } => {
+                let take = [self.state_name(*state), self.bind(*name)];
+                node(
+                    "take",
+                    [list(take), operands(self, &|it| list([it.clauses(clauses), it.key(key), it.expr(amount)]))],
+                )
+            }
+            Op::Fold { state, key, before, after, update } => {
+                let fold = [self.state_name(*state), self.bind(*before), self.bind(*after)];
+                node("fold", [list(fold), operands(self, &|this| list([this.key(key), this.expr(update)]))])
+            }
+            Op::Call { service, args, name } => {
+                let call = [text(&self.program.services[*service].name), self.bind(*name)];
+                node("call", [list(call), operands(self, &|this| list([this.services[*service], this.exprs(args)]))])
+            }
+            Op::Commit { holds } => node(
+                "commit",
+                holds
+                    .iter()
+                    .map(|(hold, note)| list([self.hold(hold), operands(self, &|it| it.optional(note.as_ref()))])),
+            ),
+            Op::Release { holds } => node("release", holds.iter().map(|hold| self.hold(hold))),
+        }
+    }
+
+    /// The digest of a value that does not depend on where its step is, so that a `let` may move.
+    fn alone(&mut self, value: &Expr) -> u64 {
+        self.binding = (0, 0);
+        self.expr(value)
+    }
+
+    /// Defines the variable of a `let … else` by its value, and gives the digest of the variant that it asks for.
+    fn narrowed(&mut self, pattern: &Pattern, value: u64) -> u64 {
+        match pattern {
+            Pattern::Any => text("any"),
+            Pattern::Variant(index, name) => {
+                let payload = node("payload", [*index as u64, value]);
+                name.iter().for_each(|&name| _ = self.define(name, payload));
+                *index as u64
+            }
+        }
+    }
+
+    pub(super) fn merge(&mut self, Merge { value, state, key, path, identity, clauses }: &Merge) -> u64 {
+        let place = [self.state_name(*state), self.clauses(clauses), self.key(key), self.path(path)];
+        node("merge", [list(place), self.expr(value), self.optional(identity.as_ref())])
+    }
+
+    fn key(&mut self, Key { value, global }: &Key) -> u64 {
+        list([self.expr(value), mark(global)])
+    }
+
+    fn path(&mut self, path: &[PathPart]) -> u64 {
+        list(path.iter().map(|part| match part {
+            PathPart::Field(index) => node("field", [*index as u64]),
+            PathPart::Entry(key) => node("entry", [self.expr(key)]),
+        }))
+    }
+
+    fn hold(&self, Hold { name, span: _ }: &Hold) -> u64 {
+        self.variables[*name]
+    }
+}
+
+/// Whether there is a mark. Its reason is a comment.
+pub(super) fn mark(mark: &Option<Mark>) -> u64 {
+    mark.as_ref().map_or(0, |Mark { reason: _, span: _ }| 1)
+}

@@ -1,0 +1,239 @@
+//! Digests of a checked program: its *fingerprint*, which all nodes and their data must agree on, and the *version* of
+//! each workflow, which a gateway names and a leader must have exactly.
+//!
+//! The fingerprint covers everything except these edits, which the simulator rolls out in any order and back again:
+//!
+//! 1. Layout, comments, the reasons of marks, and the names of variables, functions, streams and type aliases.
+//! 2. The body of a reply, and the detail of an error.
+//! 3. Any expression after a `once`, also in a `fold` or in a service's address or body, unless it is part of a merge
+//!    into a counter. A counter knows a repeat by its key, identity and amount, so those must never change.
+//! 4. A `let`, a function or a setting that only such expressions use. Each is covered where it is used, and not where
+//!    it is declared.
+//! 5. The default or the range of a setting that no rule reads.
+//!
+//! Every struct here is taken apart without `..`, and every enum is matched without `_`. So nothing can be added to
+//! `becalm_ir` until someone has decided here whether it may be edited.
+
+mod expr;
+mod flow;
+
+use std::collections::BTreeMap;
+
+use becalm_ir::{
+    Answer, Enum, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service, Setting, SettingId, State,
+    StateId, StateKind, StepId, TextRule, Type, VarId, Variable,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::walk::{self, Rest};
+
+/// Each declaration that may not be edited, as a message names it, with its digest. Their order matters too, because
+/// the runtime knows roles, states and steps by their numbers.
+pub type Fingerprint = Vec<(String, u64)>;
+
+pub fn of(program: &Program) -> Fingerprint {
+    Digester::new(program, Cover::Fixed).declarations()
+}
+
+/// The version of each workflow, under its `once` and under every step that follows.
+pub fn versions(program: &Program) -> BTreeMap<StepId, u64> {
+    let mut digester = Digester::new(program, Cover::Everything);
+    digester.declarations();
+    let workflows = program.requests.iter().flat_map(|request| Rest::of(&request.flow).workflows());
+    let steps =
+        workflows.flat_map(|(once, rest)| [once].into_iter().chain(rest.all_steps()).map(|it| (it.id, once.id)));
+    steps.map(|(step, once)| (step, digester.workflows[&once])).collect()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cover {
+    /// What may not be edited.
+    Fixed,
+    /// All that has a say in what a workflow does, or in how its event is encoded.
+    Everything,
+}
+
+struct Digester<'a> {
+    program: &'a Program,
+    cover: Cover,
+    /// What stands for each variable: the digest of its value if a `let` binds it, and otherwise of where it is bound.
+    /// A `VarId` would not do, because an edit of any expression may move all later ones.
+    variables: Vec<u64>,
+    functions: Vec<u64>,
+    services: Vec<u64>,
+    /// The version of each workflow met so far, by its `once`.
+    workflows: BTreeMap<StepId, u64>,
+    /// How many covered steps the present request has had.
+    steps: u64,
+    /// Where the next variable will be bound: at which of those steps (0 for none), and after how many others there.
+    binding: (u64, u64),
+}
+
+impl<'a> Digester<'a> {
+    fn new(program: &'a Program, cover: Cover) -> Digester<'a> {
+        let (functions, services, workflows, steps, binding) = Default::default();
+        let variables = vec![0; program.variables.len()];
+        Digester { program, cover, variables, functions, services, workflows, steps, binding }
+    }
+
+    fn declarations(&mut self) -> Fingerprint {
+        let program = self.program;
+        let Program { settings, aliases: _, enums, roles, states, functions, services, requests, rules, variables: _ } =
+            program;
+        for function in functions {
+            let digest = self.function(function);
+            self.functions.push(digest);
+        }
+        self.services = services.iter().map(|service| self.service(service)).collect();
+
+        let named = |kind: &str, name: &str, digest: u64| (format!("{kind} `{name}`"), digest);
+        let mut all = Fingerprint::new();
+        all.extend(enums.iter().map(|it| named("enum", &it.name, self.enumeration(it))));
+        all.extend(roles.iter().map(|it| named("role", &it.name, self.role(it))));
+        all.extend(states.iter().map(|it| named("state", &it.name, self.state(it))));
+        all.extend(services.iter().zip(&self.services).map(|(it, &digest)| named("service", &it.name, digest)));
+        all.extend(requests.iter().map(|it| named("request", &it.name, self.request(it))));
+        for (rule, number) in rules.iter().zip(1..) {
+            all.push((format!("rule {number} (on `{}`)", states[rule.state].name), self.rule(rule)));
+        }
+        let of_rules = walk::settings_of_rules(program).into_iter().map(|id| &settings[id]);
+        let of_rules: BTreeMap<_, _> = of_rules.map(|it| named("setting", &it.name, self.setting(it))).collect();
+        all.extend(of_rules);
+        all
+    }
+
+    /// The digest of a part that may be edited, which therefore counts only for a version.
+    fn editable(&mut self, digest: impl FnOnce(&mut Self) -> u64) -> u64 {
+        if self.cover == Cover::Everything { digest(self) } else { 0 }
+    }
+
+    fn enumeration(&self, Enum { name, variants, span: _ }: &Enum) -> u64 {
+        node(name, variants.iter().map(|(name, payload)| node(name, payload.iter().map(|ty| self.ty(ty)))))
+    }
+
+    fn role(&self, Role { name, key_name, key, replicas, span: _ }: &Role) -> u64 {
+        node(name, [text(key_name), self.ty(key), *replicas as u64])
+    }
+
+    fn setting(&self, Setting { name, ty, default, span: _ }: &Setting) -> u64 {
+        node(name, [self.ty(ty), list(default.as_deref().map(text))])
+    }
+
+    fn bearer(&self, secret: Option<SettingId>) -> u64 {
+        list(secret.map(|id| text(&self.program.settings[id].name)))
+    }
+
+    fn state(&mut self, State { name, role, kind, span: _ }: &State) -> u64 {
+        self.binding = (0, 0);
+        let kind = match kind {
+            StateKind::Lattice { lattice, limit, seal_note } => {
+                let limit =
+                    limit.iter().map(|Limit { facts, ordered, span: _ }| list([*facts as u64, flow::mark(ordered)]));
+                node("lattice", [self.lattice(lattice), list(limit), list(seal_note.iter().map(|ty| self.ty(ty)))])
+            }
+            StateKind::Bounded => text("bounded"),
+            StateKind::Ordered { ty, initial } => node("ordered", [self.ty(ty), self.expr(initial)]),
+        };
+        node(name, [text(&self.program.roles[*role].name), kind])
+    }
+
+    fn function(&mut self, Function { name: _, params, body, span: _ }: &Function) -> u64 {
+        self.binding = (0, 0);
+        list([self.bind_all(params), self.expr(body)])
+    }
+
+    fn service(&mut self, service: &Service) -> u64 {
+        let Service { name, params, method, url, bearer, encoding, body, retry_seconds, answers, span: _ } = service;
+        self.binding = (0, 0);
+        let answers = list(answers.iter().map(|Answer { status, name, body, condition, span: _ }| {
+            node(name, [u64::from(*status), self.bind(*body), self.optional(condition.as_ref())])
+        }));
+        let sent = self.editable(|this| list([this.bind_all(params), this.expr(url), this.expr(body)]));
+        node(name, [text(method.name()), self.bearer(*bearer), variant(encoding), *retry_seconds, answers, sent])
+    }
+
+    fn request(&mut self, Request { name, params, method, path, bearer, flow, span: _ }: &Request) -> u64 {
+        (self.steps, self.binding) = (1, (1, 0));
+        let params = list(params.iter().map(|&id| node(&self.program.variables[id].name, [self.bind(id)])));
+        let path = list(path.iter().map(|segment| match segment {
+            Segment::Literal(literal) => text(literal),
+            Segment::Param(id) => self.variables[*id],
+        }));
+        node(name, [params, text(method.name()), path, self.bearer(*bearer), self.flow(flow, false)])
+    }
+
+    fn rule(&mut self, Rule { id: _, state, key, name, merge, span: _ }: &Rule) -> u64 {
+        self.binding = (0, 0);
+        list([self.state_name(*state), self.bind(*key), self.bind(*name), self.merge(merge)])
+    }
+
+    fn state_name(&self, state: StateId) -> u64 {
+        text(&self.program.states[state].name)
+    }
+
+    fn bind(&mut self, variable: VarId) -> u64 {
+        self.binding.1 += 1;
+        self.define(variable, node("bound", [self.binding.0, self.binding.1]))
+    }
+
+    fn bind_all(&mut self, variables: &[VarId]) -> u64 {
+        list(variables.iter().map(|&variable| self.bind(variable)))
+    }
+
+    /// A variable's name is part of a version, because an event holds its variables in the order of their names.
+    fn define(&mut self, variable: VarId, meaning: u64) -> u64 {
+        let Variable { name, ty, span: _ } = &self.program.variables[variable];
+        self.variables[variable] = list([meaning, self.ty(ty), self.editable(|this| node(name, [this.steps]))]);
+        self.variables[variable]
+    }
+
+    fn ty(&self, ty: &Type) -> u64 {
+        match ty {
+            Type::Bool => text("Bool"),
+            Type::Int(range) => node("Int", range.iter().flat_map(|&(least, most)| [least as u64, most as u64])),
+            Type::Text(rule) => node("Text", rule.iter().map(text_rule)),
+            Type::Secret => text("Secret"),
+            Type::Option(item) => node("Option", [self.ty(item)]),
+            Type::List(item) => node("List", [self.ty(item)]),
+            Type::Set(item) => node("Set", [self.ty(item)]),
+            Type::Map(key, value) => node("Map", [self.ty(key), self.ty(value)]),
+            Type::Record(fields) => node("record", fields.iter().map(|(name, ty)| node(name, [self.ty(ty)]))),
+            Type::Enum(id) => node("enum", [text(&self.program.enums[*id].name)]),
+        }
+    }
+
+    fn lattice(&self, lattice: &Lattice) -> u64 {
+        match lattice {
+            Lattice::Set(item) => node("Set", [self.ty(item)]),
+            Lattice::Max(item) => node("Max", [self.ty(item)]),
+            Lattice::Min(item) => node("Min", [self.ty(item)]),
+            Lattice::Flag => text("Flag"),
+            Lattice::Counter => text("Counter"),
+            Lattice::Map(key, value) => node("Map", [self.ty(key), self.lattice(value)]),
+            Lattice::Record(fields) => node("record", fields.iter().map(|(name, it)| node(name, [self.lattice(it)]))),
+        }
+    }
+}
+
+fn text_rule(TextRule { length: (shortest, longest), alphabet }: &TextRule) -> u64 {
+    let ranges = alphabet.iter().map(|ranges| list(ranges.iter().flat_map(|&(from, to)| [from.into(), to.into()])));
+    list([*shortest as u64, *longest as u64, list(ranges)])
+}
+
+/// The digest of a tree, from its label and the digests of its children.
+fn node(label: &str, children: impl IntoIterator<Item = u64>) -> u64 {
+    xxh3_64(&[text(label)].into_iter().chain(children).flat_map(u64::to_le_bytes).collect::<Vec<_>>())
+}
+
+fn list(items: impl IntoIterator<Item = u64>) -> u64 {
+    node("", items)
+}
+
+fn text(text: &str) -> u64 {
+    xxh3_64(text.as_bytes())
+}
+
+/// The digest of an enum's variant that has no part which may be edited, and none that is a number in the program.
+fn variant(value: &impl std::fmt::Debug) -> u64 {
+    text(&format!("{value:?}"))
+}
