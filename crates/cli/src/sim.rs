@@ -1,6 +1,6 @@
 //! `becalm sim`: builds a program's simulator, and becomes it.
 
-use crate::load::load;
+use crate::load::{Loaded, load};
 use anyhow::Context;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -10,6 +10,9 @@ use std::process::Command;
 pub struct Args {
     /// A .calm file, or a folder with exactly one
     path: PathBuf,
+    /// An edited version of the program, which every seed rolls out node by node
+    #[arg(long, value_name = "PATH")]
+    edit: Option<PathBuf>,
     /// --seeds N runs that many, and --seed S shows one. `becalm sim PATH -- --help` lists the rest
     #[arg(trailing_var_arg = true, allow_hyphen_values = true, value_name = "OPTIONS")]
     rest: Vec<String>,
@@ -17,6 +20,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
-    let simulator = becalm_launch::build_simulator(loaded.to_emit(), &loaded.source.path.with_file_name(".becalm"))?;
-    Err(Command::new(simulator).arg(&args.path).args(&args.rest).exec()).context("cannot start the simulator")
+    let edited = args.edit.as_deref().map(load).transpose()?;
+    edited.iter().try_for_each(|edited| crate::versions::allow_edit(&loaded, edited))?;
+    let simulated = becalm_launch::Simulated { source: loaded.to_emit(), edit: edited.as_ref().map(Loaded::to_emit) };
+    let edit = args.edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);
+    let simulator = becalm_launch::build_simulator(simulated, &loaded.source.path.with_file_name(".becalm"))?;
+    Err(Command::new(simulator).arg(&args.path).args(edit).args(&args.rest).exec())
+        .context("cannot start the simulator")
 }

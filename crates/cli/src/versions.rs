@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use becalm_launch::private_folder;
 
 use crate::load::{Loaded, Source, load};
@@ -13,25 +13,23 @@ const REMEMBERED: usize = 3;
 
 /// Those that were `named`, and the last few that were built in `dir`. The present one is remembered there in turn.
 pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path) -> Result<Vec<Loaded>> {
-    let fingerprint = becalm_emit::fingerprint(&present.program);
-    let objection = |other: &Loaded| {
-        let before = becalm_emit::fingerprint(&other.program);
-        (before != fingerprint).then(|| becalm_cluster::differences(&before, &fingerprint))
-    };
-    let mut versions = Vec::new();
-    for path in named {
-        let version = load(path)?;
-        if let Some(changes) = objection(&version) {
-            bail!("this edit of {} cannot be made to a program that has data: {changes}", path.display());
-        }
-        versions.push(version);
-    }
+    let mut versions = named.iter().map(|path| load(path)).collect::<Result<Vec<_>>>()?;
+    versions.iter().try_for_each(|version| allow_edit(version, present))?;
     becalm_cluster::own_folder(dir)?;
     let remembered = remember(&present.source.text, &dir.join("versions"))?;
-    versions.extend(remembered.into_iter().filter_map(Source::load_quietly).filter(|it| objection(it).is_none()));
+    versions
+        .extend(remembered.into_iter().filter_map(Source::load_quietly).filter(|it| allow_edit(it, present).is_ok()));
     let mut seen = vec![present.source.text.clone()];
     versions.retain(|it| (!seen.contains(&it.source.text)).then(|| seen.push(it.source.text.clone())).is_some());
     Ok(versions)
+}
+
+/// Fails, and names what has changed, unless `after` can run on the data of `before`.
+pub fn allow_edit(before: &Loaded, after: &Loaded) -> Result<()> {
+    let [old, new] = [before, after].map(|version| becalm_emit::fingerprint(&version.program));
+    let path = before.source.path.display();
+    ensure!(old == new, "this program cannot run on the data of {path}: {}", becalm_cluster::differences(&old, &new));
+    Ok(())
 }
 
 /// Gives the others, newest first. The files are numbered in that order, from 0 for the present one.

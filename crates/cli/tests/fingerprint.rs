@@ -84,7 +84,8 @@ fn every_other_edit_is_refused_by_name() {
     let enums = [format!("{shipment}{returned}"), format!("{returned}{shipment}")];
     let like = "request like(item: Id, user: Int) = POST \"/items/{item}/fans\"\n";
     let requests = [format!("{like};;request receive"), format!(";;{like}request receive")];
-    let limit = "Set<Int> limit 3 ordered \"first come\"\n;;fans[item] else full => reply 0 |> reply";
+    let limit =
+        "Set<Int> limit 3 ordered \"first come\"\n;;fans[item] else full => error 413 \"full\" \"Full.\" |> reply";
     for (old, new, named) in [
         (&enums[0][..], &enums[1][..], "enum `Return` was moved ahead of enum `Shipment`"),
         (&requests[0], &requests[1], "request `like` was moved ahead of request `receive`"),

@@ -14,7 +14,13 @@ fn random_programs_keep_their_meaning() {
         .unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{report}{}", String::from_utf8_lossy(&output.stderr));
-    for rare in ["rule fired", "workflow picked up by a new leader", "fault released its holds", "call retried"] {
+    for rare in [
+        "rule fired",
+        "workflow picked up by a new leader",
+        "fault released its holds",
+        "call retried",
+        "serving the edited one",
+    ] {
         assert!(report.contains(rare), "{rare:?} never happened:\n{report}");
     }
 }

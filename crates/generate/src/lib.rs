@@ -5,6 +5,7 @@
 //! hard on a code generator and with so few keys and values that requests collide.
 
 mod coverage;
+mod edit;
 mod expr;
 mod flow;
 mod growth;
@@ -16,6 +17,7 @@ mod types;
 use becalm_ir::{Lattice, RoleId, StateId, Type};
 
 pub use coverage::Coverage;
+pub use edit::{Edit, edit};
 
 /// The same seed always gives the same program. Every setting but a secret has a default.
 pub fn generate(seed: u64) -> String {

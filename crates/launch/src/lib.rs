@@ -37,18 +37,39 @@ pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathB
     cache.build(&package, &dir.join("bin"))
 }
 
-/// Compiles a program's simulator into `dir`, and gives its binary. It has every role in it, and no server.
-pub fn build_simulator(source: Source, dir: &Path) -> Result<PathBuf> {
-    let main = "fn main() -> std::process::ExitCode {
-    becalm_sim::main(include_str!(\"source.calm\"), shared::GATEWAY, shared::ROLES)
+/// A program to simulate, and perhaps an edited version of it with the same fingerprint.
+#[derive(Clone, Copy)]
+pub struct Simulated<'a> {
+    pub source: Source<'a>,
+    pub edit: Option<Source<'a>>,
 }
-";
-    let files =
-        [("lib.rs", becalm_emit::library(source)), ("source.calm", source.text.into()), ("main.rs", main.into())];
+
+impl Simulated<'_> {
+    /// Adds each version to `files` as a module in `folder`. Gives their declarations, and the call that simulates them.
+    fn emit(self, folder: &str, name: &str, files: &mut Vec<(String, String)>) -> (String, String) {
+        let mut modules = String::new();
+        let mut subject = |module: &str, source: Source| {
+            files.push((format!("{folder}/{module}.rs"), becalm_emit::library(source)));
+            files.push((format!("{folder}/{module}.calm"), source.text.to_owned()));
+            modules += &format!("pub mod {module};\n");
+            format!("becalm_sim::Subject::new(include_str!(\"{module}.calm\"), {module}::GATEWAY, {module}::ROLES)")
+        };
+        let first = subject(name, self.source);
+        let edit =
+            self.edit.map_or("None".into(), |edit| format!("Some({})", subject(&format!("{name}_edited"), edit)));
+        (modules, format!("becalm_sim::main({first}, {edit})"))
+    }
+}
+
+/// Compiles a program's simulator into `dir`, and gives its binary. It has every role in it, and no server.
+pub fn build_simulator(simulated: Simulated, dir: &Path) -> Result<PathBuf> {
+    let mut files = Vec::new();
+    let (modules, call) = simulated.emit("src", "program", &mut files);
+    files.push(("src/main.rs".into(), format!("{modules}\nfn main() -> std::process::ExitCode {{\n    {call}\n}}\n")));
     let package = Package {
-        name: &format!("{}-sim", source.name),
+        name: &format!("{}-sim", simulated.source.name),
         uses: &["data", "node", "sim"],
-        files: files.map(|(name, text)| (format!("src/{name}"), text)).into(),
+        files,
         binaries: vec![("simulator".to_owned(), "src/main.rs".to_owned())],
         optimised: true,
     };
@@ -59,18 +80,15 @@ pub fn build_simulator(source: Source, dir: &Path) -> Result<PathBuf> {
 ///
 /// Compiling and linking cost more here than running does. So the programs' own code is not optimised, and several
 /// share a binary, which runs the one that is named by the stem of its first argument.
-pub fn build_simulators(sources: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {
-    const PER_BINARY: usize = 8;
+pub fn build_simulators(sources: &[Simulated], dir: &Path) -> Result<Vec<PathBuf>> {
+    const PER_BINARY: usize = 4;
     let (mut files, mut binaries) = (Vec::new(), Vec::new());
     for (number, group) in sources.chunks(PER_BINARY).enumerate() {
         let (folder, mut modules, mut arms) = (format!("src/group{number}"), String::new(), String::new());
-        for (index, source) in group.iter().enumerate() {
-            let module = format!("program{index}");
-            files.push((format!("{folder}/{module}.rs"), becalm_emit::library(*source)));
-            files.push((format!("{folder}/{module}.calm"), source.text.to_owned()));
-            let call = format!("becalm_sim::main(include_str!(\"{module}.calm\"), {module}::GATEWAY, {module}::ROLES)");
-            modules += &format!("pub mod {module};\n");
-            arms += &format!("        Some({:?}) => {call},\n", source.name);
+        for (index, simulated) in group.iter().enumerate() {
+            let (declarations, call) = simulated.emit(&folder, &format!("program{index}"), &mut files);
+            modules += &declarations;
+            arms += &format!("        Some({:?}) => {call},\n", simulated.source.name);
         }
         let main = format!(
             "{modules}

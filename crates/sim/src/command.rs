@@ -3,7 +3,6 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use becalm_node::Program;
 use becalm_node::probe::Bug;
 use clap::Parser;
 
@@ -15,6 +14,9 @@ use crate::{Options, Subject, run, shrink, survey};
 struct Args {
     /// The program, as the command that replays a failure should name it
     path: String,
+    /// An edited version of the program, which every seed rolls out. Give it right after the program
+    #[arg(long, value_name = "PATH")]
+    edit: Option<String>,
     /// How many seeds to run
     #[arg(long, default_value_t = 1000, value_name = "N")]
     seeds: u64,
@@ -47,22 +49,23 @@ struct Args {
     calm: bool,
 }
 
-/// The `main` of a program's simulator.
-pub fn main(source: &str, gateway: &Program, roles: &[&Program]) -> ExitCode {
-    command(Subject::new(source, gateway, roles))
-}
-
-/// Does what the process's arguments say, with this program.
-pub fn command(subject: Subject) -> ExitCode {
+/// The `main` of a program's simulator, which does what the process's arguments say.
+pub fn main(subject: Subject, edit: Option<Subject>) -> ExitCode {
     let args = Args::parse();
     let Args { plant, nodes, requests, calm, keep, keep_going, .. } = args;
-    let options = Options { plant, nodes, requests, calm, keep, keep_going, trace: false };
+    let options =
+        Options { plant, nodes, requests, roll_out: args.edit.is_some(), calm, keep, keep_going, trace: false };
+    let subject = match edit.filter(|_| options.roll_out) {
+        Some(edit) => subject.with_edits(&[edit]),
+        None => subject,
+    };
+    let path = args.edit.iter().fold(args.path, |path, edit| format!("{path} --edit {edit}"));
     let passed = match args.seed {
         _ if calm => measure(&subject, args.seed.unwrap_or(0), &options),
         Some(seed) => show(&subject, seed, &options),
         None => {
             let jobs = args.jobs.or(std::thread::available_parallelism().ok().map(usize::from)).unwrap_or(1);
-            search(&args.path, &subject, args.from..args.from + args.seeds, &options, jobs)
+            search(&path, &subject, args.from..args.from + args.seeds, &options, jobs)
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

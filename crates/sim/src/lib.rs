@@ -32,7 +32,7 @@ use std::sync::{Mutex, Once};
 
 use becalm_node::probe::{self, Bug};
 
-pub use command::{command, main};
+pub use command::main;
 pub use report::{Counts, Report, Summary, Traffic, Violation};
 pub use shrink::shrink;
 pub use subject::Subject;
@@ -48,6 +48,8 @@ pub struct Options {
     /// The number of nodes of a role, or of `gateway`.
     pub nodes: Vec<(String, usize)>,
     pub requests: Option<usize>,
+    /// Whether every seed ends by rolling out an edit, as otherwise only some do.
+    pub roll_out: bool,
     /// No faults and the usual tuning, for measuring traffic.
     pub calm: bool,
     /// Only the requests and faults with these numbers.

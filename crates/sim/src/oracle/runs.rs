@@ -275,7 +275,7 @@ mod tests {
     fn strays_after_resuming(outcome: Outcome, then: Vec<Trace>) -> Result<Vec<StepId>, &'static str> {
         let (key, identity, event) = Default::default();
         let [first, resumed] = [0, 1].map(|starts| Process { node: 0, starts });
-        let admitted = Trace::Admitted { run: RUN, step: 0, key, identity, event };
+        let admitted = Trace::Admitted { run: RUN, step: 0, version: 0, key, identity, event };
         let logged = Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done };
         let before = [admitted, take(1, 1), ended(1, Outcome::Done), logged].map(|it| Entry::Traced(first, it));
         let again = Entry::EndedAgain { process: resumed, run: RUN, step: 1, outcome };

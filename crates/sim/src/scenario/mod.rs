@@ -86,7 +86,7 @@ impl<'s> Scenario<'s> {
             faults::oversleep(random, &mut scenario);
         }
         if !options.calm {
-            scenario.sequel = sequel::generate(subject, &scenario);
+            scenario.sequel = sequel::generate(subject, &scenario, options.roll_out);
         }
         for (number, item) in scenario.numbers_mut().enumerate() {
             *item = number;

@@ -27,10 +27,10 @@ struct Plot<'p> {
     storm: Storm,
 }
 
-pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
+pub fn generate(subject: &Subject, scenario: &Scenario, roll_out: bool) -> Option<Storm> {
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
-    let is_spare = random.chance(0.4);
+    let is_spare = random.chance(0.4) && !roll_out;
     // One theme takes a share of the seeds that the others leave, so that theirs stay as they were.
     if shards.is_empty() || is_spare && !scenario.seed.is_multiple_of(4) {
         return None;
@@ -56,7 +56,9 @@ pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
         (1, Plot::interrupt_a_snapshot),
     ];
     let (_, theme) = themes[plot.random.weighted(&themes.map(|(weight, _)| weight))];
-    if is_spare {
+    if roll_out {
+        plot.restart_each_node(true)
+    } else if is_spare {
         plot.meddle()
     } else {
         theme(&mut plot)
@@ -67,9 +69,13 @@ pub fn generate(subject: &Subject, scenario: &Scenario) -> Option<Storm> {
 impl Plot<'_> {
     /// A rolling restart with other settings, other code or both, which may be rolled back again.
     fn upgrade(&mut self) {
+        self.restart_each_node(false);
+    }
+
+    fn restart_each_node(&mut self, must_edit: bool) {
         self.requests(SECOND, 6 * SECOND, None);
         self.background();
-        let edited = self.scenario.variant.edit.is_some() && self.random.chance(0.8);
+        let edited = self.scenario.variant.edit.is_some() && (self.random.chance(0.6) || must_edit);
         let releases = match edited {
             true => self.releases_of_an_edit(),
             false => vec![Release { changed_settings: true, ..Release::FIRST }],

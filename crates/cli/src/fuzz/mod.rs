@@ -1,4 +1,7 @@
 //! `becalm fuzz`: tests the compiler on random programs, each of which must check, compile and pass `becalm sim`.
+//! Each is then edited at random, and must pass again while the edits that its fingerprint allows are rolled out.
+
+mod edits;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -9,6 +12,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use becalm_generate::{Coverage, generate};
+use becalm_launch::Simulated;
 
 use crate::load::{Loaded, load};
 
@@ -48,14 +52,22 @@ pub fn run(args: Args) -> Result<()> {
         load(&path)
     };
     let programs: Vec<Loaded> = (args.from..args.from + args.programs).map(write_and_load).collect::<Result<_>>()?;
-    let sources: Vec<_> = programs.iter().map(Loaded::to_emit).collect();
+    let mut tally = edits::Tally::default();
+    let edited = programs.iter().zip(args.from..).map(|(program, number)| edits::apply(program, number, &mut tally));
+    let edited: Vec<Loaded> = edited.collect::<Result<_>>()?;
+    let sources =
+        programs.iter().zip(&edited).map(|(it, edit)| Simulated { source: it.to_emit(), edit: Some(edit.to_emit()) });
+    let sources: Vec<_> = sources.collect();
     let simulators = becalm_launch::build_simulators(&sources, &args.dir.join("bin"))?;
 
-    let queue = Mutex::new(programs.iter().zip(&simulators).zip(args.from..));
+    let runs = programs.iter().zip(&edited).zip(&simulators).zip(args.from..);
+    let queue = Mutex::new(runs.flat_map(|(((it, edited), simulator), number)| {
+        [None, Some(edited.source.path.as_path())].map(|edit| (simulator, &it.source.path, edit, number))
+    }));
     let next = || queue.lock().expect("no thread panics").next();
     let work = || -> Result<Vec<Verdict>> {
         std::iter::from_fn(next)
-            .map(|((it, simulator), number)| simulate(simulator, &it.source.path, number, &args))
+            .map(|(simulator, program, edit, number)| simulate(simulator, program, edit, number, &args))
             .collect()
     };
     let jobs = args.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
@@ -68,20 +80,31 @@ pub fn run(args: Args) -> Result<()> {
     let mut coverage = Coverage::default();
     programs.iter().for_each(|it| coverage.add(&it.program, !it.checked.recursive_rules.is_empty()));
     println!("How many programs have each part of the language:\n{coverage}");
+    println!("What became of each kind of edit:\n{tally}");
     print_counts(&verdicts);
     let failed = verdicts.iter().filter(|verdict| !verdict.passed).count();
-    ensure!(failed == 0, "{failed} of {} programs failed", args.programs);
-    println!("\n{} programs, {} seeds each: no promise was broken", args.programs, args.seeds);
+    ensure!(failed == 0, "{failed} of {} simulations failed", verdicts.len());
+    println!(
+        "\n{} programs, {} seeds each, and as many with their edits: no promise was broken",
+        args.programs, args.seeds
+    );
     Ok(())
 }
 
 /// Saves the report beside the program. Of a failure, it prints the finding and the command that replays it.
-fn simulate(simulator: &Path, program: &Path, number: u64, args: &Args) -> Result<Verdict> {
+fn simulate(simulator: &Path, program: &Path, edit: Option<&Path>, number: u64, args: &Args) -> Result<Verdict> {
     // A seed chooses the faults, so each program gets seeds of its own.
     let seeds = ["--from", &(number * args.seeds).to_string(), "--seeds", &args.seeds.to_string()];
-    let output = Command::new(simulator).arg(program).args(["--jobs", "1"]).args(seeds).args(&args.rest).output()?;
+    let option = edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);
+    let output = Command::new(simulator)
+        .arg(program)
+        .args(option)
+        .args(["--jobs", "1"])
+        .args(seeds)
+        .args(&args.rest)
+        .output()?;
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    let saved = program.with_extension("txt");
+    let saved = edit.unwrap_or(program).with_extension("txt");
     fs::write(&saved, &report)?;
     if !output.status.success() {
         let finding = report
