@@ -16,7 +16,7 @@ in two runs of about 160 payments. An `answer`'s test and an initial value alrea
 wrong address can no longer be mended by changing the setting, but must be settled by hand. That is deliberate: another address may
 be another provider, which has never seen the key. Secrets are still read afresh, so that they can be rotated and stay out of the log.
 
-**The fingerprint** had the same kind of hole. Answers are stored under a step's number, and two workflows of one shape that traded
+**The fingerprint** (since [turned round](versions.md)) had the same kind of hole. Answers are stored under a step's number, and two workflows of one shape that traded
 places traded their numbers unnoticed, as did a `once` with another identity of the same type. It now covers the request's name and
 how the key and identity are computed, through `let`s and functions. The name was chosen over the route so that a route can be
 moved. The edits that still pass, and change a meaning, are listed in `docs/up.md`.

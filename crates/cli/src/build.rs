@@ -1,6 +1,7 @@
 //! `becalm build`: compiles a program to one binary for each role, and one for the gateway.
 
 use crate::load::{Loaded, load};
+use crate::versions;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -22,7 +23,7 @@ impl Args {
     }
 
     pub fn earlier(&self, loaded: &Loaded) -> anyhow::Result<Vec<Loaded>> {
-        crate::versions::earlier(loaded, &self.keep, &self.dir(loaded))
+        versions::earlier(loaded, &self.keep, &self.dir(loaded))
     }
 }
 
@@ -32,11 +33,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let earlier = args.earlier(&loaded)?;
     let binaries = becalm_launch::build(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
-    let version = |loaded: &Loaded| format!("{:016x}", becalm_emit::version(loaded.to_emit()));
-    eprintln!("This is version {}", version(&loaded));
-    earlier
-        .iter()
-        .for_each(|it| eprintln!("It also carries version {}, from {}", version(it), it.source.path.display()));
+    eprintln!("This is {}", versions::describe(&loaded));
+    earlier.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));
     binaries.iter().for_each(|binary| println!("{}", binary.display()));
     Ok(())
 }

@@ -32,6 +32,14 @@ pub fn allow_edit(before: &Loaded, after: &Loaded) -> Result<()> {
     Ok(())
 }
 
+/// Names a program's version as `serve` does, and each of its workflows' as `becalm workflows --json` does.
+pub fn describe(loaded: &Loaded) -> String {
+    let workflows = becalm_emit::workflow_versions(&loaded.program).into_iter();
+    let workflows: String =
+        workflows.map(|(request, version)| format!("\n  workflow `{request}`: {version:016x}")).collect();
+    format!("version {:016x}, from {}{workflows}", becalm_emit::version(loaded.to_emit()), loaded.source.path.display())
+}
+
 /// Gives the others, newest first. The files are numbered in that order, from 0 for the present one.
 fn remember(present: &str, folder: &Path) -> Result<Vec<Source>> {
     let path = |age: usize| folder.join(format!("{age}.calm"));

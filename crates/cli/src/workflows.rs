@@ -36,6 +36,7 @@ pub fn run(args: Args) -> Result<()> {
         for summary in admin.workflows(leader)?.into_values() {
             let mut row = json!(summary);
             row["node"] = json!(leader.name);
+            row["version"] = json!(format!("{:016x}", summary.version));
             row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
             writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
         }

@@ -94,6 +94,16 @@ pub fn fingerprint(program: &Program) -> Fingerprint {
     fingerprint::of(program)
 }
 
+/// The version of each workflow, with the name of its request.
+pub fn workflow_versions(program: &Program) -> Vec<(&str, u64)> {
+    let versions = fingerprint::versions(program);
+    let onces = program
+        .requests
+        .iter()
+        .flat_map(|it| walk::Rest::of(&it.flow).workflows().into_iter().map(move |(once, _)| (it, once)));
+    onces.map(|(request, once)| (request.name.as_str(), versions[&once.id])).collect()
+}
+
 /// The version of a whole program, by which a cluster file selects it.
 pub fn version(source: Source) -> u64 {
     xxhash_rust::xxh3::xxh3_64(source.text.as_bytes())

@@ -1,5 +1,6 @@
 //! What a node learns from the cluster file: who it is, where it listens, and how much memory it has.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,15 +70,13 @@ impl Place {
         let layout = Arc::new(Layout { seed: secrets.hash_seed, ..cluster.layout(&roles)? });
         let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
         let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
-        let declarations = declarations(schema, &settings[0]);
         let charter = Charter {
             format: FORMAT,
             cluster: cluster.name.clone(),
-            fingerprint: xxh3_64(&serde_json::to_vec(&declarations)?),
-            declarations,
             layout_version: layout.version,
             shards: xxh3_64(&serde_json::to_vec(&layout.roles)?),
             seed: secrets.seed_fingerprint(),
+            ..Charter::of_program(schema, &settings[0])
         };
         let memory = args.memory.or(cluster.memory).map_or(DEFAULT_MEMORY, |size| size.0);
         ensure!(memory >= LEAST_MEMORY, "a node needs a memory budget of at least {} MiB", LEAST_MEMORY >> 20);
@@ -127,6 +126,17 @@ impl Place {
 }
 
 impl Charter {
+    /// The part of a charter that follows from the program, and from the values of its settings.
+    fn of_program(schema: &Schema, values: &[String]) -> Charter {
+        let name = |setting: &str| format!("the value of the setting `{setting}`, which a rule reads,");
+        let of_rules = schema.settings.iter().zip(values).filter(|(setting, _)| setting.reader == Reader::Rule);
+        let of_rules = BTreeMap::from_iter(of_rules.map(|(it, value)| (name(it.name), xxh3_64(value.as_bytes()))));
+        let code = schema.fingerprint.iter().map(|&(name, digest)| (name.to_owned(), digest));
+        let declarations: Vec<_> = code.chain(of_rules).collect();
+        let fingerprint = xxh3_64(&serde_json::to_vec(&declarations).expect("plain data"));
+        Charter { fingerprint, declarations, ..Charter::default() }
+    }
+
     /// How `other` differs from this one, as the end of a sentence about it.
     pub fn objection_to(&self, other: &Charter) -> Option<String> {
         Some(if other.cluster != self.cluster {
@@ -151,15 +161,6 @@ impl Charter {
     }
 }
 
-fn declarations(schema: &Schema, values: &[String]) -> Vec<(String, u64)> {
-    let of_rules = schema.settings.iter().zip(values).filter(|(setting, _)| setting.reader == Reader::Rule);
-    let name = |setting: &str| format!("the value of the setting `{setting}`, which a rule reads,");
-    let mut of_rules: Vec<_> =
-        of_rules.map(|(setting, value)| (name(setting.name), xxh3_64(value.as_bytes()))).collect();
-    of_rules.sort();
-    schema.fingerprint.iter().map(|&(name, digest)| (name.to_owned(), digest)).chain(of_rules).collect()
-}
-
 /// An orchestrator may publish a machine's name a little after starting it.
 fn own_address(endpoint: &str) -> Result<IpAddr> {
     for _ in 0..30 {
@@ -170,4 +171,25 @@ fn own_address(endpoint: &str) -> Result<IpAddr> {
         std::thread::sleep(Duration::from_secs(1));
     }
     Ok(net::resolve(endpoint).with_context(|| format!("cannot resolve this machine's address {endpoint}"))?.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_node::Setting;
+
+    use super::*;
+
+    #[test]
+    fn only_a_setting_that_a_rule_reads_must_keep_its_value() {
+        const QUORUM: Setting = Setting { name: "quorum", check: |_| Ok(()), default: None, reader: Reader::Rule };
+        const SETTINGS: &[Setting] = &[Setting { name: "banner", reader: Reader::Gateway, ..QUORUM }, QUORUM];
+        let schema = Schema { name: "", fingerprint: &[], version: 0, settings: SETTINGS, roles: &[], tables: &[] };
+        let charter = |values: [&str; 2]| Charter::of_program(&schema, &values.map(String::from));
+        assert_eq!(charter(["hello", "10"]).objection_to(&charter(["goodbye", "10"])), None);
+        let objection = charter(["hello", "3"]).objection_to(&charter(["hello", "10"])).unwrap();
+        assert!(
+            objection.ends_with("the value of the setting `quorum`, which a rule reads, was changed"),
+            "{objection}"
+        );
+    }
 }

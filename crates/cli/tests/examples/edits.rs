@@ -14,8 +14,9 @@ use crate::cluster::Cluster;
 const PROGRAM: &str = r#"
     setting url: Text
     setting review_above: Int
+    setting key: Secret
     role Desk by id: Text, replicas 3
-    service charge(cents: Int) = POST "{url}/charge" { json { cents } retry for 1 hours answer 200 paid: {} }
+    service charge(cents: Int) = POST "{url}/charge" { bearer key json { cents } retry for 1 hours answer 200 paid: {} }
     request pay(id: Text, amount: Int) = POST "/pay/{id}"
     pay
       |> once id at Desk[id] ordered "one payment for an id"
@@ -33,18 +34,20 @@ fn a_workflow_finishes_under_the_code_and_the_settings_that_admitted_it() {
     let (folder, provider) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let url = format!("url=http://{}", provider.local_addr().unwrap());
     std::thread::spawn(move || provider.incoming().for_each(|stream| _ = charge(stream.unwrap())));
-    let up = |fee: &str, review_above: u32| {
-        std::fs::write(folder.path().join("payments.calm"), PROGRAM.replace("FEE", fee)).unwrap();
-        Cluster::up(folder.path(), &folder.path().join("dir"), &[url.clone(), format!("review_above={review_above}")])
+    let up = |added: &str, fee: &str, review_above: u32| {
+        std::fs::write(folder.path().join("payments.calm"), added.to_owned() + &PROGRAM.replace("FEE", fee)).unwrap();
+        let settings = [url.clone(), format!("review_above={review_above}"), "key=k3y".to_owned()];
+        Cluster::up(folder.path(), &folder.path().join("dir"), &settings)
     };
 
-    let mut cluster = up("0", 100);
+    let mut cluster = up("", "0", 100);
     while CHARGES.lock().unwrap().is_empty() {
         Client(cluster.address).assert_waits(r#"POST /pay/old {"amount": 70}"#);
     }
     cluster.stop("TERM");
     PROVIDER_IS_UP.store(true, Ordering::Relaxed);
-    let cluster = up("5", 50);
+    // The new setting moves the secret, which the earlier version must still find.
+    let cluster = up("setting fee: Int = 5", "fee", 50);
     Client(cluster.address).eventually(r#"POST /pay/old {"amount": 70}"#, json!({"cents": 70, "review": false}));
     Client(cluster.address).eventually(r#"POST /pay/new {"amount": 70}"#, json!({"cents": 75, "review": true}));
     let mut bodies: Vec<_> = CHARGES.lock().unwrap().iter().map(|charge| charge.1.clone()).collect();
@@ -59,6 +62,7 @@ fn charge(stream: TcpStream) -> Option<()> {
     let mut body = vec![0; header("content-length: ")?.parse().ok()?];
     reader.read_exact(&mut body).ok()?;
     CHARGES.lock().unwrap().insert((header("idempotency-key: ")?.to_owned(), String::from_utf8(body).ok()?));
-    let status = if PROVIDER_IS_UP.load(Ordering::Relaxed) { 200 } else { 500 };
+    let is_authorised = header("authorization: ") == Some("Bearer k3y");
+    let status = if is_authorised && PROVIDER_IS_UP.load(Ordering::Relaxed) { 200 } else { 500 };
     write!(&stream, "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: 0\r\n\r\n").ok()
 }

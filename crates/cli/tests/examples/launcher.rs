@@ -77,7 +77,7 @@ fn an_edited_rule_changes_the_answer_and_keeps_the_data() {
     copy_quillmart(folder.path(), "edited.calm", |text| text.replace("units", "on_hand"));
     let refusal = up_command(folder.path(), dir.path(), &[]).output().unwrap();
     assert!(!refusal.status.success());
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("incompatible program"));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("incompatible program: state `on_hand` was added"));
 }
 
 #[test]

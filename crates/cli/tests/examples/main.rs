@@ -21,6 +21,7 @@ mod service;
 mod several_keys;
 #[cfg(target_os = "linux")]
 mod starting;
+mod upgrades;
 
 use std::net::TcpListener;
 use std::process::Command;

@@ -59,6 +59,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A rule has gone over its budget",
             "The node's log names the state. Make the rule cheaper or its keys smaller; a restart clears this notice.",
         ),
+        "lacks_version" => (
+            "A leader lacks a version that a gateway serves",
+            "Give every node a build that has it, or `serve` one that all have. The manual upgrades in two passes.",
+        ),
         "stuck_calls" => (
             "Calls are stuck",
             "Mend the outside service. For one that is no longer retried, find out its fate and use `becalm settle`.",
@@ -95,6 +99,7 @@ mod tests {
             (Status { awaits_data: true, ..well() }, "mount it"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
+            (Status { lacks_version: Some(1), ..well() }, "two passes"),
             (Status { rules_stopped: true, ..well() }, "rule cheaper"),
             (Status { parked: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { faulted: vec![1], ..well() }, "Undo or accept each call"),

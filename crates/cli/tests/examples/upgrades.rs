@@ -1,0 +1,66 @@
+//! An edited workflow goes out in two passes and comes back, as docs/operations.md says.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::fleet::{Fleet, MACHINES, PROGRAM, printed};
+use crate::operations::send;
+
+/// Builds an edit of the fleet's program that keeps the original, and gives what `becalm build` said.
+fn build(dir: &Path, edit: impl Fn(String) -> String) -> String {
+    fs::create_dir_all(dir).unwrap();
+    fs::write(dir.join("operated.calm"), edit(fs::read_to_string(PROGRAM).unwrap())).unwrap();
+    let mut build = Command::new(env!("CARGO_BIN_EXE_becalm"));
+    build.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache"));
+    printed(&build.arg("build").arg(dir).arg("--dir").arg(dir).args(["--keep", PROGRAM]).output().unwrap())
+}
+
+/// Has the cluster file select this version, and restarts one machine at a time.
+fn serve(fleet: &Fleet, version: &str, meanwhile: impl Fn()) {
+    let file = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    let rest: Vec<_> = file.lines().filter(|line| !line.starts_with("serve =")).collect();
+    fs::write(fleet.path("cluster.toml"), format!("serve = \"{version}\"\n{}\n", rest.join("\n"))).unwrap();
+    for machine in MACHINES {
+        fleet.stop(machine);
+        assert!(fleet.start(machine).status.success());
+        fleet.await_health();
+        meanwhile();
+    }
+}
+
+#[test]
+fn an_edited_workflow_goes_out_in_two_passes_and_comes_back() {
+    let built = tempfile::tempdir().unwrap();
+    let said = build(built.path(), |text| {
+        let text = text.replace("setting admin_token", "setting bonus: Int = 100\nsetting admin_token");
+        text.replace("is_open |> reply id", "is_open |> reply id + bonus")
+    });
+    let version = |after: &str| said.split_once(after).unwrap_or_else(|| panic!("{said}")).1[..16].to_owned();
+    let (new, old) = (version("This is version "), version("also carries version "));
+
+    let (fleet, asked) = (Fleet::running(), std::cell::Cell::new(0));
+    send(&fleet, "PUT /desks/front/open");
+    let queue = |id: i64| -> Value { send(&fleet, &format!(r#"POST /desks/front/queue {{"id": {id}}}"#)) };
+    let bonus = || {
+        asked.set(asked.get() + 1);
+        queue(asked.get()).as_i64().unwrap() - asked.get()
+    };
+    fs::remove_file(fleet.path("bin")).unwrap();
+    std::os::unix::fs::symlink(built.path().join("bin"), fleet.path("bin")).unwrap();
+    serve(&fleet, &old, || assert_eq!(bonus(), 0));
+    serve(&fleet, &new, || assert!([0, 100].contains(&bonus())));
+    assert_eq!((bonus(), queue(1)), (100, json!(1)));
+    let last = asked.get();
+    serve(&fleet, &old, || assert!([0, 100].contains(&bonus())));
+    assert_eq!((bonus(), queue(last)), (0, json!(last + 100)));
+}
+
+#[test]
+fn a_build_that_could_not_run_on_the_data_is_refused_by_name() {
+    let built = tempfile::tempdir().unwrap();
+    let said = build(built.path(), |text| text.replace("merge count into", "merge count + 1 into"));
+    assert!(said.contains("cannot run on the data of") && said.contains("request `supply` was changed"), "{said}");
+}
