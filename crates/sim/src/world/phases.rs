@@ -173,6 +173,8 @@ impl World<'_> {
         let lacking = replicas.iter().find_map(|&node| match self.status(node) {
             _ if self.unmounted.contains_key(&node) => Some(format!("node {node} lacks its volume")),
             None => Some(format!("node {node} is down")),
+            // One that was parked at a threshold would otherwise pass for one that still watches it.
+            Some(status) if !status.parked.is_empty() => Some(format!("node {node} has parked workflows")),
             Some(status) if !status.ready || !(status.settled || excused(&status)) => {
                 Some(format!("node {node} has not settled: {}", brief(&status)))
             }
