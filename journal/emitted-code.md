@@ -30,6 +30,7 @@ constants. A test adds such a `let` to Quillmart, and finds the old order and th
 
 What this does not cover: a workflow that is *under way* across an edit goes on with the new expressions. It could then
 take another branch than its log, or retry a call with another amount under the old key. Let workflows finish first.
+(All of this has since [been replaced](versions.md).)
 
 ## Build times
 Quillmart's four binaries after an edit, pinned to 8 cores of a very busy machine, three runs each:

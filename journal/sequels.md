@@ -87,5 +87,5 @@ Two more judgements failed at 950eb7d, each in about one seed of 10,000 to 100,0
   counted as a fair chance to retry a call (shop 205,821).
 
 ## What it does not show
-An edit here changes only expressions after a `once`, and not the update of a `fold`. Secrets do not change, and nor does
+An edit here changed only expressions after a `once`, and not the update of a `fold`; [it now has every kind](versions.md). Secrets do not change, and nor does
 a setting that a rule or a function reads. A suspended node first acts on what it has heard, and loses its connections.

@@ -12,7 +12,7 @@ impl World<'_> {
     pub(super) fn operate(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
             let Some(status) = self.status(node) else { continue };
-            for call in status.stuck_calls.iter().cloned().filter(|call| call.expired) {
+            for call in status.stuck_calls.iter().filter(|call| call.expired).cloned() {
                 self.settle_by_hand(node, call)?;
             }
             for &workflow in &status.faulted {
