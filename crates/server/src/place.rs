@@ -17,7 +17,7 @@ use crate::{net, os};
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
 /// Of the log, the store and the frames between peers. `tests/format.rs` says when it must be raised.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 
 pub struct Place {
     pub program: &'static Program,

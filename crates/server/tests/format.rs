@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (8, "970d3f88d3f26df0");
+const RECORDED: (u32, &str) = (9, "aa1171cb5bd509a0");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
