@@ -38,8 +38,7 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
     let ((url, keys), fleet) = (mail_service(), Fleet::plan());
     let file = std::fs::read_to_string(fleet.path("cluster.toml")).unwrap();
     std::fs::write(fleet.path("cluster.toml"), file.replace("http://127.0.0.1:1\"", &format!("{url}\""))).unwrap();
-    MACHINES.into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
-    fleet.await_health();
+    fleet.launch();
     send(&fleet, SUPPLY);
     assert_eq!(fleet.client(1).attempt(RAFFLE).0, 504);
 
