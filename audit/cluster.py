@@ -77,7 +77,7 @@ class Cluster:
         self.damaged = set()  # Nodes that may rightly stop, because their files are corrupt.
         self.states, self.troubles, self.notes = [], [], []
         self.wanted = ["cards that needed authentication"]  # What the record must show, or a fault had no effect.
-        self.editions, self.parking, self.mounts, self.polls = {}, False, [], []
+        self.editions, self.version_missing, self.mounts, self.polls = {}, False, [], []
 
     def launch(self, program, port, provider_url, options):
         command = [self.becalm, "up", program, "--dir", self.folder, "--listen", f"127.0.0.1:{port}",
@@ -112,7 +112,7 @@ class Cluster:
     def state(self, name):
         return {"name": name, "from": time.monotonic(), "to": float("inf"), "down": sorted(self.down),
                 "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way,
-                "parking": self.parking}
+                "version_missing": self.version_missing}
 
     @contextlib.contextmanager
     def change(self, name, then_wait=0, **marks):

@@ -20,7 +20,7 @@ def payments(history, checkout):
     # A node without the second edition may make a call of the first for a workflow that the second admitted.
     second = "edition" in calls[0]["form"]
     if (checkout.reply.get("reason") == "payment_declined" and ("edition" in checkout.reply) != second
-            and (second or not history.world.parked(checkout.start, checkout.end))):
+            and (second or not history.world.awaiting_version(checkout.start, checkout.end))):
         yield Finding("one-version", key, f"{checkout.id} was finished by another version", [checkout.reply, calls])
     if not retry_for:
         return
@@ -91,7 +91,7 @@ def effects(history):
                                                        and state == "the second edition everywhere",
             "payments that settled after over a minute": span > 60 and checkout.finals,
             "calls retried to the end of their time": world.retry_for and span > world.retry_for - 5,
-            "calls settled by the operator": any(call["event"] == "looked_up" for call in checkout.calls),
+            "calls resolved by the operator": any(call["event"] == "looked_up" for call in checkout.calls),
         }.items() if so)
     for item in history.items.values():
         for a, last_answer in quiet_reads(item):

@@ -271,7 +271,7 @@ def retried_elsewhere(history, ledger):
 @lie("one-version")
 def finished_by_another_version(history, ledger):
     for checkout in paid(history):
-        if checkout.reply.keys() == {"status", "id", "reason"} and not history.world.parked(checkout.start, checkout.end):
+        if checkout.reply.keys() == {"status", "id", "reason"} and not history.world.awaiting_version(checkout.start, checkout.end):
             checkout.reply["edition"] = 2
             return True
 

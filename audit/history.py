@@ -198,9 +198,9 @@ class World:
         return (bool(state) and bool(state["down"] or state["cuts"])
                 and all(map(of_hubs, self.during(start - RECOVERY, end))))
 
-    def parked(self, start, end):
+    def awaiting_version(self, start, end):
         """Whether a version that had admitted workflows was missing from some node's build, at any of these times."""
-        return any(state.get("parking") for state in self.during(start, end))
+        return any(state.get("version_missing") for state in self.during(start, end))
 
     def had_quiet_spell(self, start, end):
         return any(state["name"] == "calm" and min(end, state["to"]) - max(start, state["from"]) >= RECOVERY

@@ -61,12 +61,12 @@ class Operations(Faults):
         with c.change(f"{why}: restarted", 1.5, **marks):
             c.revive(names)
 
-    def roll(self, why, meanwhile=lambda node: None, parks=False):
-        """A column and a gateway at a time. Parked workflows keep `status` from succeeding, so `parks` waits for less."""
+    def roll(self, why, meanwhile=lambda node: None, loses_version=False):
+        """A column and a gateway at a time. Workflows awaiting their version keep `status` from succeeding, so `loses_version` waits for less."""
         c = self.cluster
         for n, column in enumerate(self.columns()):
             self.restart(why, column + c.gateways[n::3] + c.hubs[n::3], meanwhile, only_a_delay=True)
-            if parks:
+            if loses_version:
                 self.soon(lambda: len(self.raised("becalm_ready", c.nodes)) == len(c.nodes), "every node is ready again")
             else:
                 c.wait_until_healthy()
@@ -99,26 +99,26 @@ class Operations(Faults):
         self.roll("an edit, the old version kept", self.edition(2))
         with c.change("the second edition everywhere", 5, only_a_delay=True):
             self.provider.release()
-        self.soon(lambda: not self.raised("becalm_parked_workflows", checkouts), "nothing is parked with its version kept", 0)
+        self.soon(lambda: not self.raised("becalm_workflows_awaiting_version", checkouts), "nothing is awaiting its version with its version kept", 0)
         self.provider.withhold(0.05, inf)
         time.sleep(3)
-        c.parking = True
-        self.roll("an edit, the old version not kept", self.edition(1), parks=True)
+        c.version_missing = True
+        self.roll("an edit, the old version not kept", self.edition(1), loses_version=True)
         self.provider.release()
-        self.soon(lambda: self.raised("becalm_parked_workflows", checkouts), "the metric counts parked workflows")
-        with c.change("workflows are parked", 6, well=False, only_a_delay=True):
-            parked = [w for w in c.workflows() if w["waits_for"] == "program"]
-        self.expect(parked, f"{len(parked)} workflows are listed as parked")
-        self.expect("parked_workflows" in c.status()["problems"], "status says that some are parked")
-        called = [w for w in parked if not w["may_be_cancelled"]][:5]
+        self.soon(lambda: self.raised("becalm_workflows_awaiting_version", checkouts), "the metric counts workflows awaiting their version")
+        with c.change("workflows are awaiting their version", 6, well=False, only_a_delay=True):
+            awaiting_version = [w for w in c.workflows() if w["waits_for"] == "program"]
+        self.expect(awaiting_version, f"{len(awaiting_version)} workflows are listed as awaiting their version")
+        self.expect("workflows_awaiting_version" in c.status()["problems"], "status says that some are awaiting their version")
+        called = [w for w in awaiting_version if not w["may_be_cancelled"]][:5]
         self.expect(called and not any(c.command("cancel", w["node"], w["workflow"]) for w in called),
-                    "a parked workflow that has made its call cannot be cancelled")
-        self.roll("their version is back", self.edition(2), parks=True)
+                    "a workflow awaiting its version that has made its call cannot be cancelled")
+        self.roll("their version is back", self.edition(2), loses_version=True)
         self.half_upgraded()
-        self.soon(lambda: not self.raised("becalm_parked_workflows", checkouts), "none is parked once its version is back")
+        self.soon(lambda: not self.raised("becalm_workflows_awaiting_version", checkouts), "none is awaiting its version once its version is back")
         with c.change("the second edition everywhere", 5):
             pass
-        c.parking = False
+        c.version_missing = False
         c.wait_until_healthy()
 
     def half_upgraded(self):
@@ -220,7 +220,7 @@ class Operations(Faults):
         clocks = [Clock(library, c.folder / f"{name}.clock") for name in column]
         for name, clock in zip(column, clocks):
             c.nodes[name].environment = clock.environment
-        c.wanted += ["calls retried to the end of their time", "calls settled by the operator"]
+        c.wanted += ["calls retried to the end of their time", "calls resolved by the operator"]
         self.restart("clocks that can be set", column, lambda node: None)
         self.provider.withhold(0.02, 8, 8, RETRY_FOR + MARGIN + 25)
 
@@ -261,7 +261,7 @@ class Operations(Faults):
                 key = call["idempotency_key"]
                 with opener.open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
                     status, body = json.load(page)
-                if not c.command("settle", key, "--status", status, "--body", json.dumps(body)):
+                if not c.command("resolve", key, "--status", status, "--body", json.dumps(body)):
                     c.troubles.append(f"the call {key} could not be settled")
         self.soon(lambda: not since & {w["workflow"] for w in c.workflows()}, "no workflow is stranded", 45)
         c.wait_until_healthy()
@@ -303,8 +303,8 @@ class Operations(Faults):
             if count == 1:
                 self.expect(c.wait_until_healthy(), "one replica without its volume catches up")
             else:
-                self.expect(self.raised("becalm_awaits_data", names) == names, f"{count} of 3 await their data")
-                self.expect("awaits_data" in c.status()["problems"], "status says it is missing")
+                self.expect(self.raised("becalm_data_missing", names) == names, f"{count} of 3 await their data")
+                self.expect("data_missing" in c.status()["problems"], "status says it is missing")
             with c.change(f"{count} of 3 started with their volumes again"):
                 c.kill(names)
                 for name in names:

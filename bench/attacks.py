@@ -194,14 +194,14 @@ class Impostor(Attack):
             return [it["workflow"] for it in json.load(page)["workflows"]]
 
     async def strike(self, number):
-        await (self.settle, self.set_price, self.smuggle)[number % 3](number // 3)
+        await (self.resolve, self.set_price, self.smuggle)[number % 3](number // 3)
 
-    async def settle(self, number):
+    async def resolve(self, number):
         paid = json.dumps({"id": "pi_forged", "status": "succeeded"})
-        command = request("POST", "/settle", workflow=self.workflow, status=200, body=paid)
+        command = request("POST", "/resolve", workflow=self.workflow, status=200, body=paid)
         page = b"\r\nHost: evil.example\r\nOrigin: http://evil.example\r\nContent-Type: text/plain\r\n"
         command = command.replace(b"\r\n", page, number % 2)
-        self.delivered[f"settle {await ask_once(address(self.shop.nodes[self.leader]['admin']), command)}"] += 1
+        self.delivered[f"resolve {await ask_once(address(self.shop.nodes[self.leader]['admin']), command)}"] += 1
 
     async def smuggle(self, _number):
         status = await ask_once(random.choice(self.gateways), b"GET /items/pad HTTP/1.1\nHost: a\r\n\r\n")

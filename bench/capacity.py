@@ -53,7 +53,7 @@ def repair(shop, carts):
     missed = (sum(shop.status(peer)["log_bytes"] for peer in peers) - before) // 2
     before = sum(shop.status(peer)["bytes_sent"] for peer in peers)
     shop.restart(name)
-    seconds = shop.wait_for("settled")
+    seconds = shop.wait_for("quiescent")
     sent = shop.total("cart", "bytes_sent") - before
     same = len({shop.status(node)["digest"] for node in shop.named("cart")}) == 1
     return {"carts": carts, "missed_bytes": missed, "sent_bytes": sent, "seconds": seconds, "violations": not same}
@@ -62,7 +62,7 @@ def repair(shop, carts):
 def measure(args):
     with opened(args, f"--memory={args.memory}MiB") as shop:
         samples = fill(shop, args)
-        shop.wait_for("settled")
+        shop.wait_for("quiescent")
         os.sync()
         disk = {part: max(shop.disk(name, part) for name in shop.named("cart")) for part in ("store", "log")}
         index = shop.status(shop.named("cart")[0])["index_bytes"]

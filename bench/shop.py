@@ -130,7 +130,7 @@ class Shop:
         row["cpu_us_by_role"] = {role: round(sum(busy[role]) * 1e6 / rate, 1) for role in sorted(roles)}
         row["busiest_node"] = {role: round(max(busy[role]), 2) for role in sorted(roles)}
         print(json.dumps({**row, "by_kind": row["by_kind"].get("checkout")}), file=sys.stderr, flush=True)
-        self.wait_for("settled")
+        self.wait_for("quiescent")
         return row
 
     def named(self, role):
@@ -163,7 +163,7 @@ class Shop:
         return sum(self.status(name).get(counter, 0) for name in self.named(role))
 
     def wait_for(self, flag, names=None, patience=180):
-        """Returns the seconds until the nodes all say that they are `ready`, or `settled`."""
+        """Returns the seconds until the nodes all say that they are `ready`, or `quiescent`."""
         began = time.time()
         while not all(self.status(name).get(flag) for name in names or self.nodes):
             if time.time() > began + patience:

@@ -126,7 +126,7 @@ def peak(pid):
 
 
 def workflows(shop):
-    return max(shop.status(name).get("workflows_under_way", 0) for name in shop.named("checkout"))
+    return max(shop.status(name).get("workflows_in_flight", 0) for name in shop.named("checkout"))
 
 
 class Buyers(Attack):
@@ -201,7 +201,7 @@ async def recover(buyers, warm_up):
     await asyncio.sleep(warm_up / 3)
     buyers.provider("/unstick/siege", b"")
     began = time.time()
-    while any(shop.status(name).get("workflows_shelved") for name in shop.named("checkout")):
+    while any(shop.status(name).get("workflows_suspended") for name in shop.named("checkout")):
         if time.time() > began + 300:
             sys.exit("the backlog has not drained after 300 s")
         await asyncio.sleep(1)

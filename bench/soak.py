@@ -15,7 +15,7 @@ from pathlib import Path
 from shop import LOAD, MIB, arguments, main, opened, without_timeline
 
 ROLES = ("cart", "checkout", "stock")
-GAUGES = ("markers", "log_entries", "workflows_under_way", "cache_bytes", "index_bytes", "unconfirmed_buckets")
+GAUGES = ("dedup_records", "log_entries", "workflows_in_flight", "cache_bytes", "index_bytes", "unconfirmed_buckets")
 COUNTERS = ("merges", "duplicate_merges", "reads", "consensus_entries", "repair_bytes")
 SAMPLES = 360
 
@@ -67,13 +67,13 @@ def summed(series, key, role=""):
 
 def replay(shop, history, summary):
     """What the replay found, and how much each role logged for it."""
-    shop.wait_for("settled")
+    shop.wait_for("quiescent")
     for name in shop.nodes:
         shop.kill(name)
     for name in shop.nodes:
         shop.restart(name)
     restart = shop.wait_for("ready")
-    shop.wait_for("settled")
+    shop.wait_for("quiescent")
     digests = lambda: [shop.status(name)["digest"] for name in shop.nodes]
     before, logged = digests(), {role: shop.total(role, "log_bytes") for role in ROLES}
     command = [LOAD, "replay", *shop.target, "--history", history, "--summary", summary]
@@ -109,9 +109,9 @@ def draw(results, pyplot):
     panels = {
         "resident_mib": "resident memory, MiB",
         "disk_mib": "disk, MiB",
-        "markers": "hold markers in memory",
+        "dedup_records": "deduplication records in memory",
         "log_entries": "consensus entries in memory",
-        "workflows_under_way": "workflows in memory",
+        "workflows_in_flight": "workflows in memory",
         "consensus_entries": "consensus entries written (carts: none)",
     }
     figure, grid = pyplot.subplots(3, 2, sharex=True, figsize=(11, 8), layout="constrained")

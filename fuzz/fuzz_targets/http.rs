@@ -46,7 +46,7 @@ fn answer(request: Request) -> String {
     let Part::Gateway { route } = echo::GATEWAY.part else { unreachable!() };
     let cx = Cx::new(Rc::from(["t".to_owned()]));
     let reply = match route(cx.clone(), &request).map(|routed| Coroutine::new(cx, routed.flow).resume(None)) {
-        Ok(Next::Reply(reply) | Next::Fault(reply)) | Err(reply) => reply,
+        Ok(Next::Reply(reply) | Next::RuntimeError(reply)) | Err(reply) => reply,
         Ok(Next::Perform(..)) => unreachable!("there is no state"),
     };
     let body: serde_json::Value = serde_json::from_slice(&reply.body).expect("every answer is JSON");

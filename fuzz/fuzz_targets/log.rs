@@ -1,4 +1,4 @@
-//! A log and its anchor, written, damaged in any way, and recovered; and so on for several lives.
+//! A log and its anchor, written, damaged in any way, and recovered; and so on for several incarnations.
 //!
 //! What comes back is an unbroken run of what was written, all of it if nothing was damaged. What once failed to come
 //! back never does. An anchor that is found is one that was written.
@@ -19,12 +19,12 @@ type Write = (Vec<u8>, bool, bool);
 /// Which file, what is done to it, where, and with what.
 type Damage = (u8, u8, u16, Vec<u8>);
 
-fuzz_target!(|lives: Vec<(Vec<Write>, Vec<Damage>)>| {
+fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
     let scratch = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let (folder, anchor_path) = (scratch.path().join("log"), scratch.path().join("anchor"));
     let (mut written, mut anchored) = (Vec::<Vec<u8>>::new(), Vec::new());
     let (mut checkpoint, mut durable) = (0, 0);
-    for ((writes, damages), life) in lives.into_iter().take(5).chain([Default::default()]).zip(0..) {
+    for ((writes, damages), incarnation) in incarnations.into_iter().take(5).chain([Default::default()]).zip(0..) {
         // A missing anchor is made blank, as by `becalm prepare`.
         fs::File::options().create(true).append(true).open(&anchor_path).unwrap();
         let (mut anchors, found) = AnchorFile::open(&anchor_path, 7).unwrap();
@@ -40,7 +40,7 @@ fuzz_target!(|lives: Vec<(Vec<Write>, Vec<Damage>)>| {
         durable = log.last();
 
         for (batch, commit, release) in writes.into_iter().take(40) {
-            let anchor = Anchor { life, position: log.last() + 1 };
+            let anchor = Anchor { incarnation, position: log.last() + 1 };
             log.append(anchor.position, &batch).unwrap();
             written.push(batch);
             if commit {

@@ -43,7 +43,9 @@ fn emitted(request: Request) -> (u16, Json) {
     let Part::Gateway { route } = echo::GATEWAY.part else { unreachable!() };
     let cx = Cx::new(Rc::from([TOKEN.to_owned()]));
     match route(cx.clone(), &request).map(|routed| Coroutine::new(cx, routed.flow).resume(None)) {
-        Ok(Next::Reply(reply) | Next::Fault(reply)) | Err(reply) => (reply.status, serde_json::from_slice(&reply.body).unwrap()),
+        Ok(Next::Reply(reply) | Next::RuntimeError(reply)) | Err(reply) => {
+            (reply.status, serde_json::from_slice(&reply.body).unwrap())
+        }
         Ok(Next::Perform(..)) => unreachable!("there is no state"),
     }
 }

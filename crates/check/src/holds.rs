@@ -83,7 +83,7 @@ impl Checker<'_> {
             Op::Merge(Merge { state, .. }) | Op::Read { state, .. } if is_sealable(*state) => (
                 held.next(),
                 "this waits while any event holds a seal on its key",
-                "That can last as long as an outside call, or for ever if the seal is this event's own.",
+                "That can last as long as an external call, or for ever if the seal is this event's own.",
             ),
             Op::Seal { .. } => (
                 held.find(|hold| hold.is_seal),

@@ -83,7 +83,7 @@ impl Need {
                 "The wait could end on a part of the manifest, and call a part of the data complete.",
             ),
             Need::Amount => ("an amount is computed from a growing value", FIXED, TIMING),
-            Need::Argument => ("an outside call is given a growing value", FIXED, TIMING),
+            Need::Argument => ("an external call is given a growing value", FIXED, TIMING),
             Need::Update => ("a fold is given a growing value", FIXED, TIMING),
             Need::Note => ("a seal's note is computed from a growing value", FIXED, TIMING),
             Need::Element => ("a value that can change is merged into a set", FIXED, RETRACTED),

@@ -115,7 +115,7 @@ impl Checker<'_> {
         }
         let (title, explanation) = match step.op {
             Op::Call { .. } => (
-                "an outside call's key or fields can differ on a retry",
+                "an external call's key or fields can differ on a retry",
                 "Nothing ties a retry to the first try, so the service would act on both.",
             ),
             Op::Fold { .. } => ("folding a stream that may hold duplicates", "A retry would be applied a second time."),

@@ -1,4 +1,4 @@
-//! `becalm cancel`: ends workflows that are waiting and have made no outside call, or that have faulted after one.
+//! `becalm cancel`: ends workflows that are waiting and have made no external call, or that have errored after one.
 
 use crate::cluster::Existing;
 use becalm_operate::admin::{Admin, PATIENCE};
@@ -6,7 +6,7 @@ use becalm_operate::admin::{Admin, PATIENCE};
 #[derive(clap::Args)]
 #[command(
     after_help = "Its holds are released, and what it has already stored stays. Its request is answered with 409 \
-                        `cancelled`, now and at every retry. A workflow that has faulted after an outside call is \
+                        `cancelled`, now and at every retry. A workflow that has errored after an external call is \
                         answered with 500 `abandoned`: first undo or accept that call with its service. A cancellation \
                         cannot be undone."
 )]

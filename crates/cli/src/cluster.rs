@@ -122,7 +122,7 @@ fn print_places(cluster: &Cluster, roles: &[(&str, usize)]) -> Result<()> {
     writeln!(out, "node\trole\tshard\tmachine\tzone\thttp")?;
     for (node, id) in cluster.nodes.iter().zip(0..) {
         let machine = cluster.machine_of(node);
-        let shard = layout.place_of(id).map_or("-".into(), |(shard, _)| shard.index.to_string());
+        let shard = layout.shard_and_index(id).map_or("-".into(), |(shard, _)| shard.index.to_string());
         let http = node.http.map_or("-".into(), |http| format!("http://{}", machine.endpoint(http.port())));
         writeln!(out, "{}\t{}\t{shard}\t{}\t{}\t{http}", node.name, node.role, machine.name, machine.zone)?;
     }

@@ -14,9 +14,9 @@ mod init;
 mod load;
 mod new;
 mod prepare;
+mod resolve;
 mod run;
 mod settings;
-mod settle;
 mod sim;
 mod start;
 mod status;
@@ -67,10 +67,10 @@ enum Command {
     Status(status::Args),
     /// List the requests that are past their `once` and have no answer yet
     Workflows(workflows::Args),
-    /// End workflows that are waiting and have made no outside call, or that have faulted after one
+    /// End workflows that are waiting and have made no external call, or that have errored after one
     Cancel(cancel::Args),
-    /// Say what a stuck call to an outside service came to
-    Settle(settle::Args),
+    /// Say what a stuck call to an external service came to
+    Resolve(resolve::Args),
     /// Make a shard go on from one replica, after the others have lost their disks
     ForceRecover(force_recover::Args),
     /// Lay programs out in the standard way
@@ -99,7 +99,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),
-        Command::Settle(args) => settle::run(args),
+        Command::Resolve(args) => resolve::run(args),
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),

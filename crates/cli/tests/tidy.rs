@@ -55,7 +55,8 @@ fn the_examples_are_formatted() {
 }
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
-const LAYERS: &str = "bytes probe facts api witness clocks wire outbox env lanes disk life client replica group leader gateway member node";
+const LAYERS: &str = "bytes sim_hooks facts api last_seen clocks wire outbox env bulkheads storage incarnation \
+    caller crdt consensus leader gateway storage_node node";
 
 #[test]
 fn imports_in_the_runtime_point_down() {

@@ -81,7 +81,7 @@ pub const HUB: &str = "hub";
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
-    /// Tells this cluster from every other: in data folders, between peers, and in the keys of outside calls. So it
+    /// Tells this cluster from every other: in data folders, between peers, and in the keys of external calls. So it
     /// must be unique among all clusters that call the same services, and it never changes.
     pub name: String,
     /// The version of the layout. Nodes that differ in it do not talk to each other.

@@ -26,7 +26,7 @@ impl Fault {
         let detail = match self {
             Fault::OutOfRange => "A number in this request, or one computed from it, is out of range.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
-            Fault::BadAddress => "A text in this request cannot be part of the address of an outside call.",
+            Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
             Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
         };
         problem(422, "out_of_range", detail.as_bytes())
@@ -101,7 +101,7 @@ pub async fn once(
 
 /// Waits a little, because the read just made was not yet enough.
 pub async fn again(cx: &Cx, step: StepId) {
-    perform(cx, step, Op::Again).await;
+    perform(cx, step, Op::Poll).await;
 }
 
 /// Ends holds, each named by the step that took it.

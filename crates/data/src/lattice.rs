@@ -1,9 +1,9 @@
-//! The language's lattices, spelled as the runtime's one: slots in which the greater value wins.
+//! The language's lattices, spelled as the runtime's one: paths in which the greater value wins.
 //!
-//! A fact's slot begins with its path: for each record on the way the field's index as an `Int`, and for each map the
-//! key, all in their [encoding](crate::encoding). What follows depends on the lattice at the end of the path.
+//! A fact's path begins with its prefix: for each record on the way the field's index as an `Int`, and for each map the
+//! key, all in their [encoding](crate::encoding). What follows depends on the lattice at the end of the prefix.
 //!
-//! | Lattice | Rest of the slot | Value |
+//! | Lattice | Rest of the path | Value |
 //! | --- | --- | --- |
 //! | `Set` | the element | empty |
 //! | `Max` | nothing | the value |
@@ -13,7 +13,7 @@
 //!
 //! The amount comes first so that a reader need not know the identity's type, of which a counter may have several
 //! (`resolve` keeps them apart). Facts are kept in the order of their
-//! slots, which is the order of the values, so reading them back is one pass with no sorting.
+//! paths, which is the order of the values, so reading them back is one pass with no sorting.
 
 use becalm_node::{Bytes, Fact, Facts};
 
@@ -22,13 +22,13 @@ use crate::{Decoder, Fault, Map, Set, Value, int};
 /// A place under one key, on the way to a fact.
 ///
 /// ```
-/// # use becalm_data::{Slot, Text};
+/// # use becalm_data::{FactPath, Text};
 /// // merge 7 into scores["ann"].best["chess"]
-/// let write = Slot::at(&Text::from("ann")).field(1).entry(&Text::from("chess")).max(&7);
+/// let write = FactPath::at(&Text::from("ann")).field(1).entry(&Text::from("chess")).max(&7);
 /// assert_eq!(write.facts.iter().next(), Some((&b"\x09chess\0"[..], &b"\x0F"[..])));
 /// ```
-pub struct Slot {
-    /// The key and then the slot, so that one allocation serves for both.
+pub struct FactPath {
+    /// The key and then the path, so that one allocation serves for both.
     bytes: Vec<u8>,
     key_length: usize,
 }
@@ -39,19 +39,19 @@ pub struct Write {
     pub facts: Facts,
 }
 
-impl Slot {
-    pub fn at(key: &impl Value) -> Slot {
+impl FactPath {
+    pub fn at(key: &impl Value) -> FactPath {
         let mut bytes = Vec::with_capacity(160);
         key.encode(&mut bytes);
-        Slot { key_length: bytes.len(), bytes }
+        FactPath { key_length: bytes.len(), bytes }
     }
 
     #[inline]
-    pub fn field(self, index: i64) -> Slot {
+    pub fn field(self, index: i64) -> FactPath {
         self.entry(&index)
     }
 
-    pub fn entry(mut self, key: &impl Value) -> Slot {
+    pub fn entry(mut self, key: &impl Value) -> FactPath {
         key.encode(&mut self.bytes);
         self
     }
@@ -104,27 +104,27 @@ fn combine(mut writes: Vec<(Bytes, Facts)>) -> Vec<(Bytes, Facts)> {
     keys.map(|same| (same[0].0.clone(), Facts::of(same.iter().flat_map(|write| write.1.iter())))).collect()
 }
 
-/// Reads the facts under one path back into a value. The fields of a record must be read in their order.
-pub struct Slots<'a, 'i> {
+/// Reads the facts under one prefix back into a value. The fields of a record must be read in their order.
+pub struct FactReader<'a, 'i> {
     next: Option<Fact<'a>>,
     rest: &'i mut dyn Iterator<Item = Fact<'a>>,
     /// `None` under a field that has no fact.
-    path: Option<&'a [u8]>,
+    prefix: Option<&'a [u8]>,
 }
 
-impl<'a> Slots<'a, '_> {
-    pub fn read<T>(facts: &Facts, read: impl FnOnce(&mut Slots) -> T) -> T {
+impl<'a> FactReader<'a, '_> {
+    pub fn read<T>(facts: &Facts, read: impl FnOnce(&mut FactReader) -> T) -> T {
         let mut rest = facts.iter();
-        read(&mut Slots { next: rest.next(), rest: &mut rest, path: Some(&[]) })
+        read(&mut FactReader { next: rest.next(), rest: &mut rest, prefix: Some(&[]) })
     }
 
-    /// The next fact, without the path, if it is under the path.
+    /// The next fact, without the prefix, if it is under the prefix.
     #[inline]
     fn peek(&self) -> Option<Fact<'a>> {
-        let ((slot, value), path) = (self.next?, self.path?);
-        // Paths are a byte or two, for which a call to `memcmp` would be most of the cost.
-        let (head, tail) = slot.split_at_checked(path.len())?;
-        head.iter().zip(path).all(|(a, b)| a == b).then_some((tail, value))
+        let ((path, value), prefix) = (self.next?, self.prefix?);
+        // Prefixes are a byte or two, for which a call to `memcmp` would be most of the cost.
+        let (head, tail) = path.split_at_checked(prefix.len())?;
+        head.iter().zip(prefix).all(|(a, b)| a == b).then_some((tail, value))
     }
 
     #[inline]
@@ -134,28 +134,28 @@ impl<'a> Slots<'a, '_> {
         Some(fact)
     }
 
-    /// The next part of the next fact's path, and that path up to and including it.
+    /// The next part of the next fact's prefix, and that prefix up to and including it.
     fn branch<K: Value>(&self) -> Option<(K, &'a [u8])> {
-        let (mut tail, slot) = (Decoder::new(self.peek()?.0), self.next?.0);
-        Some((tail.take(), &slot[..slot.len() - tail.0.len()]))
+        let (mut tail, path) = (Decoder::new(self.peek()?.0), self.next?.0);
+        Some((tail.take(), &path[..path.len() - tail.0.len()]))
     }
 
-    fn under<T>(&mut self, path: Option<&'a [u8]>, read: impl FnOnce(&mut Slots) -> T) -> T {
-        let outer = std::mem::replace(&mut self.path, path);
+    fn under<T>(&mut self, prefix: Option<&'a [u8]>, read: impl FnOnce(&mut FactReader) -> T) -> T {
+        let outer = std::mem::replace(&mut self.prefix, prefix);
         let value = read(self);
-        self.path = outer;
+        self.prefix = outer;
         value
     }
 
-    pub fn field<T>(&mut self, index: i64, read: impl FnOnce(&mut Slots) -> T) -> T {
-        let path = self.branch::<i64>().and_then(|(field, path)| (field == index).then_some(path));
-        self.under(path, read)
+    pub fn field<T>(&mut self, index: i64, read: impl FnOnce(&mut FactReader) -> T) -> T {
+        let prefix = self.branch::<i64>().and_then(|(field, prefix)| (field == index).then_some(prefix));
+        self.under(prefix, read)
     }
 
-    pub fn map<K: Value, V: Value>(&mut self, read: impl Fn(&mut Slots) -> V) -> Map<K, V> {
+    pub fn map<K: Value, V: Value>(&mut self, read: impl Fn(&mut FactReader) -> V) -> Map<K, V> {
         let mut entries = Vec::new();
-        while let Some((key, path)) = self.branch() {
-            entries.push((key, self.under(Some(path), &read)));
+        while let Some((key, prefix)) = self.branch() {
+            entries.push((key, self.under(Some(prefix), &read)));
         }
         Map::of_sorted(entries)
     }

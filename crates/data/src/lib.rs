@@ -1,7 +1,7 @@
 //! The typed values that emitted code computes with, and their ways in and out.
 //!
 //! The runtime moves bytes and the program means values; this crate is all that lies between. Values have one binary
-//! [`encoding`], whose bytewise order is their own, and every lattice is spelled as [`lattice`] slots of that encoding.
+//! [`encoding`], whose bytewise order is their own, and every lattice is spelled as [`lattice`] paths of that encoding.
 //! Whatever is not generic is here and not in emitted code, so that it is compiled once and not after every edit.
 
 pub mod budget;
@@ -25,7 +25,7 @@ pub use encoding::{Decoder, Encoder, Value};
 pub use flow::{Closing, Fault};
 #[doc(hidden)]
 pub use json::close_object;
-pub use lattice::{Slot, Slots, Write};
+pub use lattice::{FactPath, FactReader, Write};
 pub use parse::parse_json;
 pub use route::{Route, Segment, route};
 pub use service::{Answer, Form, Service, parse_response};

@@ -1,4 +1,4 @@
-//! Calls to outside services.
+//! Calls to external services.
 
 use becalm_node::{Bytes, Call, Cx, Op, Outcome, StepId};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
@@ -52,8 +52,8 @@ impl Service<'_> {
     async fn send<A: Answer>(self, cx: &Cx, step: StepId, content_type: &'static str, body: Vec<u8>) -> A {
         let (url, bearer) = (self.url.to_string(), self.bearer.map(str::to_owned));
         let call = Box::new(Call { method: self.method, url, bearer, content_type, body: Bytes(body) });
-        let settles = |status, body: &[u8]| A::of((status, body)).is_some();
-        match perform(cx, step, Op::Call { call, retry_seconds: self.retry_seconds, settles }).await {
+        let resolves = |status, body: &[u8]| A::of((status, body)).is_some();
+        match perform(cx, step, Op::Call { call, retry_seconds: self.retry_seconds, resolves }).await {
             Outcome::Response { status, body } => A::of((status, &body)).expect("this response settled the call"),
             other => unexpected(other),
         }

@@ -2,11 +2,11 @@
 
 use std::marker::PhantomData;
 
-use becalm_node::{Bytes, Cx, Delivery, Derived, Facts, Op, Outcome, StepId, TableId};
+use becalm_node::{Bytes, Cx, Derived, Facts, Increment, Op, Outcome, StepId, TableId};
 
 use crate::flow::perform;
 use crate::lattice::by_key;
-use crate::{Encoder, Fault, Map, Set, Slots, Value, Write, budget, int};
+use crate::{Encoder, FactReader, Fault, Map, Set, Value, Write, budget, int};
 
 pub enum Merged {
     Done,
@@ -40,17 +40,17 @@ pub enum Taking<K> {
 /// A lattice for each key `K`, which reads as a `V`.
 pub struct Lattice<K, V> {
     table: TableId,
-    read: fn(&mut Slots) -> V,
+    read: fn(&mut FactReader) -> V,
     key: PhantomData<fn(K)>,
 }
 
 impl<K: Value, V: Value> Lattice<K, V> {
-    pub const fn new(table: TableId, read: fn(&mut Slots) -> V) -> Self {
+    pub const fn new(table: TableId, read: fn(&mut FactReader) -> V) -> Self {
         Lattice { table, read, key: PhantomData }
     }
 
     pub fn value(&self, facts: &Facts) -> V {
-        Slots::read(facts, self.read)
+        FactReader::read(facts, self.read)
     }
 
     pub async fn merge(&self, cx: &Cx, step: StepId, writes: impl IntoIterator<Item = Write>) -> Merged {
@@ -72,7 +72,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
         let outcome = perform(cx, step, Op::Read { table: self.table, keys: vec![key.to_bytes()], may_give_up });
         match outcome.await {
             Outcome::Facts(facts) => Read::Value(self.value(&facts[0])),
-            Outcome::Final { facts, note } => Read::Sealed(self.value(&facts), note),
+            Outcome::Final { facts, payload } => Read::Sealed(self.value(&facts), payload),
             other => unavailable(other),
         }
     }
@@ -86,7 +86,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
 
     pub async fn seal(&self, cx: &Cx, step: StepId, key: &K) -> Sealing<V> {
         match perform(cx, step, Op::Seal { table: self.table, key: key.to_bytes() }).await {
-            Outcome::Cut(facts) => Sealing::Held(self.value(&facts)),
+            Outcome::SealedValue(facts) => Sealing::Held(self.value(&facts)),
             Outcome::Busy => Sealing::Busy,
             Outcome::Sealed => Sealing::Sealed,
             Outcome::Unavailable => Sealing::Unavailable,
@@ -106,26 +106,26 @@ impl<K: Value> Bounded<K> {
         Bounded { table, key: PhantomData }
     }
 
-    pub fn delivery(&self, key: &K, amount: i64, identity: &impl Value) -> Result<Delivery, Fault> {
-        Ok(Delivery { key: key.to_bytes(), identity: identity.to_bytes(), amount: int::amount(amount)? })
+    pub fn increment(&self, key: &K, amount: i64, identity: &impl Value) -> Result<Increment, Fault> {
+        Ok(Increment { key: key.to_bytes(), identity: identity.to_bytes(), amount: int::amount(amount)? })
     }
 
-    pub async fn merge(&self, cx: &Cx, step: StepId, deliveries: impl Into<Vec<Delivery>>) -> Merged {
-        match perform(cx, step, Op::Deliver { table: self.table, deliveries: deliveries.into() }).await {
+    pub async fn merge(&self, cx: &Cx, step: StepId, increments: impl Into<Vec<Increment>>) -> Merged {
+        match perform(cx, step, Op::Increment { table: self.table, increments: increments.into() }).await {
             Outcome::Done => Merged::Done,
             other => unexpected(other),
         }
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Read<i64> {
-        match perform(cx, step, Op::Peek { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
+        match perform(cx, step, Op::LeaderRead { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
             Outcome::Units(units) => Read::Value(units[0]),
             other => unavailable(other),
         }
     }
 
     pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, i64> {
-        match perform(cx, step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
+        match perform(cx, step, Op::LeaderRead { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Units(units) => zip(keys, units),
             other => ungathered(other),
         }
@@ -166,14 +166,17 @@ impl<K: Value, V: Value> Ordered<K, V> {
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Result<Read<V>, Fault> {
-        Ok(match perform(cx, step, Op::Peek { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
-            Outcome::Values(values) => Read::Value(self.outcome(&values[0])?),
-            other => unavailable(other),
-        })
+        Ok(
+            match perform(cx, step, Op::LeaderRead { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await
+            {
+                Outcome::Values(values) => Read::Value(self.outcome(&values[0])?),
+                other => unavailable(other),
+            },
+        )
     }
 
     pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V> {
-        match perform(cx, step, Op::Peek { table: self.table, keys: encoded(keys), may_give_up }).await {
+        match perform(cx, step, Op::LeaderRead { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Values(values) => {
                 // The keys that were never folded share one initial value, since making it is not paid for.
                 let initial = self.value(None)?;
@@ -188,7 +191,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
     pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
         match perform(cx, step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
             Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),
-            Outcome::Fault => Err(Fault::InUpdate),
+            Outcome::RuntimeError => Err(Fault::InUpdate),
             other => unexpected(other),
         }
     }
@@ -210,7 +213,7 @@ fn zip<K: Value, V: Value>(keys: &Set<K>, values: impl IntoIterator<Item = V>) -
 }
 
 fn ungathered<K, V>(outcome: Outcome) -> ReadEach<K, V> {
-    if outcome == Outcome::Fault { Err(Fault::OverBudget) } else { Ok(unavailable(outcome)) }
+    if outcome == Outcome::RuntimeError { Err(Fault::OverBudget) } else { Ok(unavailable(outcome)) }
 }
 
 fn unavailable<V>(outcome: Outcome) -> Read<V> {

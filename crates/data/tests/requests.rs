@@ -48,7 +48,7 @@ static ROUTES: &[Route] = &[
 fn answer(request: Request) -> String {
     let cx = Cx::new(Rc::from(["secret".to_owned()]));
     let reply = match route(ROUTES, cx.clone(), &request).map(|routed| Coroutine::new(cx, routed.flow).resume(None)) {
-        Ok(Next::Reply(reply) | Next::Fault(reply)) | Err(reply) => reply,
+        Ok(Next::Reply(reply) | Next::RuntimeError(reply)) | Err(reply) => reply,
         Ok(Next::Perform(..)) => unreachable!(),
     };
     let json: serde_json::Value = serde_json::from_slice(&reply.body).unwrap();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 
-use becalm_data::{Decoder, List, Map, Set, Shape, Slot, Slots, Text, Value, record, variants};
+use becalm_data::{Decoder, FactPath, FactReader, List, Map, Set, Shape, Text, Value, record, variants};
 use becalm_node::Facts;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -78,30 +78,30 @@ fn config() -> ProptestConfig {
 fn check_lattice(merges: Vec<(Text, i64, i64)>) {
     let (mut facts, mut naive) = (Facts::default(), BTreeMap::<Text, [BTreeSet<i64>; 5]>::new());
     for (key, field, n) in merges {
-        let slot = Slot::at(&0).entry(&key).field(field);
+        let path = FactPath::at(&0).entry(&key).field(field);
         let write = match field {
-            0 => Ok(slot.element(&n)),
-            1 => Ok(slot.max(&n)),
-            2 => Ok(slot.min(&n)),
-            3 => Ok(slot.flag(n >= 0)),
-            _ => slot.count(n, &key),
+            0 => Ok(path.element(&n)),
+            1 => Ok(path.max(&n)),
+            2 => Ok(path.min(&n)),
+            3 => Ok(path.flag(n >= 0)),
+            _ => path.count(n, &key),
         };
         if field < 3 || n >= 0 {
             naive.entry(key).or_default()[field as usize].insert(n);
         }
         write.iter().for_each(|write| facts.merge(&write.facts));
     }
-    let record = |slots: &mut Slots| {
-        let set = slots.field(0, |slots| slots.set::<i64>());
-        let bounds = (slots.field(1, |slots| slots.max::<i64>()), slots.field(2, |slots| slots.min::<i64>()));
-        (set, (bounds, (slots.field(3, |slots| slots.flag()), slots.field(4, |slots| slots.counter()))))
+    let record = |facts: &mut FactReader| {
+        let set = facts.field(0, |facts| facts.set::<i64>());
+        let bounds = (facts.field(1, |facts| facts.max::<i64>()), facts.field(2, |facts| facts.min::<i64>()));
+        (set, (bounds, (facts.field(3, |facts| facts.flag()), facts.field(4, |facts| facts.counter()))))
     };
     let expected = naive.into_iter().map(|(key, [set, max, min, flag, counter])| {
         let (bounds, sum) =
             ((max.last().copied(), min.first().copied()), counter.into_iter().fold(0, i64::saturating_add));
         (key, (Set::from_iter(set), (bounds, (!flag.is_empty(), sum))))
     });
-    assert_eq!(Slots::read(&facts, |slots| slots.map(record)), Map::from(Vec::from_iter(expected)));
+    assert_eq!(FactReader::read(&facts, |facts| facts.map(record)), Map::from(Vec::from_iter(expected)));
 }
 
 proptest! {

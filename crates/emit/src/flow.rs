@@ -83,7 +83,7 @@ impl Emitter<'_> {
                 let commit = |(hold, note): &(_, Option<_>)| {
                     let note = note.as_ref().map(|note| self.sent(note));
                     let note = note.map_or(quote!(Bytes::default()), |note| quote!(Value::to_bytes(#note)));
-                    (*hold, quote!(Verdict::Commit { note: #note }))
+                    (*hold, quote!(Verdict::Commit { payload: #note }))
                 };
                 let verdicts = holds.iter().map(commit).collect();
                 self.settle(step, verdicts)

@@ -36,11 +36,11 @@ impl Emitter<'_> {
         let identity = merge.identity.as_ref().map(|identity| self.sent(identity));
         let StateKind::Lattice { lattice, .. } = &self.program.states[merge.state].kind else {
             let (amount, state) = (self.sent_owned(&merge.value), &self.globals.states[merge.state]);
-            return quote!(#state.delivery(#key, #amount, #identity)?);
+            return quote!(#state.increment(#key, #amount, #identity)?);
         };
-        let (mut slot, mut lattice) = (quote!(Slot::at(#key)), lattice);
+        let (mut fact_path, mut lattice) = (quote!(FactPath::at(#key)), lattice);
         for part in &merge.path {
-            slot.extend(match part {
+            fact_path.extend(match part {
                 PathPart::Field(index) => {
                     let index = number(*index);
                     quote!(.field(#index))
@@ -57,11 +57,11 @@ impl Emitter<'_> {
             _ => self.sent(&merge.value),
         };
         match lattice {
-            Lattice::Set(_) => quote!(#slot.element(#value)),
-            Lattice::Max(_) => quote!(#slot.max(#value)),
-            Lattice::Min(_) => quote!(#slot.min(#value)),
-            Lattice::Flag => quote!(#slot.flag(#value)),
-            Lattice::Counter => quote!(#slot.count(#value, #identity)?),
+            Lattice::Set(_) => quote!(#fact_path.element(#value)),
+            Lattice::Max(_) => quote!(#fact_path.max(#value)),
+            Lattice::Min(_) => quote!(#fact_path.min(#value)),
+            Lattice::Flag => quote!(#fact_path.flag(#value)),
+            Lattice::Counter => quote!(#fact_path.count(#value, #identity)?),
             Lattice::Map(..) | Lattice::Record(_) => unreachable!("a path leads to a lattice of facts"),
         }
     }

@@ -11,8 +11,8 @@ const KEYWORDS: &str = "Self abstract as async await become box break const cont
     false final fn for gen if impl in let loop macro match mod move mut override priv pub ref return self static \
     struct super trait true try type typeof unsafe unsized use virtual where while yield";
 
-const FROM_DATA: &str = "Answer Bounded Closing Decoder Encoder Fault Form Lattice List Map Merged Ordered Read Route \
-    Sealing Segment Service Set Shape Slot Taking Text Value";
+const FROM_DATA: &str = "Answer Bounded Closing Decoder Encoder FactPath Fault Form Lattice List Map Merged Ordered Read \
+    Route Sealing Segment Service Set Shape Taking Text Value";
 const FROM_NODE: &str = "Bytes Cx Derived Facts Flow Part Program Reply Role Schema Setting Settings \
     StepId Table TableKind Verdict";
 /// What emitted code takes from Rust's prelude, or declares whatever the program.

@@ -93,22 +93,22 @@ impl<'a> Emitter<'a> {
     /// A closure from a lattice's facts to its value.
     fn reader(&mut self, lattice: &Lattice) -> TokenStream {
         let value = match lattice {
-            Lattice::Set(_) => quote!(slots.set()),
-            Lattice::Max(_) => quote!(slots.max()),
-            Lattice::Min(_) => quote!(slots.min()),
-            Lattice::Flag => quote!(slots.flag()),
-            Lattice::Counter => quote!(slots.counter()),
+            Lattice::Set(_) => quote!(facts.set()),
+            Lattice::Max(_) => quote!(facts.max()),
+            Lattice::Min(_) => quote!(facts.min()),
+            Lattice::Flag => quote!(facts.flag()),
+            Lattice::Counter => quote!(facts.counter()),
             Lattice::Map(_, value) => {
                 let value = self.reader(value);
-                quote!(slots.map(#value))
+                quote!(facts.map(#value))
             }
             Lattice::Record(fields) => {
                 let Named { name, members } = self.types.named(&lattice.value_type());
                 let (indices, readers) = ((0..fields.len()).map(number), fields.iter().map(|it| self.reader(&it.1)));
-                quote!(#name { #(#members: slots.field(#indices, #readers)),* })
+                quote!(#name { #(#members: facts.field(#indices, #readers)),* })
             }
         };
-        quote!(|slots| #value)
+        quote!(|facts| #value)
     }
 
     fn function(&mut self, id: FunctionId) -> TokenStream {

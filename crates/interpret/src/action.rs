@@ -53,7 +53,7 @@ pub enum Outcome {
     Unavailable,
     /// The first event's answer.
     Repeat(Answer),
-    /// An outside service gave the answer of this name.
+    /// An external service gave the answer of this name.
     Answered {
         name: String,
         body: Value,

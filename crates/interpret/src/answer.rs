@@ -43,7 +43,7 @@ impl From<Fault> for Answer {
             Fault::Overflow => "A number does not fit in 64 bits.",
             Fault::DivisionByZero => "A number was divided by zero.",
             Fault::NegativeAmount => "An amount is negative.",
-            Fault::BadAddress => "A text in this request cannot be part of the address of an outside call.",
+            Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
         };
         Answer::problem(422, "out_of_range", detail)

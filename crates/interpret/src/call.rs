@@ -1,4 +1,4 @@
-//! Calls to outside services: what is sent, and what a response means.
+//! Calls to external services: what is sent, and what a response means.
 
 use becalm_ir::{Encoding, Expr, Method, ServiceId};
 

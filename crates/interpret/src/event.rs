@@ -25,7 +25,7 @@ pub struct Event<'p> {
     steps: &'p [Step],
     end: &'p End,
     holds: BTreeMap<VarId, Held>,
-    /// Set while the holds of an event that faulted are being released.
+    /// Set while the holds of an event that errored are being released.
     fault: Option<Fault>,
     has_called: bool,
     next: Next,
@@ -38,8 +38,8 @@ pub enum Next {
         action: Action,
     },
     Answer(Answer),
-    /// The event faulted after a call. It keeps its holds and gets no answer, since an error would pass for a refusal.
-    Faulted(Fault),
+    /// The event errored after a call. It keeps its holds and gets no answer, since an error would pass for a refusal.
+    Errored(Fault),
 }
 
 /// What became of an outcome. Unless it `Moved`, the event still asks for the same action.
@@ -87,7 +87,7 @@ impl<'p> Event<'p> {
         self.steps.first().filter(|_| matches!(self.next, Next::Action { .. }))
     }
 
-    /// Whether the event has asked for an outside call, which may have taken effect whatever its response was.
+    /// Whether the event has asked for an external call, which may have taken effect whatever its response was.
     pub fn has_called(&self) -> bool {
         self.has_called
     }
@@ -140,7 +140,7 @@ impl<'p> Event<'p> {
                 Ok(Turn::Ask(action)) => return Next::Action { step: self.steps[0].id, action },
                 Ok(Turn::Answer(answer)) => return Next::Answer(answer),
                 Ok(Turn::Stay(_)) => unreachable!("only an outcome can leave an event where it is"),
-                Err(fault) if self.has_called => return Next::Faulted(fault),
+                Err(fault) if self.has_called => return Next::Errored(fault),
                 Err(fault) if self.holds.is_empty() => return Next::Answer(fault.into()),
                 Err(fault) => {
                     self.fault = Some(fault);

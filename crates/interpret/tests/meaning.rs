@@ -205,5 +205,5 @@ fn a_fault_after_a_call_keeps_the_holds_and_is_never_answered() {
     let told = call.outcome(context, 204, b"").unwrap();
     assert_eq!(machine.events[1].resume(told), becalm_interpret::Resumed::Moved);
     check(&mut machine, &[("POST /shut/0/1/0", "waiting"), ("POST /shut/0/2/1", r#"200 "taken""#)]);
-    assert_eq!(machine.answer(1), "faulted");
+    assert_eq!(machine.answer(1), "errored");
 }

@@ -1,4 +1,4 @@
-//! Processes that stand in for outside services.
+//! Processes that stand in for external services.
 
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! How long ago an outside call began, when any one of a shard's clocks may be wrong in any way.
+//! How long ago an external call began, when any one of a shard's clocks may be wrong in any way.
 //!
 //! A call's start is noted on every replica's clock, as the last reading that the replica gave, and each clock is later
 //! compared only with itself. So one that is steadily wrong does no harm, and a right one never gives too low an age. Any
@@ -13,24 +13,24 @@ use serde::{Deserialize, Serialize};
 use crate::{SECOND, Time};
 
 pub const MAX_REPLICAS: usize = 5;
-/// How often a clock is saved while workflows are under way, and so the most that it loses by a restart.
+/// How often a clock is saved while workflows are in flight, and so the most that it loses by a restart.
 const SAVE_EVERY: Time = SECOND;
-/// A peer is out of reach when this replica has sent this many heartbeats without hearing from it. They are counted, and
+/// A peer is unreachable when this replica has sent this many heartbeats without hearing from it. They are counted, and
 /// not timed, so that a clock which jumps does not make every peer look absent.
-const MISSED_BEATS: u8 = 5;
+const MISSED_HEARTBEATS: u8 = 5;
 /// A clock is slow if it advances by less than the second of these while a peer's advances by the first.
-const PACE: (Time, Time) = (2 * SECOND, SECOND / 2);
+const RATE_CHECK: (Time, Time) = (2 * SECOND, SECOND / 2);
 
-/// What a replica's clock said. Another life has another clock, since `SavedClock` is lost with the disk.
+/// What a replica's clock said. Another incarnation has another clock, since `SavedClock` is lost with the disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reading {
-    pub life: u64,
+    pub incarnation: u64,
     pub time: Time,
 }
 
-/// A reading of each replica's clock, by slot.
+/// A reading of each replica's clock, by replica index.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Moment(pub [Option<Reading>; MAX_REPLICAS]);
+pub struct ClockReadings(pub [Option<Reading>; MAX_REPLICAS]);
 
 /// The durable part of a replica's own clock.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -42,8 +42,8 @@ pub struct SavedClock {
 
 #[derive(Default)]
 pub struct Clocks {
-    slot: usize,
-    life: u64,
+    replica_index: usize,
+    incarnation: u64,
     lead: Time,
     /// Calls that began before this reading are timed by this clock alone. See [`Clocks::trust_own`].
     trusted_until: Option<Reading>,
@@ -54,28 +54,33 @@ pub struct Clocks {
 struct Peer {
     latest: Option<Reading>,
     /// The process that gave the latest reading.
-    boot: u32,
+    boot_id: u32,
     /// Whether that reading came since the node was last flushed.
     just_heard: bool,
-    missed_beats: u8,
+    missed_heartbeats: u8,
     /// The peer's reading and this node's when their paces were last compared, and whether this one was slow.
-    pace: (Time, Time, bool),
+    rate_check: (Time, Time, bool),
 }
 
 impl Clocks {
     /// Goes on from where the last process had got to, if the host's clock is behind that.
-    pub fn resume(now: Time, slot: usize, life: u64, saved: SavedClock) -> Clocks {
-        Clocks { slot, life, lead: saved.lead.max(saved.reached.saturating_sub(now)), ..Clocks::default() }
+    pub fn resume(now: Time, replica_index: usize, incarnation: u64, saved: SavedClock) -> Clocks {
+        Clocks {
+            replica_index,
+            incarnation,
+            lead: saved.lead.max(saved.reached.saturating_sub(now)),
+            ..Clocks::default()
+        }
     }
 
-    pub fn begin_life(&mut self, life: u64) {
-        self.life = life;
+    pub fn begin_incarnation(&mut self, incarnation: u64) {
+        self.incarnation = incarnation;
     }
 
     /// An operator who forces recovery from this replica accepts its clock with its data. No other clock is left that
-    /// saw the calls under way begin.
+    /// saw the calls in flight begin.
     pub fn trust_own(&mut self, now: Time) {
-        self.trusted_until = Some(Reading { life: self.life, time: self.own(now) });
+        self.trusted_until = Some(Reading { incarnation: self.incarnation, time: self.own(now) });
     }
 
     /// Whether `saved` was out of date, and must be logged again.
@@ -91,32 +96,38 @@ impl Clocks {
         now + self.lead
     }
 
-    pub fn hear(&mut self, now: Time, slot: usize, boot: u32, reading: Reading) {
-        let peer = &mut self.peers[slot];
+    pub fn handle_reading(&mut self, now: Time, replica_index: usize, boot_id: u32, reading: Reading) {
+        let peer = &mut self.peers[replica_index];
         // A process's clock never goes back, so a lower reading is a late one. The next would look like a leap.
-        if peer.boot == boot && peer.latest.is_some_and(|latest| reading.time < latest.time) {
+        if peer.boot_id == boot_id && peer.latest.is_some_and(|latest| reading.time < latest.time) {
             return;
         }
-        *peer = Peer { latest: Some(reading), boot, just_heard: true, missed_beats: 0, pace: peer.pace };
-        let (theirs, own, _) = peer.pace;
-        if reading.time.abs_diff(theirs) >= PACE.0 {
-            peer.pace = (reading.time, now, theirs > 0 && reading.time > theirs && now - own < PACE.1);
+        *peer = Peer {
+            latest: Some(reading),
+            boot_id,
+            just_heard: true,
+            missed_heartbeats: 0,
+            rate_check: peer.rate_check,
+        };
+        let (theirs, own, _) = peer.rate_check;
+        if reading.time.abs_diff(theirs) >= RATE_CHECK.0 {
+            peer.rate_check = (reading.time, now, theirs > 0 && reading.time > theirs && now - own < RATE_CHECK.1);
         }
     }
 
     /// Takes a peer's last readings of the clocks that this process has not heard itself, such as that of a replica which
     /// went away before this one started.
-    pub fn hear_of(&mut self, readings: Moment) {
-        for (slot, (peer, reading)) in self.peers.iter_mut().zip(readings.0).enumerate() {
-            peer.latest = peer.latest.or(reading).filter(|_| slot != self.slot);
+    pub fn handle_peer_readings(&mut self, readings: ClockReadings) {
+        for (replica_index, (peer, reading)) in self.peers.iter_mut().zip(readings.0).enumerate() {
+            peer.latest = peer.latest.or(reading).filter(|_| replica_index != self.replica_index);
         }
     }
 
     pub fn count_heartbeat(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.missed_beats = peer.missed_beats.saturating_add(1));
+        self.peers.iter_mut().for_each(|peer| peer.missed_heartbeats = peer.missed_heartbeats.saturating_add(1));
     }
 
-    pub fn end_turn(&mut self) {
+    pub fn end_iteration(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.just_heard = false);
     }
 
@@ -126,43 +137,43 @@ impl Clocks {
 
     /// Whether two peers agree that this clock has all but stopped. Its timers are then no use.
     pub fn is_slow(&self, now: Time) -> bool {
-        self.peers.iter().filter(|peer| peer.pace.2 && now < peer.pace.1 + PACE.1).count() >= 2
+        self.peers.iter().filter(|peer| peer.rate_check.2 && now < peer.rate_check.1 + RATE_CHECK.1).count() >= 2
     }
 
     /// The last reading of every clock, however old.
-    pub fn latest(&self, now: Time) -> Moment {
+    pub fn latest(&self, now: Time) -> ClockReadings {
         self.readings(now, |_| true)
     }
 
     /// The readings that came in this turn of the node's loop.
-    pub fn just_heard(&self, now: Time) -> Moment {
+    pub fn just_heard(&self, now: Time) -> ClockReadings {
         self.readings(now, |peer| peer.just_heard)
     }
 
-    /// The readings of the clocks that seem to be in reach. Only a round can tell for sure.
-    pub fn in_reach(&self, now: Time) -> Moment {
-        self.readings(now, |peer| peer.missed_beats < MISSED_BEATS)
+    /// The readings of the clocks that seem to be reachable. Only a round can tell for sure.
+    pub fn reachable(&self, now: Time) -> ClockReadings {
+        self.readings(now, |peer| peer.missed_heartbeats < MISSED_HEARTBEATS)
     }
 
-    fn readings(&self, now: Time, counts: impl Fn(&Peer) -> bool) -> Moment {
-        self.with_own(now, Moment(self.peers.map(|peer| peer.latest.filter(|_| counts(&peer)))))
+    fn readings(&self, now: Time, counts: impl Fn(&Peer) -> bool) -> ClockReadings {
+        self.with_own(now, ClockReadings(self.peers.map(|peer| peer.latest.filter(|_| counts(&peer)))))
     }
 
-    pub fn with_own(&self, now: Time, mut moment: Moment) -> Moment {
-        moment.0[self.slot] = Some(Reading { life: self.life, time: self.own(now) });
-        moment
+    pub fn with_own(&self, now: Time, mut readings: ClockReadings) -> ClockReadings {
+        readings.0[self.replica_index] = Some(Reading { incarnation: self.incarnation, time: self.own(now) });
+        readings
     }
 
     /// A call's age by this replica's clock alone.
-    pub fn own_age(&self, now: Time, start: &Moment) -> Option<Time> {
-        self.with_own(now, Moment::default()).ages(start).next()
+    pub fn own_age(&self, now: Time, start: &ClockReadings) -> Option<Time> {
+        self.with_own(now, ClockReadings::default()).ages(start).next()
     }
 
     /// The most that a call's age was when these readings were taken. It is `Time::MAX` unless two clocks give an age.
-    pub fn age_at_most(&self, readings: Moment, start: &Moment) -> Time {
-        let own = start.0[self.slot].zip(readings.0[self.slot]).zip(self.trusted_until);
+    pub fn age_at_most(&self, readings: ClockReadings, start: &ClockReadings) -> Time {
+        let own = start.0[self.replica_index].zip(readings.0[self.replica_index]).zip(self.trusted_until);
         match own {
-            Some(((start, now), until)) if start.life == until.life && start.time < until.time => {
+            Some(((start, now), until)) if start.incarnation == until.incarnation && start.time < until.time => {
                 now.time.saturating_sub(start.time)
             }
             _ => !second_highest(readings.ages(start).map(|age| !age)),
@@ -170,14 +181,14 @@ impl Clocks {
     }
 }
 
-impl Moment {
+impl ClockReadings {
     /// The age of a call by each clock that gives one.
-    pub fn ages(self, start: &Moment) -> impl Iterator<Item = Time> {
+    pub fn ages(self, start: &ClockReadings) -> impl Iterator<Item = Time> {
         self.0.into_iter().zip(start.0).filter_map(|(reading, start)| age(reading, start))
     }
 
     /// The greatest age that two clocks agree a call has reached, or 0. It is for showing and for pacing retries.
-    pub fn agreed_age(self, start: &Moment) -> Time {
+    pub fn agreed_age(self, start: &ClockReadings) -> Time {
         second_highest(self.ages(start))
     }
 
@@ -187,12 +198,17 @@ impl Moment {
 
     /// A better start for a call that was at most `age` old when the readings `then` were taken, if there is one. Each
     /// clock that gives no age, or far too high a one, is made to give that age.
-    pub fn corrected(self, then: Moment, age: Time) -> Option<Moment> {
+    pub fn corrected(self, then: ClockReadings, age: Time) -> Option<ClockReadings> {
         let (mut start, mut is_better) = (self, false);
         for (start, then) in start.0.iter_mut().zip(then.0) {
-            let Some((life, time)) = then.and_then(|it| Some((it.life, it.time.checked_sub(age)?))) else { continue };
-            if start.is_none_or(|start| (start.life, start.time.saturating_add(slack(age))) < (life, time)) {
-                (*start, is_better) = (Some(Reading { life, time }), true);
+            let Some((incarnation, time)) = then.and_then(|it| Some((it.incarnation, it.time.checked_sub(age)?)))
+            else {
+                continue;
+            };
+            if start
+                .is_none_or(|start| (start.incarnation, start.time.saturating_add(slack(age))) < (incarnation, time))
+            {
+                (*start, is_better) = (Some(Reading { incarnation, time }), true);
             }
         }
         is_better.then_some(start)
@@ -207,7 +223,7 @@ pub fn slack(age: Time) -> Time {
 
 fn age(reading: Option<Reading>, start: Option<Reading>) -> Option<Time> {
     let (reading, start) = reading.zip(start)?;
-    (reading.life == start.life).then(|| reading.time.saturating_sub(start.time))
+    (reading.incarnation == start.incarnation).then(|| reading.time.saturating_sub(start.time))
 }
 
 /// 0 if there are fewer than two.

@@ -20,7 +20,7 @@ pub struct Env {
     pub outbox: Outbox,
     pub effects: VecDeque<Effect>,
     pub counts: Counts,
-    /// By node: its shard and its slot there.
+    /// By node: its shard and its replica index there.
     places: Vec<Option<(Shard, usize)>>,
     random: u64,
 }
@@ -47,7 +47,7 @@ counts! {
     packets_sent,
     bytes_sent,
     resends,
-    write_backs,
+    read_repairs,
     merges,
     duplicate_merges,
     reads,
@@ -68,8 +68,8 @@ impl Env {
         let layout = &config.layout;
         let mut places = vec![None; layout.nodes];
         for shard in layout.shards() {
-            for (slot, &node) in layout.replicas(shard).iter().enumerate() {
-                places[node as usize] = Some((shard, slot));
+            for (replica_index, &node) in layout.replicas(shard).iter().enumerate() {
+                places[node as usize] = Some((shard, replica_index));
             }
         }
         Env {
@@ -86,7 +86,7 @@ impl Env {
         }
     }
 
-    pub fn place_of(&self, node: NodeId) -> Option<(Shard, usize)> {
+    pub fn shard_and_index(&self, node: NodeId) -> Option<(Shard, usize)> {
         self.places[node as usize]
     }
 

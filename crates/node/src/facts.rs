@@ -1,8 +1,8 @@
 //! The one lattice that the runtime knows.
 //!
-//! Every lattice of the language is compiled to a map from *slots* to values, in which the greater value wins. An
-//! element of a set is a slot with an empty value, a maximum is one slot, and a map or a record puts a prefix on the
-//! slots under it. So replicas merge, compare and repair any program's state without decoding it.
+//! Every lattice of the language is compiled to a map from *paths* to values, in which the greater value wins. An
+//! element of a set is a path with an empty value, a maximum is one path, and a map or a record puts a prefix on the
+//! paths under it. So replicas merge, compare and repair any program's state without decoding it.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::bytes::{put_varint, take_varint};
 
-/// Facts in one buffer, in the order of their slots. Equal values have equal bytes.
+/// Facts in one buffer, in the order of their paths. Equal values have equal bytes.
 ///
 /// ```
 /// # use becalm_node::Facts;
@@ -29,13 +29,13 @@ pub struct Facts(#[serde(with = "serde_bytes")] Vec<u8>);
 #[serde(transparent)]
 pub struct FactsRef<'a>(#[serde(with = "serde_bytes")] &'a [u8]);
 
-/// A slot and its value.
+/// A path and its value.
 pub type Fact<'a> = (&'a [u8], &'a [u8]);
 
 impl Facts {
-    pub fn one(slot: &[u8], value: &[u8]) -> Facts {
-        let mut facts = Facts(Vec::with_capacity(slot.len() + value.len() + 4));
-        facts.push((slot, value));
+    pub fn one(path: &[u8], value: &[u8]) -> Facts {
+        let mut facts = Facts(Vec::with_capacity(path.len() + value.len() + 4));
+        facts.push((path, value));
         facts
     }
 
@@ -93,11 +93,11 @@ impl<'a> FactsRef<'a> {
     pub(crate) fn checked(bytes: &'a [u8]) -> Option<FactsRef<'a>> {
         let (mut rest, mut last) = (bytes, None);
         while !rest.is_empty() {
-            let slot = Some(take_fact(&mut rest)?.0);
-            if slot <= last {
+            let path = Some(take_fact(&mut rest)?.0);
+            if path <= last {
                 return None;
             }
-            last = slot;
+            last = path;
         }
         Some(FactsRef(bytes))
     }
@@ -135,9 +135,9 @@ impl<'a> FactsRef<'a> {
 
     fn beyond(self, other: FactsRef) -> impl Iterator<Item = Fact<'a>> {
         let mut theirs = other.iter().peekable();
-        self.iter().filter(move |&(slot, value)| {
-            while theirs.next_if(|fact| fact.0 < slot).is_some() {}
-            !theirs.peek().is_some_and(|fact| fact.0 == slot && fact.1 >= value)
+        self.iter().filter(move |&(path, value)| {
+            while theirs.next_if(|fact| fact.0 < path).is_some() {}
+            !theirs.peek().is_some_and(|fact| fact.0 == path && fact.1 >= value)
         })
     }
 
@@ -147,7 +147,7 @@ impl<'a> FactsRef<'a> {
         Facts(out)
     }
 
-    /// Appends the union to `out`, and says how many slots `other` added. Runs of `self` are copied whole, so a small
+    /// Appends the union to `out`, and says how many paths `other` added. Runs of `self` are copied whole, so a small
     /// `other` costs little more than finding its place.
     pub(crate) fn union_into(self, other: FactsRef, out: &mut Vec<u8>) -> usize {
         let (mut uncopied, mut rest, mut added) = (self.0, self.0, 0);
@@ -176,10 +176,10 @@ impl<'a> FactsRef<'a> {
     }
 }
 
-/// The lowest bit of the slot's length says whether a value follows, so an element of a set costs one byte more.
-fn put_fact(out: &mut Vec<u8>, (slot, value): Fact) {
-    put_varint(out, (slot.len() as u64) << 1 | u64::from(!value.is_empty()));
-    out.extend_from_slice(slot);
+/// The lowest bit of the path's length says whether a value follows, so an element of a set costs one byte more.
+fn put_fact(out: &mut Vec<u8>, (path, value): Fact) {
+    put_varint(out, (path.len() as u64) << 1 | u64::from(!value.is_empty()));
+    out.extend_from_slice(path);
     if !value.is_empty() {
         put_varint(out, value.len() as u64);
         out.extend_from_slice(value);
@@ -189,9 +189,9 @@ fn put_fact(out: &mut Vec<u8>, (slot, value): Fact) {
 #[inline]
 fn take_fact<'a>(input: &mut &'a [u8]) -> Option<Fact<'a>> {
     let header = take_varint(input)?;
-    let slot = input.split_off(..(header >> 1) as usize)?;
+    let path = input.split_off(..(header >> 1) as usize)?;
     let length = if header & 1 == 1 { take_varint(input)? } else { 0 };
-    Some((slot, input.split_off(..length as usize)?))
+    Some((path, input.split_off(..length as usize)?))
 }
 
 impl<'de: 'a, 'a> Deserialize<'de> for FactsRef<'a> {
@@ -208,7 +208,7 @@ impl<'de> Deserialize<'de> for Facts {
 
 impl fmt::Debug for FactsRef<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let shown = self.iter().map(|(slot, value)| format!("{}={}", slot.escape_ascii(), value.escape_ascii()));
+        let shown = self.iter().map(|(path, value)| format!("{}={}", path.escape_ascii(), value.escape_ascii()));
         write!(f, "{{{}}}", shown.collect::<Vec<_>>().join(", "))
     }
 }

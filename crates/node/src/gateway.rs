@@ -5,10 +5,10 @@
 
 use std::rc::Rc;
 
-use crate::client::{Client, JobId, Owner, Reach, Work};
+use crate::bulkheads::{Bulkheads, Permit};
+use crate::caller::{Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
-use crate::lanes::{Lanes, Place};
-use crate::probe::{Bug, mark, planted};
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn, Run,
     SECOND, Settings, StepId, Time, Trace,
@@ -27,11 +27,11 @@ pub struct Gateway {
     settings: Rc<Settings>,
     /// Each with its deadline, so that a tick need not look into them.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
-    lanes: Lanes,
+    bulkheads: Bulkheads,
     /// Tasks that are waiting for a sign of life.
     probing: Vec<RequestId>,
     /// And those that are waiting for the next tick.
-    resting: Vec<RequestId>,
+    polling: Vec<RequestId>,
     tick_at: Time,
     started_at: Time,
     ready: bool,
@@ -39,17 +39,17 @@ pub struct Gateway {
 
 struct Task {
     flow: Coroutine,
-    place: Option<Place>,
+    permit: Option<Permit>,
     step: StepId,
     deadline: Time,
     wrote: bool,
     /// Whether it has read, and found too little to go on. That is no refusal: the answer is not known yet.
     waited: bool,
-    waits: Wait,
+    waits: TaskWait,
 }
 
-enum Wait {
-    Job(JobId),
+enum TaskWait {
+    Rpc(RpcId),
     Probe {
         work: Box<Work>,
         until: Time,
@@ -70,16 +70,16 @@ impl Gateway {
             route,
             settings: settings.clone(),
             tasks: env.new_map(),
-            lanes: Lanes::new(env),
+            bulkheads: Bulkheads::new(env),
             probing: Vec::new(),
-            resting: Vec::new(),
+            polling: Vec::new(),
             tick_at: env.now,
             started_at: env.now,
             ready: false,
         }
     }
 
-    pub fn request(&mut self, env: &mut Env, client: &mut Client, id: RequestId, request: &Request, waited: Time) {
+    pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Time) {
         env.counts.requests += 1;
         let cx = Cx::new(self.settings.clone());
         let routed = match (self.route)(cx.clone(), request) {
@@ -91,59 +91,59 @@ impl Gateway {
         let deadline = env.now + limit - waited.min(limit / 2);
         let task = Task {
             flow: Coroutine::new(cx, routed.flow),
-            place: None,
+            permit: None,
             step: 0,
             deadline,
             wrote: false,
             waited: false,
-            waits: Wait::Tick,
+            waits: TaskWait::Tick,
         };
-        self.resume(env, client, id, Box::new(task), None);
+        self.resume(env, caller, id, Box::new(task), None);
     }
 
-    pub fn finish_step(&mut self, env: &mut Env, client: &mut Client, id: RequestId, outcome: Outcome) {
+    pub fn finish_step(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, outcome: Outcome) {
         let Some((_, task)) = self.tasks.remove(&id) else { return };
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
-        self.resume(env, client, id, task, Some(outcome));
+        self.resume(env, caller, id, task, Some(outcome));
     }
 
     fn resume(
         &mut self,
         env: &mut Env,
-        client: &mut Client,
+        caller: &mut Caller,
         id: RequestId,
         mut task: Box<Task>,
         outcome: Option<Outcome>,
     ) {
         let (step, op) = match task.flow.resume(outcome) {
-            Next::Reply(reply) | Next::Fault(reply) => return respond(env, id, reply),
+            Next::Reply(reply) | Next::RuntimeError(reply) => return respond(env, id, reply),
             Next::Perform(step, op) => (step, op),
         };
-        if task.place.is_none() {
-            task.place = self.lanes.admit(env, &op);
+        if task.permit.is_none() {
+            task.permit = self.bulkheads.admit(env, &op);
         }
-        if !task.place.as_mut().is_some_and(|place| place.grow_to(env, task.flow.weight())) {
+        if !task.permit.as_mut().is_some_and(|permit| permit.grow_to(env, task.flow.memory_estimate())) {
             return respond(env, id, if task.wrote { Reply::unknown() } else { overloaded() });
         }
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
         task.waits = match op {
-            Op::Again => {
+            Op::Poll => {
                 task.waited = true;
-                self.resting.push(id);
-                Wait::Tick
+                self.polling.push(id);
+                TaskWait::Tick
             }
-            Op::Read { .. } | Op::Peek { .. } => {
-                Wait::Job(client.begin(env, Owner::Request(id), Work::of(env, step, op)))
+            Op::Read { .. } | Op::LeaderRead { .. } => {
+                TaskWait::Rpc(caller.begin(env, Owner::Request(id), Work::of(env, step, op)))
             }
             op => {
                 let work = Work::of(env, step, op);
-                match if task.wrote { Reach::Yes } else { reach(env, client, &work) } {
-                    Reach::Yes => task.write(env, client, id, work),
-                    Reach::Overloaded => return respond(env, id, overloaded()),
-                    Reach::Unknown => {
+                match if task.wrote { Reachability::Yes } else { reachability(env, caller, &work) } {
+                    Reachability::Yes => task.write(env, caller, id, work),
+                    Reachability::Overloaded => return respond(env, id, overloaded()),
+                    Reachability::Unknown => {
                         self.probing.push(id);
-                        Wait::Probe { work: Box::new(work), until: env.now + PROBE_LIMIT }
+                        TaskWait::Probe { work: Box::new(work), until: env.now + PROBE_LIMIT }
                     }
                 }
             }
@@ -151,43 +151,47 @@ impl Gateway {
         self.tasks.insert(id, (task.deadline, task));
     }
 
-    pub fn flush(&mut self, env: &mut Env, client: &mut Client) {
+    pub fn flush(&mut self, env: &mut Env, caller: &mut Caller) {
         let tick = env.now >= self.tick_at;
-        if std::mem::take(&mut client.peers.news) || tick {
-            self.end_probes(env, client);
-            self.ready = self.ready || self.look_around(env, client);
+        if std::mem::take(&mut caller.peers.newly_reachable) || tick {
+            self.end_probes(env, caller);
+            self.ready = self.ready || self.look_around(env, caller);
         }
         if tick {
             self.tick_at = env.now + TICK;
-            self.tick(env, client);
+            self.tick(env, caller);
         }
     }
 
-    fn end_probes(&mut self, env: &mut Env, client: &mut Client) {
+    fn end_probes(&mut self, env: &mut Env, caller: &mut Caller) {
         for id in std::mem::take(&mut self.probing) {
             let Some((_, task)) = self.tasks.get_mut(&id) else { continue };
-            let Wait::Probe { work, until } = std::mem::replace(&mut task.waits, Wait::Tick) else {
+            let TaskWait::Probe { work, until } = std::mem::replace(&mut task.waits, TaskWait::Tick) else {
                 unreachable!("a task leaves `probing` when its probe ends")
             };
-            match reach(env, client, &work) {
-                Reach::Yes => task.waits = task.write(env, client, id, *work),
-                Reach::Unknown if env.now < until.min(task.deadline) => {
-                    task.waits = Wait::Probe { work, until };
+            match reachability(env, caller, &work) {
+                Reachability::Yes => task.waits = task.write(env, caller, id, *work),
+                Reachability::Unknown if env.now < until.min(task.deadline) => {
+                    task.waits = TaskWait::Probe { work, until };
                     self.probing.push(id);
                 }
-                reach => {
+                reachability => {
                     self.tasks.remove(&id);
-                    respond(env, id, if reach == Reach::Overloaded { overloaded() } else { out_of_reach() });
+                    respond(
+                        env,
+                        id,
+                        if reachability == Reachability::Overloaded { overloaded() } else { no_majority() },
+                    );
                 }
             }
         }
     }
 
-    fn tick(&mut self, env: &mut Env, client: &mut Client) {
+    fn tick(&mut self, env: &mut Env, caller: &mut Caller) {
         let now = env.now;
         for (id, (_, task)) in self.tasks.extract_if(|_, (deadline, _)| now >= *deadline) {
-            if let Wait::Job(job) = task.waits {
-                client.cancel(job);
+            if let TaskWait::Rpc(rpc) = task.waits {
+                caller.cancel(rpc);
             }
             let reply = match task.waited || task.wrote && !planted(Bug::RefuseAfterSending) {
                 true => Reply::unknown(),
@@ -195,8 +199,8 @@ impl Gateway {
             };
             respond(env, id, reply);
         }
-        for id in std::mem::take(&mut self.resting) {
-            self.finish_step(env, client, id, Outcome::Done);
+        for id in std::mem::take(&mut self.polling) {
+            self.finish_step(env, caller, id, Outcome::Done);
         }
         // The table is scanned at every tick, so it should not stay as large as a burst made it.
         if self.tasks.capacity() > 4096 + 8 * self.tasks.len() {
@@ -205,10 +209,10 @@ impl Gateway {
     }
 
     /// Whether the gateway is ready. Until it is, it calls on the shards that it has not heard from.
-    fn look_around(&self, env: &mut Env, client: &mut Client) -> bool {
+    fn look_around(&self, env: &mut Env, caller: &mut Caller) -> bool {
         let shards = env.config.layout.shards();
-        let (reached, missing): (Vec<_>, Vec<_>) = shards.partition(|&shard| client.peers.ever_reached(env, shard));
-        missing.iter().for_each(|&shard| client.peers.ping(env, shard));
+        let (reached, missing): (Vec<_>, Vec<_>) = shards.partition(|&shard| caller.peers.ever_reached(env, shard));
+        missing.iter().for_each(|&shard| caller.peers.ping(env, shard));
         missing.is_empty() || !reached.is_empty() && env.now >= self.started_at + START_LIMIT
     }
 
@@ -226,14 +230,14 @@ impl Gateway {
 }
 
 impl Task {
-    fn write(&mut self, env: &mut Env, client: &mut Client, id: RequestId, work: Work) -> Wait {
+    fn write(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, work: Work) -> TaskWait {
         self.wrote = true;
-        Wait::Job(client.begin(env, Owner::Request(id), work))
+        TaskWait::Rpc(caller.begin(env, Owner::Request(id), work))
     }
 }
 
-fn reach(env: &mut Env, client: &mut Client, work: &Work) -> Reach {
-    work.shards().map(|(shard, need)| client.peers.reach(env, shard, need)).max().unwrap_or(Reach::Yes)
+fn reachability(env: &mut Env, caller: &mut Caller, work: &Work) -> Reachability {
+    work.shards().map(|(shard, need)| caller.peers.reachability(env, shard, need)).max().unwrap_or(Reachability::Yes)
 }
 
 fn respond(env: &mut Env, id: RequestId, reply: Reply) {
@@ -243,11 +247,11 @@ fn respond(env: &mut Env, id: RequestId, reply: Reply) {
 }
 
 fn overloaded() -> Reply {
-    mark("refused for overload");
+    covered("refused for overload");
     Reply::refused("The service is overloaded, or out of room. Nothing was stored; try again shortly.")
 }
 
-fn out_of_reach() -> Reply {
-    mark("refused for want of a majority");
+fn no_majority() -> Reply {
+    covered("refused for want of a majority");
     Reply::refused("No majority of the replicas can be reached. Nothing was stored; try again shortly.")
 }

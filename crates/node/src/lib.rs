@@ -4,33 +4,34 @@
 //! the simulator drive the very same [`Node`]. It is not generic in the program: values are bytes, lattices are
 //! [`Facts`], and the program's own code is a table of functions.
 //!
-//! - `gateway` runs requests' flows; `member` is a node with a disk.
-//! - `client` is the calling side of every protocol; `replica` and `leader` are the two answering sides.
-//! - `group` is consensus, `disk` is the log and the cache, and `life` is how a node with a bad disk comes back.
-//! - `witness` exposes a node that has been rolled back, and `clocks` times outside calls.
+//! - `gateway` runs requests' flows; `storage_node` is a node with a disk.
+//! - `caller` is the calling side of every protocol; `crdt` and `leader` are the two answering sides.
+//! - `consensus` is Raft, `storage` is the log and the cache, and `incarnation` is how a node with a bad disk comes
+//!   back.
+//! - `last_seen` exposes a node that has been rolled back, and `clocks` times external calls.
 
 mod api;
+mod bulkheads;
 mod bytes;
-mod client;
+mod caller;
 mod clocks;
-mod disk;
+mod consensus;
+mod crdt;
 mod env;
 mod facts;
 mod gateway;
-mod group;
-mod lanes;
+mod incarnation;
+mod last_seen;
 mod leader;
-mod life;
-mod member;
 mod node;
 mod outbox;
-pub mod probe;
-mod replica;
+pub mod sim_hooks;
+mod storage;
+mod storage_node;
 mod wire;
-mod witness;
 
 pub use api::*;
 pub use bytes::Bytes;
-pub use disk::Checkpoint;
 pub use facts::{Fact, Facts, FactsRef};
 pub use node::Node;
+pub use storage::Checkpoint;

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use crate::bytes::put;
-use crate::probe::{Bug, planted};
+use crate::sim_hooks::{Bug, planted};
 use crate::wire::{FromReplica, Message};
 use crate::{NodeId, Position};
 
 /// A packet takes no more messages once it is this long.
 const FULL_PACKET: usize = 1 << 20;
 /// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A
-/// short question can have a long answer, and a disk can hang, so nothing else bounds it.
+/// short request can have a long answer, and a disk can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
 const BULK: usize = 16 << 10;
 
@@ -79,7 +79,7 @@ impl Outbox {
         packets
     }
 
-    /// What an ended life was about to say must not go out under the next one's header.
+    /// What an ended incarnation was about to say must not go out under the next one's header.
     pub fn clear(&mut self) {
         self.take_ready();
         self.held.list.clear();
@@ -104,7 +104,7 @@ impl Packets {
         std::mem::take(&mut self.list)
     }
 
-    fn with_room(&self, to: NodeId) -> Option<usize> {
+    fn unfilled_packet(&self, to: NodeId) -> Option<usize> {
         let at = self.latest[to as usize];
         self.list.get(at).is_some_and(|(node, packet)| *node == to && packet.len() < FULL_PACKET).then_some(at)
     }
@@ -119,7 +119,7 @@ impl Packets {
         if self.queued[to as usize] >= MAX_QUEUED {
             return;
         }
-        let (at, before) = match self.with_room(to) {
+        let (at, before) = match self.unfilled_packet(to) {
             Some(at) => (at, self.list[at].1.capacity()),
             None => (self.begin(to, Vec::with_capacity(1024)), 0),
         };
@@ -128,7 +128,7 @@ impl Packets {
     }
 
     fn append(&mut self, to: NodeId, messages: Vec<u8>) {
-        match self.with_room(to) {
+        match self.unfilled_packet(to) {
             Some(at) => self.list[at].1.extend_from_slice(&messages),
             None => _ = self.begin(to, messages),
         }
@@ -138,7 +138,7 @@ impl Packets {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Tag;
+    use crate::wire::CorrelationId;
 
     fn memory_for(node: NodeId, packets: &[Packet]) -> usize {
         packets.iter().filter(|packet| packet.0 == node).map(|packet| packet.1.capacity()).sum()
@@ -148,7 +148,11 @@ mod tests {
     fn a_flood_for_one_node_is_bounded_and_costs_no_other_a_message() {
         let (mut outbox, long) = (Outbox::new(2), vec![0; 100_000]);
         for _ in 0..2 {
-            let message = Message::ToLeader { tag: Tag { job: 0, part: 0 }, ask: &long, pass_on: false };
+            let message = Message::ToLeader {
+                correlation_id: CorrelationId { rpc: 0, sub_request: 0 },
+                request: &long,
+                forward: false,
+            };
             (0..1000).for_each(|_| outbox.send(0, &message));
             outbox.send(1, &Message::Pong);
             let packets = outbox.take_ready();
@@ -159,8 +163,8 @@ mod tests {
 
     #[test]
     fn a_flood_of_long_answers_crowds_out_no_short_message() {
-        let (mut outbox, tag) = (Outbox::new(1), Tag { job: 0, part: 0 });
-        let long = Message::Outcome(tag, crate::Outcome::Values(vec![Some(vec![0; 100_000][..].into())]));
+        let (mut outbox, correlation_id) = (Outbox::new(1), CorrelationId { rpc: 0, sub_request: 0 });
+        let long = Message::Outcome(correlation_id, crate::Outcome::Values(vec![Some(vec![0; 100_000][..].into())]));
         (0..1000).for_each(|_| outbox.send(0, &long));
         outbox.send(0, &Message::Pong);
         assert_eq!(outbox.take_ready()[0].1, crate::bytes::encode(&Message::Pong));

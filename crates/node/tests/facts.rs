@@ -13,7 +13,7 @@ fn pairs() -> impl Strategy<Value = Pairs> {
 }
 
 fn facts(pairs: &Pairs) -> Facts {
-    Facts::of(pairs.iter().map(|(slot, value)| (&slot[..], &value[..])))
+    Facts::of(pairs.iter().map(|(path, value)| (&path[..], &value[..])))
 }
 
 fn merged(mut a: Facts, b: &Facts) -> Facts {
@@ -23,10 +23,10 @@ fn merged(mut a: Facts, b: &Facts) -> Facts {
 
 proptest! {
     #[test]
-    fn merge_keeps_the_greatest_value_of_each_slot(a in pairs(), b in pairs()) {
+    fn merge_keeps_the_greatest_value_of_each_path(a in pairs(), b in pairs()) {
         let mut expected = BTreeMap::<&[u8], &[u8]>::new();
-        for (slot, value) in a.iter().chain(&b) {
-            let kept = expected.entry(slot).or_default();
+        for (path, value) in a.iter().chain(&b) {
+            let kept = expected.entry(path).or_default();
             *kept = (*kept).max(value);
         }
         prop_assert!(merged(facts(&a), &facts(&b)).iter().eq(expected));

@@ -99,7 +99,7 @@ pub fn force_recovery(admin: &Admin, id: NodeId, patience: Duration) -> Result<(
         let survey = Survey::take(admin);
         let shard = survey.answers[id as usize].as_ref().map_or(&[][..], |status| &status.shard);
         // Its peers stop waiting only once the founder has synced the command, so a kill can no longer undo that.
-        if has_told && !shard.is_empty() && shard.iter().all(|&id| survey.says(id, |it| !it.awaits_data)) {
+        if has_told && !shard.is_empty() && shard.iter().all(|&id| survey.says(id, |it| !it.data_missing)) {
             return Ok(None);
         }
         match Stall::of(shard, &survey.answers) {

@@ -48,7 +48,7 @@ impl<'a> Admin<'a> {
     }
 
     /// Gives the stuck call that has this idempotency key the response that its service would have given.
-    pub fn settle(&self, key: &str, status: u16, body: &str) -> Result<&'a Node> {
+    pub fn resolve(&self, key: &str, status: u16, body: &str) -> Result<&'a Node> {
         // A status names only so many stuck calls, so it is the lists that are searched.
         let find = |leader| {
             let has_key = |it: &WorkflowSummary| it.stuck_call.as_ref().is_some_and(|call| call.idempotency_key == key);
@@ -57,10 +57,10 @@ impl<'a> Admin<'a> {
         for leader in self.leaders().nodes {
             let Some(workflow) = find(leader)? else { continue };
             let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
-            self.tell(leader, "/settle", &command.to_string())?;
-            let settled = find(leader)?.is_none();
+            self.tell(leader, "/resolve", &command.to_string())?;
+            let resolved = find(leader)?.is_none();
             ensure!(
-                settled,
+                resolved,
                 "the call is still stuck: that status and body match no `answer` of the program's service"
             );
             return Ok(leader);
@@ -81,7 +81,7 @@ impl<'a> Admin<'a> {
             let summary = listed.get(number).with_context(|| format!("`{}` has no workflow {number}", leader.name))?;
             ensure!(
                 summary.may_be_cancelled,
-                "workflow {number} has made an outside call and may yet finish, or is not waiting"
+                "workflow {number} has made an external call and may yet finish, or is not waiting"
             );
         }
         numbers

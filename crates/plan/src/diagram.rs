@@ -17,13 +17,13 @@ const STYLE: &str = include_str!("diagram.css");
 const KINDS: [(&str, &str); 3] = [
     ("monotone", "monotone, or a snapshot: no leader"),
     ("coordinated", "coordinated: agreed for one key"),
-    ("outside", "outside call, under an idempotency key"),
+    ("outside", "external call, under an idempotency key"),
 ];
 
 /// A whole SVG document. Arrows link to `#L<line>`.
 pub fn diagram(plan: &Plan) -> String {
     let roles = plan.roles.iter().map(|role| (&*role.name, format!("by {}, {} replicas", role.key, role.replicas)));
-    let services = plan.services.iter().map(|name| (&**name, "outside service".to_owned()));
+    let services = plan.services.iter().map(|name| (&**name, "external service".to_owned()));
     let columns: Vec<_> = std::iter::once((GATEWAY, "no state".to_owned())).chain(roles).chain(services).collect();
     let width = NAMES_WIDTH + COLUMN_WIDTH * columns.len().max(3);
     let mut picture = Picture { plan, columns, width, y: HEADER_HEIGHT, back: Vec::new(), front: Vec::new() };

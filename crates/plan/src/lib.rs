@@ -82,7 +82,7 @@ pub struct Stream {
     pub determinism: &'static str,
 }
 
-/// Messages from one role to another, or to an outside service. Every edge loses order and can repeat a message.
+/// Messages from one role to another, or to an external service. Every edge loses order and can repeat a message.
 #[derive(Clone, Debug, Serialize)]
 pub struct Edge {
     pub flow: String,

@@ -1,14 +1,14 @@
 //! What each role stores, and what frees it or why nothing may.
 //!
-//! Age alone never frees a marker: a message that was delayed for any time must still be recognised.
+//! Age alone never frees a deduplication record: a message that was delayed for any time must still be recognised.
 
 use becalm_ir::{Lattice, Program, State, StateKind};
 
 use crate::Lifetime::{self, FreedBy, StaysBecause};
 use crate::{Role, Storage};
 
-const FLOOR: Lifetime =
-    FreedBy("a floor for each sender, with exceptions, below which a late copy is known to be one and turned away");
+const WATERMARK: Lifetime =
+    FreedBy("a watermark for each sender, with exceptions, below which a late copy is known to be one and turned away");
 
 pub fn plan(program: &Program, roles: &[Role]) -> Vec<Storage> {
     let mut storage = Vec::new();
@@ -42,10 +42,12 @@ fn of_state(state: &State) -> Vec<(String, Lifetime)> {
         StateKind::Bounded => vec![
             ("a key's count", IS_THE_VALUE),
             ("an open hold", FreedBy("its commit or release, one of which is on every path")),
-            ("the marker of a settled hold", FLOOR),
+            ("the deduplication record of a settled hold", WATERMARK),
             ("a delivery's identity", StaysBecause("a client can repeat it at any time; it is on disk only")),
         ],
-        StateKind::Ordered { .. } => vec![("a key's value", IS_THE_VALUE), ("the marker of an applied fold", FLOOR)],
+        StateKind::Ordered { .. } => {
+            vec![("a key's value", IS_THE_VALUE), ("the deduplication record of an applied fold", WATERMARK)]
+        }
     };
     kinds.into_iter().map(|(what, lifetime)| (format!("{}: {what}", state.name), lifetime)).collect()
 }

@@ -28,9 +28,9 @@ pub struct Admin {
     guard: Guard,
 }
 
-/// The body of `POST /settle`: the answer that the outside service would have given.
+/// The body of `POST /resolve`: the answer that the external service would have given.
 #[derive(Deserialize)]
-struct Settle {
+struct Resolve {
     workflow: u64,
     /// A workflow may make several calls, so its number alone does not say which one the operator means.
     idempotency_key: String,
@@ -77,7 +77,7 @@ impl Admin {
         disk: Option<&Disk>,
     ) {
         let status = |node: Option<&Node>| {
-            let of_hub = || Status { ready: true, settled: true, ..Status::default() };
+            let of_hub = || Status { ready: true, quiescent: true, ..Status::default() };
             let mut status = node.map_or_else(of_hub, |node| node.status(now));
             status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
             let (cpu, peak_memory) = os::usage();
@@ -114,7 +114,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
     match (request.method, request.target) {
         ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
         ("POST", "/cancel") => cancel(now, node, body),
-        ("POST", "/settle") => settle(now, node, body),
+        ("POST", "/resolve") => resolve(now, node, body),
         ("POST", "/found") => found(now, node, body),
         _ => Response::problem(404, "not_found", "This node has no such command."),
     }
@@ -140,13 +140,13 @@ fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
     Response::json(200, &b"{}"[..])
 }
 
-fn settle(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Settle { workflow, idempotency_key, status, body }) = serde_json::from_slice(body) else {
+fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
+    let Ok(Resolve { workflow, idempotency_key, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow, idempotency_key, status and body.");
     };
     let Some(node) = node.filter(|node| node.status(now).leader) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
-    node.handle(now, Input::Settle { workflow, idempotency_key, status, body: body.into_bytes() });
+    node.handle(now, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
     Response::json(200, &b"{}"[..])
 }
 
@@ -172,7 +172,7 @@ fn metrics(status: &Status) -> String {
     };
     put("ready", "gauge", status.ready.into());
     put("leader", "gauge", status.leader.into());
-    put("settled", "gauge", status.settled.into());
+    put("quiescent", "gauge", status.quiescent.into());
     put("lagging_peers", "gauge", status.lagging.len() as u64);
     status.problems().into_iter().for_each(|(name, count)| put(name, "gauge", count));
     status.gauges.iter().for_each(|(name, value)| put(name, "gauge", *value));

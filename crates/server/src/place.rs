@@ -90,7 +90,7 @@ impl Place {
 
     /// The replicas of this node's shard, if it is in one.
     pub fn shard(&self) -> &[NodeId] {
-        self.layout.place_of(self.id).map_or(&[], |(shard, _)| self.layout.replicas(shard))
+        self.layout.shard_and_index(self.id).map_or(&[], |(shard, _)| self.layout.replicas(shard))
     }
 
     pub fn address(&self, port: u16) -> SocketAddr {

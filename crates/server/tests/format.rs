@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (9, "aa1171cb5bd509a0");
+const RECORDED: (u32, &str) = (9, "1a2fba4ce3c7dfa9");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
@@ -25,12 +25,12 @@ const BY_HAND: [(&str, &[&str]); 20] = [
     ("data/src/text.rs", &["encode_text"]),
     ("node/src/api/layout.rs", &["shard_of"]),
     ("node/src/bytes.rs", &["put_varint"]),
-    ("node/src/disk/key.rs", &["Space", "new", "key", "hash", "digest"]),
-    ("node/src/disk/mod.rs", &["Meta", "key"]),
+    ("node/src/storage/key.rs", &["Space", "new", "key", "hash", "digest"]),
+    ("node/src/storage/mod.rs", &["Meta", "key"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/wire/raft.rs", &["KINDS"]),
     ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
-    ("node/src/replica/cell.rs", &["split"]),
+    ("node/src/crdt/stored_value.rs", &["split"]),
     ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened"]),
     ("server/src/disk/anchor.rs", &["SLOT", "decode", "checksum"]),
     ("server/src/disk/log.rs", &["record", "checksum"]),

@@ -17,20 +17,20 @@ fn check(subject: Subject, seeds: u64, paths: &[&str]) {
 fn quillmart() {
     let outcomes = ["full", "sealed", "busy", "short", "unavailable", "paid", "declined", "add 503", "add 504"];
     let paths = [
-        "read wrote back",
+        "read repair",
         "two reads each showed a fact that the other lacked",
         "stale fence",
-        "thawed a replica that missed a release",
+        "unfroze a replica that missed a release",
         "seal waited for a lock",
         "take repeated",
-        "turned away by a floor",
+        "turned away by a watermark",
         "call retried",
-        "call retimed",
+        "call timer restarted",
         "cancelled after a seal or a take",
         "disk nearly full",
         "request refused for its weight",
         "workflow picked up by a new leader",
-        "snapshot came in several pieces",
+        "snapshot came in several chunks",
         "members changed",
         "a peer remembered a later position",
         "unsynced batches lost",
@@ -88,7 +88,7 @@ fn ledger() {
 
 #[test]
 fn oddments() {
-    let paths = ["a fold faulted", "abandoned with its holds", "waits for ever at a threshold", "settled by hand"];
+    let paths = ["a fold errored", "abandoned with its holds", "waits for ever at a threshold", "resolved by hand"];
     check(programs::oddments(), 200, &paths);
 }
 
@@ -96,14 +96,14 @@ fn oddments() {
 fn late_faults() {
     let paths = [
         "released its holds at a fault",
-        "a fold faulted",
-        "workflow faulted after a call",
+        "a fold errored",
+        "workflow errored after a call",
         "abandoned with its holds",
         "abandoned after its commit",
         "abandoned after its release",
-        "ended a workflow that had faulted",
+        "ended a workflow that had errored",
         "workflow picked up by a new leader",
-        "workflow shelved",
+        "workflow suspended",
         "ship 200",
         "ship 422",
         "ship 500",
@@ -123,8 +123,8 @@ fn shop() {
         "restart with both versions, serving the edited one",
         "restart with edited code alone",
         "brought back the code that a leader was asked for",
-        "workflow parked",
-        "brought back the code of a parked workflow",
+        "workflow awaiting its version",
+        "brought back the code of a workflow awaiting its version",
         "stopped clock",
         "slow clock",
         "fast clock",
@@ -133,7 +133,7 @@ fn shop() {
         "suspended with its clock",
         "leader with a slow clock stepped down",
         "call expired",
-        "settled by hand",
+        "resolved by hand",
     ];
     check(programs::shop(), 4000, &paths);
 }

@@ -1,6 +1,6 @@
 //! The simulator can fail: each planted bug is caught, and its failure can be shrunk and replayed.
 
-use becalm_node::probe::Bug;
+use becalm_node::sim_hooks::Bug;
 use becalm_sim::{Options, Subject, Violation, run, shrink, survey};
 use becalm_sim_tests as programs;
 
@@ -18,13 +18,13 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     let late_faults = programs::late_faults();
     for &bug in Bug::ALL {
         let subject = match bug {
-            Bug::ForwardingNotDurable => &reach,
+            Bug::RuleBacklogNotDurable => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
-            Bug::PeekUnconfirmed | Bug::PeekJoinsRoundInFlight => &ledger,
+            Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
-            Bug::FaultAnsweredAfterCall | Bug::FaultReleasesAfterCall => &late_faults,
+            Bug::ErrorAnsweredAfterCall | Bug::ErrorReleasesAfterCall => &late_faults,
             // Too few seeds show it, so the runtime's own tests script it.
-            Bug::StaleSnapshotPiece => continue,
+            Bug::StaleSnapshotChunk => continue,
             Bug::MergeSkipsAKey
             | Bug::MergeSplitsAKey
             | Bug::FullBeatsSealed

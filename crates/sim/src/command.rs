@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use becalm_node::probe::Bug;
+use becalm_node::sim_hooks::Bug;
 use clap::Parser;
 
 use crate::{Options, Subject, run, shrink, survey};

@@ -40,7 +40,7 @@ pub enum Entry<'s> {
         step: StepId,
         outcome: Outcome,
     },
-    /// The outside service saw this key for the first time, and acted.
+    /// The external service saw this key for the first time, and acted.
     Served {
         key: String,
         call: Call,

@@ -30,7 +30,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, Once};
 
-use becalm_node::probe::{self, Bug};
+use becalm_node::sim_hooks::{self, Bug};
 
 pub use command::main;
 pub use report::{Counts, Report, Summary, Traffic, Violation};
@@ -64,14 +64,14 @@ pub struct Options {
 pub fn run(subject: &Subject, seed: u64, options: &Options) -> Report {
     let scenario = Scenario::new(subject, seed, options);
     let mut world = World::new(subject, &scenario);
-    probe::plant(options.plant);
+    sim_hooks::plant(options.plant);
     let verdict = catch_panic(|| {
         world.run(options.calm)?;
         let case = Case::open(subject, &scenario, &world.history, &mut world.counts)?;
         let last = world.inspect(&case.keys())?;
         case.close(last, &mut world.counts)
     });
-    for (path, count) in probe::take_marks() {
+    for (path, count) in sim_hooks::take_coverage() {
         world.counts.add(format!("node: {path}"), count);
     }
     let trace = if options.trace { trace::render(subject, &scenario, &world.history) } else { String::new() };

@@ -1,6 +1,6 @@
 //! A history, for people.
 
-use becalm_node::{PARTING, Reply, Run, SECOND, Trace};
+use becalm_node::{CLEANUP_STEP, Reply, Run, SECOND, Trace};
 
 use crate::Subject;
 use crate::history::{Entry, History};
@@ -46,10 +46,10 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
                     (run, format!("line {}: -> {outcome:?}", subject.line_of(*step)))
                 }
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
-                Trace::Faulted { run } => (run, "has faulted after a call".to_owned()),
+                Trace::Errored { run } => (run, "has errored after a call".to_owned()),
                 Trace::Cancelled { run } => (run, "is cancelled".to_owned()),
                 Trace::Finished { run } => (run, "is over".to_owned()),
-                Trace::Logged { run, step: PARTING, .. } => (run, "has released its holds".to_owned()),
+                Trace::Logged { run, step: CLEANUP_STEP, .. } => (run, "has released its holds".to_owned()),
                 Trace::Logged { run, step, outcome } => {
                     (run, format!("line {}: logged {outcome:?}", subject.line_of(*step)))
                 }

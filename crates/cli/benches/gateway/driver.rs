@@ -52,7 +52,7 @@ fn serve(settings: &Rc<Settings>, case: &Case, merged: &mut dyn FnMut(&Facts)) -
     let (mut flow, mut outcome) = (Coroutine::new(cx.clone(), route(cx, &request).unwrap().flow), None);
     loop {
         outcome = Some(match flow.resume(outcome) {
-            Next::Reply(reply) | Next::Fault(reply) => return reply,
+            Next::Reply(reply) | Next::RuntimeError(reply) => return reply,
             Next::Perform(_, Op::Merge { writes, .. }) => {
                 merged(&writes[0].1);
                 Outcome::Done

@@ -1,4 +1,4 @@
-//! Calls to outside services, over HTTP or HTTPS.
+//! Calls to external services, over HTTP or HTTPS.
 
 use std::error::Error;
 use std::hash::{BuildHasher, RandomState};

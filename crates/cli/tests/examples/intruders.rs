@@ -52,7 +52,7 @@ fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
         let status = |request, headers: &str, body| exchange(&address, request, headers, body)[9..12].to_owned();
         let host = format!("Host: {address}");
         for (request, body) in [
-            ("POST /settle", &*forged),
+            ("POST /resolve", &*forged),
             ("POST /found", r#"{"after_term": 0, "only_if_blank": false}"#),
             ("POST /cancel", &*forged),
             ("GET /status", ""),
@@ -68,8 +68,8 @@ fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
     }
     let (file, key) = (with_another(&fleet, "admin_key", WRONG_KEY), stuck["idempotency_key"].as_str().unwrap());
     assert!(printed(&fleet.becalm(&format!("status {file}"))).contains("another `admin_key`"));
-    assert!(!fleet.becalm(&format!(r#"settle {file} {key} --status 200 --body {{"id":"forged"}}"#)).status.success());
-    fleet.ok(&format!(r#"settle . {key} --status 200 --body {{"id":"true"}}"#));
+    assert!(!fleet.becalm(&format!(r#"resolve {file} {key} --status 200 --body {{"id":"forged"}}"#)).status.success());
+    fleet.ok(&format!(r#"resolve . {key} --status 200 --body {{"id":"true"}}"#));
     assert_eq!(send(&fleet, "PUT /invitations/ann {}"), json!({"id": "true"}));
 }
 

@@ -1,4 +1,4 @@
-//! A request that faults after its outside call, and what docs/operations.md tells an operator to do about it.
+//! A request that faults after its external call, and what docs/operations.md tells an operator to do about it.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
@@ -42,20 +42,20 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
     send(&fleet, SUPPLY);
     assert_eq!(fleet.client(1).attempt(RAFFLE).0, 504);
 
-    let faulted = || {
+    let errored = || {
         let listed = serde_json::from_slice::<Value>(&fleet.becalm("workflows . --json").stdout).ok();
         listed.filter(|it| it["waits_for"] == "operator" && it["may_be_cancelled"] == true)
     };
-    let (listed, key) = (wait_for(faulted), keys.recv().unwrap());
+    let (listed, key) = (wait_for(errored), keys.recv().unwrap());
     assert!(fleet.ok("workflows .").contains(&format!("\toperator\t1\t{key}\ttrue\t")));
     let status = fleet.becalm("status .");
-    assert!(!status.status.success() && printed(&status).contains("faulted after an outside call"));
+    assert!(!status.status.success() && printed(&status).contains("errored after an external call"));
     let metrics = MACHINES.map(|machine| exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
-    assert!(metrics.concat().contains("becalm_faulted_workflows 1\n"));
+    assert!(metrics.concat().contains("becalm_errored_workflows 1\n"));
 
     let leader = MACHINES.into_iter().find(|machine| listed["node"] == format!("desk-{machine}")).unwrap();
     fleet.stop(leader);
-    assert_eq!(wait_for(faulted)["calls"], json!([key]));
+    assert_eq!(wait_for(errored)["calls"], json!([key]));
     assert_eq!(send(&fleet, "GET /desks/front/tickets"), 0);
 
     fleet.ok(&format!("cancel . desk-1 {}", listed["workflow"]));

@@ -47,18 +47,18 @@ fn swapping_two_keys_in_a_list_does_not_settle_the_other_call() {
     let honest = stuck_keys(1).next().unwrap();
     fleet.client(1).assert_waits("PUT /invitations/thief {}");
     let thief = stuck_keys(2).find(|key| *key != honest).unwrap();
-    let settle = format!(r#"settle diverted.toml {honest} --status 200 --body {{"id":"ann"}}"#);
+    let resolve = format!(r#"resolve diverted.toml {honest} --status 200 --body {{"id":"ann"}}"#);
 
     divert(&fleet, move |_, response| {
         response.split(&honest).map(|it| it.replace(&thief, &honest)).collect::<Vec<_>>().join(&thief)
     });
-    assert!(!fleet.becalm(&settle).status.success());
+    assert!(!fleet.becalm(&resolve).status.success());
     // The operator reads the numbers for `cancel` from this list.
     assert!(!fleet.becalm("workflows diverted.toml").status.success());
     assert_eq!(fleet.status()["stuck_calls"].as_array().unwrap().len(), 2);
 
     divert(&fleet, |_, response| response);
-    fleet.ok(&settle);
+    fleet.ok(&resolve);
     assert_eq!(send(&fleet, "PUT /invitations/ann {}"), json!({"id": "ann"}));
 }
 

@@ -194,9 +194,9 @@ fn a_stuck_call_is_shown_and_settled_and_no_secret_is() {
         assert!(metrics.concat().contains("becalm_stuck_calls 1\n"));
         assert_no_secret_shows(&fleet);
 
-        let unfitting = fleet.becalm(&format!("settle . {key} --status 500 --body {{}}"));
+        let unfitting = fleet.becalm(&format!("resolve . {key} --status 500 --body {{}}"));
         assert!(!unfitting.status.success() && printed(&unfitting).contains("still stuck"));
-        fleet.ok(&format!(r#"settle . {key} --status 200 --body {{"id":"by-hand"}}"#));
+        fleet.ok(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
         assert_eq!(receipt.join().unwrap(), json!({"id": "by-hand"}));
     });
     fleet.await_health();
@@ -228,7 +228,7 @@ fn workflows_are_listed_and_only_those_that_made_no_call_can_be_cancelled() {
 
     let first = &waiting.iter().find(|it| it["identity"] == "08").unwrap()["workflow"];
     let refusal = fleet.becalm(&format!("cancel . desk-1 {first} {}", calling[0]["workflow"]));
-    assert!(!refusal.status.success() && printed(&refusal).contains("has made an outside call"));
+    assert!(!refusal.status.success() && printed(&refusal).contains("has made an external call"));
     assert_eq!(list().len(), WAITING + 1);
     fleet.ok(&format!("cancel . desk-1 {first}"));
 

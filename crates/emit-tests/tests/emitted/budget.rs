@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use becalm_data::{Slot, Text, budget};
+use becalm_data::{FactPath, Text, budget};
 use becalm_emit_tests::costs::{GATEWAY, ROLES};
 use becalm_interpret::{EVENT_BUDGET, HttpRequest, derive};
 use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
@@ -95,11 +95,11 @@ fn a_wait_costs_the_same_however_often_it_reads() {
         workflow.resume(None);
         for _ in 0..repeats {
             let below = workflow.resume(Some(Outcome::Facts(vec![Facts::default()])));
-            assert!(matches!(below, Next::Perform(_, Op::Again)));
+            assert!(matches!(below, Next::Perform(_, Op::Poll)));
             assert!(budget::left().unwrap() < EVENT_BUDGET / 10, "one test of the threshold takes most of a budget");
             assert!(matches!(workflow.resume(Some(Outcome::Done)), Next::Perform(_, Op::Read { .. })));
         }
-        let raised = Slot::at(&Text::from("a")).field(3).flag(true).facts;
+        let raised = FactPath::at(&Text::from("a")).field(3).flag(true).facts;
         let end = workflow.resume(Some(Outcome::Facts(vec![raised])));
         assert!(matches!(end, Next::Reply(reply) if reply.status == 200));
         budget::left()

@@ -9,7 +9,7 @@ use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request};
 use serde_json::Value as Json;
 
-/// What every outside service answers, with status 200, unless a test gives the emitted code another response.
+/// What every external service answers, with status 200, unless a test gives the emitted code another response.
 const RESPONSE: &[u8] = br#"{"id": "pi_1", "status": "succeeded", "word": "w", "xs": [3, 1]}"#;
 
 /// All that can be seen of one event.
@@ -81,7 +81,7 @@ pub struct Emitted {
     settings: Rc<[String]>,
     pub facts: BTreeMap<(u16, Bytes), Facts>,
     pub response: Vec<u8>,
-    /// How many outside calls have been made.
+    /// How many external calls have been made.
     pub calls: usize,
 }
 
@@ -103,7 +103,7 @@ impl Emitted {
             let next = flow.resume(outcome);
             spent.push(budget::EVENT - budget::left().unwrap_or(0));
             outcome = Some(match next {
-                Next::Reply(reply) | Next::Fault(reply) => return reply,
+                Next::Reply(reply) | Next::RuntimeError(reply) => return reply,
                 Next::Perform(step, Op::Once { role, event, .. }) => {
                     let Part::Role { workflows, .. } = self.roles[usize::from(role)].part else { unreachable!() };
                     let (_, _, start) = workflows.iter().find(|it| it.0 == step).unwrap();
@@ -118,22 +118,22 @@ impl Emitted {
         let facts = |table, key| self.facts.get(&(table, key)).cloned().unwrap_or_default();
         match op {
             Op::Read { table, keys, .. } => Outcome::Facts(keys.into_iter().map(|key| facts(table, key)).collect()),
-            Op::Seal { table, key } => Outcome::Cut(facts(table, key)),
+            Op::Seal { table, key } => Outcome::SealedValue(facts(table, key)),
             Op::Merge { table, writes } => {
                 writes.into_iter().for_each(|(key, facts)| self.facts.entry((table, key)).or_default().merge(&facts));
                 Outcome::Done
             }
-            Op::Peek { keys, .. } => Outcome::Values(vec![None; keys.len()]),
+            Op::LeaderRead { keys, .. } => Outcome::Values(vec![None; keys.len()]),
             Op::Fold { event, .. } => {
                 let Part::Role { folds, .. } = self.roles[0].part else { unreachable!() };
                 let (_, _, update) = folds.iter().find(|it| it.0 == step).unwrap();
-                update(None, &event).map_or(Outcome::Fault, |after| Outcome::Folded { before: None, after })
+                update(None, &event).map_or(Outcome::RuntimeError, |after| Outcome::Folded { before: None, after })
             }
             Op::Call { .. } => {
                 self.calls += 1;
                 Outcome::Response { status: 200, body: self.response.clone().into() }
             }
-            Op::Again => panic!("it would wait for ever"),
+            Op::Poll => panic!("it would wait for ever"),
             _ => Outcome::Done,
         }
     }
@@ -161,7 +161,7 @@ impl Reference {
             let outcome = match event.next() {
                 reference::Next::Answer(answer) => return Passage::new(spent, answer.status, answer.body.clone()),
                 // To withhold the answer is for the runtime, which the emitted code does not have here.
-                reference::Next::Faulted(fault) => return Passage::new(spent, 422, Answer::from(*fault).body),
+                reference::Next::Errored(fault) => return Passage::new(spent, 422, Answer::from(*fault).body),
                 reference::Next::Action { action, .. } => self.perform(action),
             };
             assert_eq!(event.resume(outcome), Resumed::Moved);

@@ -50,13 +50,13 @@ impl<'p> World<'p> {
 
     /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under way.
     ///
-    /// Says whether it could use the turn. It cannot if its answer can be given, if it has faulted after a call, if it
+    /// Says whether it could use the turn. It cannot if its answer can be given, if it has errored after a call, if it
     /// is at a call, which the caller must make, or if it must wait: for a threshold, a manifest, a held key, or the
     /// answer of the event that it repeats.
     pub fn advance(&mut self, id: u64, event: &mut Event<'p>, schedule: &mut dyn Schedule) -> bool {
         let (step, action) = match event.next() {
             Next::Action { step, action } => (*step, action),
-            Next::Faulted(_) => return self.give_back(id, schedule),
+            Next::Errored(_) => return self.give_back(id, schedule),
             Next::Answer(_) if self.give_back(id, schedule) => return true,
             Next::Answer(answer) => {
                 if let Some(ticket) = self.running.remove(&id) {
@@ -168,7 +168,7 @@ impl<'p> World<'p> {
 }
 
 fn gives_up(event: &Event, schedule: &mut dyn Schedule) -> bool {
-    // An event that has faulted is still at its step while it releases what it holds, and that it never gives up.
+    // An event that has errored is still at its step while it releases what it holds, and that it never gives up.
     let is_releasing = matches!(event.next(), Next::Action { action: Action::Release(_), .. });
     let has_arm = event.step().is_some_and(|step| step.arm(&ir::Outcome::Unavailable).is_some());
     has_arm && !is_releasing && schedule.allows(Mishap::GiveUp)

@@ -62,12 +62,12 @@ impl Machine {
         }
     }
 
-    /// `STATUS BODY` for a reply, `STATUS CODE` for an error, `waiting`, or `faulted`.
+    /// `STATUS BODY` for a reply, `STATUS CODE` for an error, `waiting`, or `errored`.
     pub fn answer(&self, event: usize) -> String {
         match self.events[event].next() {
             Next::Answer(answer) => show(answer),
             Next::Action { .. } => "waiting".to_owned(),
-            Next::Faulted(_) => "faulted".to_owned(),
+            Next::Errored(_) => "errored".to_owned(),
         }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Bytes, Call, Checkpoint, Layout, NodeId, Op, Outcome, Reply, Request, Shard, StepId, Version};
 
 /// Microseconds since 1970. It never goes back while a node runs. Nothing needs it to be right, except that retries of
-/// an outside call must stop before the service forgets their key; `clocks` is about that.
+/// an external call must stop before the service forgets their key; `clocks` is about that.
 pub type Time = u64;
 pub const MILLISECOND: Time = 1_000;
 pub const SECOND: Time = 1_000_000;
@@ -27,7 +27,7 @@ pub struct Config {
     pub layout: Arc<Layout>,
     /// In ascending order, the nodes that it had rather call on, where any replica will do.
     pub near: Vec<NodeId>,
-    /// Tells this cluster's outside calls from any other's.
+    /// Tells this cluster's external calls from any other's.
     pub cluster: String,
     /// The values of the settings for each of [`Program::versions`](crate::Program::versions), in its own order.
     pub settings: Vec<Vec<String>>,
@@ -49,22 +49,22 @@ pub struct Tuning {
     pub log_bytes: usize,
     /// How much applied consensus log is kept in memory for followers that lag.
     pub retained_bytes: usize,
-    /// Replicas compare `2^bucket_bits` digests. All replicas of a shard must agree on it, for good. 1 to 24.
+    /// Replicas compare `2^bucket_bits` digests. All replicas of a shard must agree on it, permanently. 1 to 24.
     pub bucket_bits: u32,
-    /// From this size a key's facts are indexed, and digested one by one. Replicas must agree on this too, for good.
+    /// From this size a key's facts are indexed, and digested one by one. Replicas must agree on this too, permanently.
     pub large_bytes: usize,
     /// The size that bulk transfers aim for, in each packet.
     pub chunk_bytes: usize,
     /// With this many shards in a role, a caller has too little for each to fill a packet. It then asks one replica to
     /// gather the majority, since that one has only its peers to talk to, and can batch.
-    pub relay_from_shards: usize,
+    pub coordinator_from_shards: usize,
     /// Beyond these, a gateway refuses new requests for a role, and a leader asks gateways to refuse new workflows.
     pub max_requests: usize,
     pub max_workflows: usize,
-    /// And so they do when the flows under way weigh this much between them.
+    /// And so they do when the flows in flight weigh this much between them.
     pub flow_bytes: usize,
     /// A workflow that has waited this long, at a threshold or at a call, leaves memory. If room is short it leaves sooner.
-    pub shelve_after: Time,
+    pub suspend_after: Time,
 }
 
 impl Default for Tuning {
@@ -76,11 +76,11 @@ impl Default for Tuning {
             bucket_bits: 18,
             large_bytes: 2048,
             chunk_bytes: 256 << 10,
-            relay_from_shards: 4,
+            coordinator_from_shards: 4,
             max_requests: 50_000,
             max_workflows: 60_000,
             flow_bytes: 256 << 20,
-            shelve_after: 30 * SECOND,
+            suspend_after: 30 * SECOND,
         }
     }
 }
@@ -105,7 +105,7 @@ pub trait Store {
 /// How far a node's data is known to have reached. It is kept outside the data folder, to expose an old disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Anchor {
-    pub life: u64,
+    pub incarnation: u64,
     pub position: Position,
 }
 
@@ -140,8 +140,8 @@ pub enum Input<'a> {
     /// Exactly one for each `Call`: the status and body, or `None` after any failure or the host's time limit.
     Called { id: CallId, response: Option<(u16, Vec<u8>)> },
     /// An operator's word on what a stuck call came to. It is ignored unless the workflow's present call has this key,
-    /// and the response settles it.
-    Settle { workflow: u64, idempotency_key: String, status: u16, body: Vec<u8> },
+    /// and the response resolves it.
+    Resolve { workflow: u64, idempotency_key: String, status: u16, body: Vec<u8> },
     /// An operator ends a workflow. It is ignored unless its summary says that it `may_be_cancelled`.
     Cancel { workflow: u64 },
     /// An operator founds the shard from this replica, and accepts the loss of whatever only missing data had. It is
@@ -206,11 +206,11 @@ pub enum Trace {
     /// The log says that an operator has ended the workflow. This too comes from each replica.
     Cancelled { run: Run },
     /// The workflow has met a runtime error after a call, and waits for an operator. Each leader that finds so says it.
-    Faulted { run: Run },
+    Errored { run: Run },
     /// The workflow has answered, and every counter has heard what became of its takes. A change of leader may undo
     /// this too, and then it is said again.
     Finished { run: Run },
 }
 
 /// The step in which a workflow releases what its flow left held. It is traced only as [`Trace::Logged`].
-pub const PARTING: StepId = StepId::MAX;
+pub const CLEANUP_STEP: StepId = StepId::MAX;

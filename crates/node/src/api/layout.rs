@@ -52,7 +52,7 @@ impl Layout {
     }
 
     /// A node's shard, and its place among the replicas; `None` for a gateway.
-    pub fn place_of(&self, node: NodeId) -> Option<(Shard, usize)> {
+    pub fn shard_and_index(&self, node: NodeId) -> Option<(Shard, usize)> {
         self.shards().find_map(|shard| Some((shard, self.replicas(shard).iter().position(|&id| id == node)?)))
     }
 }

@@ -17,36 +17,36 @@ pub enum Op {
     /// Gives `Done`, `Sealed` or `Full`.
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
     /// Reads a lattice. Gives `Facts`; `Final` if a key is sealed; or `Unavailable` if it `may_give_up`.
-    /// Like `Peek`, it gives `Fault` if it has several keys, and they hold too much.
+    /// Like `LeaderRead`, it gives `RuntimeError` if it has several keys, and they hold too much.
     Read { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Forgets the `Read` just made and waits a little, before the flow makes it again. Gives `Done`.
-    Again,
+    Poll,
     /// Adds to bounded counters. Gives `Done`.
-    Deliver { table: TableId, deliveries: Vec<Delivery> },
+    Increment { table: TableId, increments: Vec<Increment> },
     /// Reads bounded counters or ordered values. Gives `Units` or `Values`; or `Unavailable` if it `may_give_up`.
-    Peek { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
+    LeaderRead { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Hands the event to the workflow of this step. At the gateway only. Gives `Answer`.
     Once { role: RoleId, version: Version, key: Bytes, identity: Bytes, event: Bytes },
-    /// Gives `Cut`, which is a hold; or `Busy`, `Sealed` or `Unavailable`.
+    /// Gives `SealedValue`, which is a hold; or `Busy`, `Sealed` or `Unavailable`.
     Seal { table: TableId, key: Bytes },
     /// Gives `Done`, which is a hold; or `Short`, `Busy` or `Unavailable`.
     Take { table: TableId, amounts: Vec<(Bytes, u64)> },
-    /// Applies the update of this step, exactly once. Gives `Folded` or `Fault`.
+    /// Applies the update of this step, exactly once. Gives `Folded` or `RuntimeError`.
     Fold { table: TableId, key: Bytes, event: Bytes },
-    /// Calls until a response `settles` it. Gives `Response`.
+    /// Calls until a response `resolves` it. Gives `Response`.
     Call {
         call: Box<Call>,
         retry_seconds: u64,
         #[serde(skip)]
-        settles: fn(u16, &[u8]) -> bool,
+        resolves: fn(u16, &[u8]) -> bool,
     },
     /// Ends holds, named by the steps that took them. Gives `Done`. A flow that ends releases any that are left.
     Settle { holds: Vec<(StepId, Verdict)> },
 }
 
-/// The same identity and amount, on one key, are the same delivery. Here a key may come more than once.
+/// The same identity and amount, on one key, are the same increment. Here a key may come more than once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Delivery {
+pub struct Increment {
     pub key: Bytes,
     pub identity: Bytes,
     pub amount: u64,
@@ -54,19 +54,19 @@ pub struct Delivery {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// The note is empty for a take.
+    /// The payload is empty for a take.
     Commit {
-        note: Bytes,
+        payload: Bytes,
     },
     Release,
 }
 
-/// A request to an outside service.
+/// A request to an external service.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Call {
     pub method: &'static str,
     pub url: String,
-    /// A secret is never logged, and may be changed while a call is under way.
+    /// A secret is never logged, and may be changed while a call is in flight.
     #[serde(skip)]
     pub bearer: Option<String>,
     pub content_type: &'static str,
@@ -88,18 +88,18 @@ pub enum Outcome {
     Full,
     Busy,
     Unavailable,
-    Fault,
+    RuntimeError,
     Facts(Vec<Facts>),
     Final {
         facts: Facts,
-        note: Bytes,
+        payload: Bytes,
     },
     /// Neither taken nor held; at most the largest `Int`.
     Units(Vec<i64>),
     /// `None` for a key that was never folded.
     Values(Vec<Option<Bytes>>),
     Answer(Reply),
-    Cut(Facts),
+    SealedValue(Facts),
     Short(Vec<Bytes>),
     Folded {
         before: Option<Bytes>,
@@ -172,7 +172,7 @@ pub enum Next {
     Perform(StepId, Op),
     Reply(Reply),
     /// The flow met a runtime error, which this answer describes.
-    Fault(Reply),
+    RuntimeError(Reply),
 }
 
 impl Coroutine {
@@ -182,7 +182,7 @@ impl Coroutine {
     }
 
     /// An estimate of the memory that it holds, in bytes.
-    pub fn weight(&self) -> usize {
+    pub fn memory_estimate(&self) -> usize {
         self.cx.0.given.get() + self.cx.0.gained.get()
     }
 
@@ -191,7 +191,7 @@ impl Coroutine {
         self.cx.may_hold(DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read));
         self.cx.0.outcome.set(outcome);
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(end) => end.map_or_else(Next::Fault, Next::Reply),
+            Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {
                 let (step, op) = self.cx.0.op.take().expect("a flow waits only for an operation");
                 Next::Perform(step, op)

@@ -4,14 +4,14 @@ use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
-use crate::probe::{Bug, planted};
+use crate::sim_hooks::{Bug, planted};
 use crate::{Bytes, Cx, Facts};
 
 /// Indexes [`Schema::roles`].
 pub type RoleId = u16;
 /// Indexes [`Schema::tables`].
 pub type TableId = u16;
-/// A step of the source program. An event passes each at most once, unless it says [`Op::Again`](crate::Op::Again).
+/// A step of the source program. An event passes each at most once, unless it says [`Op::Poll`](crate::Op::Poll).
 pub type StepId = u32;
 /// A digest of source code: of a whole program, or of one workflow with all that builds its event and all that it runs.
 pub type Version = u64;
@@ -42,7 +42,7 @@ pub struct Setting {
 pub enum Reader {
     /// Only a gateway does, which sends the value along with each event that needs it.
     Gateway,
-    /// An outside call does: this is a service's secret.
+    /// An external call does: this is a service's secret.
     Call,
     /// A rule does, so stored facts depend on the value.
     Rule,
@@ -190,7 +190,7 @@ impl Reply {
         Reply::plain_problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
     }
 
-    /// The answer of a workflow that failed after an outside call, once an operator has ended it.
+    /// The answer of a workflow that failed after an external call, once an operator has ended it.
     pub fn abandoned() -> Reply {
         let detail = "This request failed after a call that may have taken effect, and an operator has ended it.";
         Reply::plain_problem(500, "abandoned", detail)

@@ -13,7 +13,7 @@ pub struct Status {
     /// Its disk is nearly full, so it asks not to be sent new writes.
     pub disk_low: bool,
     /// Its data is blank, old or contradicted, and it writes nothing until its peers say that they can do without it.
-    pub awaits_data: bool,
+    pub data_missing: bool,
     /// Two peers agree that its clock has all but stopped. It does not lead meanwhile.
     pub clock_is_slow: bool,
     /// Since it started, a rule has gone over its budget on some key, so what follows from that key is incomplete.
@@ -33,18 +33,18 @@ pub struct Status {
     pub highest_term: u64,
     /// The term and index of the last entry in its Raft log.
     pub log_end: (u64, u64),
-    /// Nothing is under way, and nothing is known to differ from a peer.
-    pub settled: bool,
+    /// Nothing is in flight, and nothing is known to differ from a peer.
+    pub quiescent: bool,
     /// A digest of all lattice state, equal on replicas that have converged.
     pub digest: u64,
     /// Peers that have been silent, or whose consensus log is far behind this leader's.
     pub lagging: Vec<NodeId>,
-    /// The first thousand, like `parked`.
+    /// The first thousand, like `awaiting_version`.
     pub stuck_calls: Vec<StuckCall>,
     /// Workflows whose version this leader lacks.
-    pub parked: Vec<u64>,
-    /// Workflows that met a runtime error after an outside call. Only an operator can end them.
-    pub faulted: Vec<u64>,
+    pub awaiting_version: Vec<u64>,
+    /// Workflows that met a runtime error after an external call. Only an operator can end them.
+    pub errored: Vec<u64>,
     /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
     pub lacks_version: Option<Version>,
     /// The counters that this leader has lately been asked for most: table, key as hex, and takes a second.
@@ -61,11 +61,11 @@ impl Status {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_low", self.disk_low.into()),
-            ("awaits_data", self.awaits_data.into()),
+            ("data_missing", self.data_missing.into()),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),
-            ("parked_workflows", self.parked.len() as u64),
-            ("faulted_workflows", self.faulted.len() as u64),
+            ("workflows_awaiting_version", self.awaiting_version.len() as u64),
+            ("errored_workflows", self.errored.len() as u64),
             ("lacks_version", self.lacks_version.is_some().into()),
             ("rules_stopped", self.rules_stopped.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
@@ -73,14 +73,14 @@ impl Status {
     }
 }
 
-/// An outside call that has gone unsettled for over a minute.
+/// An external call that has gone unresolved for over a minute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StuckCall {
     pub workflow: u64,
     pub idempotency_key: String,
     pub seconds: u64,
-    /// Retries have stopped, because no two clocks in reach can say that the call is young. They go on if a replica
-    /// comes back whose clock can; otherwise an operator must settle it.
+    /// Retries have stopped, because no two reachable clocks can say that the call is young. They go on if a replica
+    /// comes back whose clock can; otherwise an operator must resolve it.
     pub expired: bool,
 }
 
@@ -103,10 +103,10 @@ pub struct WorkflowSummary {
     pub waits_for: WaitsFor,
     pub holds: usize,
     /// It has left memory, and is brought back from time to time.
-    pub shelved: bool,
-    /// The idempotency keys of the outside calls that it has begun.
+    pub suspended: bool,
+    /// The idempotency keys of the external calls that it has begun.
     pub calls: Vec<String>,
-    /// It is waiting, and either has made no outside call or has faulted.
+    /// It is waiting, and either has made no external call or has errored.
     pub may_be_cancelled: bool,
     pub stuck_call: Option<StuckCall>,
 }
@@ -119,8 +119,8 @@ pub enum WaitsFor {
     Call,
     /// Its own shard or another, to store something.
     Shard,
-    /// The version that admitted it: it is parked.
+    /// The version that admitted it: it is awaiting its version.
     Program,
-    /// An operator, because it met a runtime error after an outside call.
+    /// An operator, because it met a runtime error after an external call.
     Operator,
 }

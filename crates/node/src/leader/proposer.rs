@@ -9,12 +9,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::bytes::{encode, put};
-use crate::disk::Disk;
-use crate::disk::key::Key;
+use crate::consensus::{Change, Group};
 use crate::env::{Env, HashMap};
-use crate::group::{Change, Group};
-use crate::probe::{Bug, mark, planted};
-use crate::wire::{Floor, Tag};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::Disk;
+use crate::storage::key::Key;
+use crate::wire::{CorrelationId, Watermark};
 use crate::{Bytes, NodeId, Outcome, WorkflowId};
 
 /// More would only make entries smaller.
@@ -42,8 +42,8 @@ struct Proposal {
 
 /// What to do once the changes so far are committed.
 pub enum Then {
-    Tell(NodeId, Tag, Outcome),
-    Floor(NodeId, Floor),
+    Reply(NodeId, CorrelationId, Outcome),
+    Watermark(NodeId, Watermark),
     Committed(WorkflowId),
 }
 
@@ -99,11 +99,11 @@ impl Proposer {
         self.open.is_empty() && self.closed.is_empty() && self.in_flight.is_empty()
     }
 
-    /// The changes so far make sense without those that follow. Workflows under way go on however full the leader is,
+    /// The changes so far make sense without those that follow. Workflows in flight go on however full the leader is,
     /// and a huge entry would hold up the group's heartbeats.
     pub fn may_end_entry(&mut self, env: &Env) {
         if self.open.size() > ENTRY_CHUNKS * env.config.tuning.chunk_bytes {
-            mark("large entry closed");
+            covered("large entry closed");
             self.closed.push_back(std::mem::replace(&mut self.open, Proposal::new(env)));
         }
     }

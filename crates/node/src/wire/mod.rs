@@ -5,44 +5,44 @@
 
 mod raft;
 
-pub use raft::{Base, Copied, Hard, Piece, RaftEntry, RaftMessage};
+pub use raft::{Chunk, Copied, RaftEntry, RaftHardState, RaftMessage, SnapshotMeta};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_each, put};
+use crate::clocks::ClockReadings;
 pub use crate::clocks::MAX_REPLICAS;
-use crate::clocks::Moment;
-use crate::witness::{Progress, Sighting};
-use crate::{Bytes, Delivery, FactsRef, Outcome, Shard, StepId, TableId, Time, Version};
+use crate::last_seen::{LastSeen, LogProgress};
+use crate::{Bytes, FactsRef, Increment, Outcome, Shard, StepId, TableId, Time, Version};
 
-/// The latest known life of each replica of a shard, by its slot. See [`crate::life`].
-pub type Lives = [u64; MAX_REPLICAS];
+/// The latest known incarnation of each replica of a shard, by its replica index. See [`crate::incarnation`].
+pub type Incarnations = [u64; MAX_REPLICAS];
 
-/// What the sender knows of itself and its shard. A gateway sends the default, but for the `sighting`.
+/// What the sender knows of itself and its shard. A gateway sends the default, but for the `last_seen`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
-    pub lives: Lives,
+    pub incarnations: Incarnations,
     /// It counts towards majorities.
     pub serving: bool,
     /// It asks not to be sent new work.
     pub overloaded: bool,
     /// It leads, and asks not to be sent new workflows. Anything else may be what its workflows are waiting for.
-    pub crowded: bool,
-    /// A term of the shard's consensus group, and the slot of its leader.
+    pub workflow_backpressure: bool,
+    /// A term of the shard's consensus group, and the replica index of its leader.
     pub leader: Option<(u64, u8)>,
-    /// The life that the sender would begin, if it is waiting. Then nothing but its heartbeats is believed.
+    /// The incarnation that the sender would begin, if it is waiting. Then nothing but its heartbeats is believed.
     pub offer: Option<u64>,
-    pub progress: Progress,
+    pub progress: LogProgress,
     /// See [`crate::clocks`].
     pub clock: Time,
     /// Of the receiver.
-    pub sighting: Sighting,
+    pub last_seen: LastSeen,
 }
 
 /// Pairs a reply with what asked for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tag {
-    pub job: u64,
-    pub part: u32,
+pub struct CorrelationId {
+    pub rpc: u64,
+    pub sub_request: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,13 +59,13 @@ pub struct Phase(pub u64);
 impl Phase {
     pub const SEALED: Phase = Phase(u64::MAX);
 
-    pub fn frozen(round: u64) -> Phase {
-        Phase(2 * round - 1)
+    pub fn frozen(token: u64) -> Phase {
+        Phase(2 * token - 1)
     }
 
     /// The phase that ends this round's freeze without a seal.
-    pub fn reopened(round: u64) -> Phase {
-        Phase(2 * round)
+    pub fn reopened(token: u64) -> Phase {
+        Phase(2 * token)
     }
 
     pub fn is_open(self) -> bool {
@@ -79,23 +79,23 @@ pub enum Message<'a> {
     Hello,
     Ping,
     Pong,
-    ToReplica(Tag, #[serde(borrow)] KeyRef<'a>, #[serde(borrow)] ToReplica<'a>),
-    FromReplica(Tag, #[serde(borrow)] FromReplica<'a>),
+    ToReplica(CorrelationId, #[serde(borrow)] KeyRef<'a>, #[serde(borrow)] ToReplica<'a>),
+    FromReplica(CorrelationId, #[serde(borrow)] FromReplica<'a>),
     /// Put this to the shard's replicas, on the sender's behalf.
-    Relay(Tag, #[serde(borrow)] KeyRef<'a>, #[serde(borrow)] ToReplica<'a>),
+    Coordinate(CorrelationId, #[serde(borrow)] KeyRef<'a>, #[serde(borrow)] ToReplica<'a>),
     ToLeader {
-        tag: Tag,
-        /// An encoded [`Ask`].
+        correlation_id: CorrelationId,
+        /// An encoded [`LeaderRequest`].
         #[serde(with = "serde_bytes")]
-        ask: &'a [u8],
-        /// A follower should relay it.
-        pass_on: bool,
+        request: &'a [u8],
+        /// A follower should forward it.
+        forward: bool,
     },
-    /// From a leader, or from a relay.
-    Outcome(Tag, Outcome),
-    NotLeader(Tag),
-    AskFloor,
-    Floor(Floor),
+    /// From a leader, or from a coordinator.
+    Outcome(CorrelationId, Outcome),
+    NotLeader(CorrelationId),
+    GetWatermark,
+    Watermark(Watermark),
     Peer(#[serde(borrow)] PeerMessage<'a>),
 }
 
@@ -108,21 +108,22 @@ pub enum ToReplica<'a> {
         repair: bool,
     },
     Read,
-    /// Pass the key on to the replicas in this mask of slots, which have missed a release. The phase alone would thaw
-    /// them without the cut, and a read could then show less than the seal saw. There is no reply.
-    Thaw {
-        slots: u8,
+    /// Pass the key on to the replicas in this mask of replica indexes, which have missed a release. The phase alone
+    /// would unfreeze them without the sealed value, and a read could then show less than the seal saw. There is no
+    /// reply.
+    Unfreeze {
+        replica_mask: u8,
     },
     Fence {
-        round: u64,
+        token: u64,
     },
-    /// The end of a round: sealed with this cut and note, or open again with the cut written back.
-    Announce {
+    /// The end of a round: sealed with this sealed value and payload, or open again with the sealed value written back.
+    SealDecision {
         phase: Phase,
         #[serde(borrow)]
-        cut: FactsRef<'a>,
+        sealed_value: FactsRef<'a>,
         #[serde(with = "serde_bytes")]
-        note: &'a [u8],
+        payload: &'a [u8],
     },
 }
 
@@ -137,35 +138,35 @@ pub enum FromReplica<'a> {
 
 /// One step of one workflow: what makes a take or a fold happen once, however often it is asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct OperationId {
     pub sender: Shard,
     pub number: u64,
 }
 
 /// What only a shard's leader can answer.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Ask {
+pub enum LeaderRequest {
     Once(Admission),
-    Deliver {
+    Increment {
         table: TableId,
-        delivery: Delivery,
+        increment: Increment,
     },
-    Peek {
+    LeaderRead {
         table: TableId,
         key: Bytes,
     },
     Take {
-        ticket: Ticket,
+        operation_id: OperationId,
         table: TableId,
         amounts: Vec<(Bytes, u64)>,
     },
     Settle {
-        ticket: Ticket,
+        operation_id: OperationId,
         commit: bool,
     },
     /// `update` names the code to apply.
     Fold {
-        ticket: Ticket,
+        operation_id: OperationId,
         update: (Version, StepId),
         table: TableId,
         key: Bytes,
@@ -184,10 +185,11 @@ pub struct Admission {
     pub event: Bytes,
 }
 
-/// A low watermark. Each ticket of the sender's with a number `below` it, except those in `live`, has had its outcome,
-/// and has been settled if its take failed. So nothing that bears it need be done now, unless it settles a hold.
+/// A low watermark. Each operation id of the sender's with a number `below` it, except those in `live`, has had its
+/// outcome, and has been settled if its take failed. So nothing that bears it need be done now, unless it settles a
+/// hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Floor {
+pub struct Watermark {
     pub below: u64,
     /// In ascending order.
     pub live: Vec<u64>,
@@ -196,15 +198,15 @@ pub struct Floor {
 /// Between the replicas of one shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerMessage<'a> {
-    Beat(Beat),
+    Heartbeat(Heartbeat),
     /// Catching up: these are my digests from bucket `first` on; send me what differs.
     Pull {
-        life: u64,
+        incarnation: u64,
         first: u32,
         digests: Vec<u64>,
     },
     Pulled {
-        life: u64,
+        incarnation: u64,
         first: u32,
         end: u32,
         entries: Entries,
@@ -225,7 +227,7 @@ pub enum PeerMessage<'a> {
     },
     Compared {
         number: u64,
-        prints: Vec<Prints>,
+        fingerprints: Vec<Fingerprints>,
     },
     Repair {
         number: u64,
@@ -244,27 +246,27 @@ pub enum PeerMessage<'a> {
         term: u64,
         round: u64,
     },
-    /// A consensus snapshot: how much of it the sender has, and the next piece.
+    /// A consensus snapshot: how much of it the sender has, and the next chunk.
     Fetch {
         request: u64,
         copied: Copied,
     },
     Fetched {
         request: u64,
-        piece: Piece,
+        chunk: Chunk,
     },
 }
 
-/// One for each cell of a bucket, in ascending order.
-pub type Prints = Vec<[u8; 3]>;
+/// One for each stored value of a bucket, in ascending order.
+pub type Fingerprints = Vec<[u8; 3]>;
 
 /// Keys and values as they are in the store.
 pub type Entries = Vec<(Bytes, Bytes)>;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Beat {
-    /// The receiver's life as the sender knows it, or the life that it offers if it is waiting.
-    pub your_life: u64,
+pub struct Heartbeat {
+    /// The receiver's incarnation as the sender knows it, or the incarnation that it offers if it is waiting.
+    pub your_incarnation: u64,
     /// Whether the sender has the shard's lattices, and is a voter with its group's state.
     pub caught_up: bool,
     /// The term and index of the last entry in the sender's Raft log.
@@ -272,7 +274,7 @@ pub struct Beat {
     /// The highest Raft term that the sender has heard of, in any shard.
     pub highest_term: u64,
     /// The last reading that the sender has had from each replica's clock.
-    pub readings: Moment,
+    pub readings: ClockReadings,
     pub low_on_space: bool,
 }
 

@@ -46,7 +46,7 @@ pub struct RaftEntry<'a> {
 
 /// The group's state at one index, but for its stored keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Base {
+pub struct SnapshotMeta {
     pub index: u64,
     pub term: u64,
     pub voters: Vec<u64>,
@@ -55,7 +55,7 @@ pub struct Base {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Hard {
+pub struct RaftHardState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
@@ -69,7 +69,7 @@ pub struct Copied {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Chunk {
     pub term: u64,
     /// The first bucket of `keys`. It is 0 if the copy has to begin again.
     pub first: u32,
@@ -77,7 +77,7 @@ pub struct Piece {
     pub writes: Entries,
     pub keys: Entries,
     pub copied: Copied,
-    pub base: Option<Base>,
+    pub snapshot_meta: Option<SnapshotMeta>,
 }
 
 impl<'a> RaftMessage<'a> {

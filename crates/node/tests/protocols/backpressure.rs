@@ -9,7 +9,7 @@ fn with_small_caches() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.cache_bytes = Some(3 << 20);
     SETS.into_iter().for_each(|node| cluster.start(node));
-    cluster.settle();
+    cluster.quiesce();
     cluster
 }
 
@@ -41,7 +41,7 @@ fn a_slow_store_is_read_off_the_nodes_thread_unless_the_key_is_cached() {
     let mut data = cluster.data(SETS[0]);
     data.slow = true;
     cluster.restart_with(SETS[0], data);
-    cluster.settle();
+    cluster.quiesce();
     cluster.kill(SETS[1]);
     for request in ["add k a", "add k b"] {
         assert_eq!(cluster.ask(request), "Done");
@@ -62,8 +62,8 @@ fn a_write_on_an_idle_node_is_one_batch_of_its_log() {
 fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
     let mut cluster = crate::stocked(1);
     let [leader, peers @ ..] = UNITS;
-    cluster.cut(&peers, &[leader]);
-    (0..12).for_each(|n| _ = cluster.send(&format!("deliver u {n}{}", "x".repeat(1_000_000))));
+    cluster.disconnect(&peers, &[leader]);
+    (0..12).for_each(|n| _ = cluster.send(&format!("increment u {n}{}", "x".repeat(1_000_000))));
     cluster.wait(MILLISECOND);
     cluster.cut_from_gateway.extend(UNITS);
     cluster.cut_links.clear();
@@ -78,18 +78,18 @@ fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
 fn a_leader_that_cannot_reach_its_peers_holds_only_a_few_mib_of_reads() {
     let mut cluster = Cluster::new();
     let [leader, peers @ ..] = UNITS;
-    cluster.cut(&peers, &[leader]);
+    cluster.disconnect(&peers, &[leader]);
     (0..12).for_each(|n| _ = cluster.send(&format!("count {n}{}", "x".repeat(1_000_000))));
     cluster.drain();
     cluster.deliver_lost(peers[0], leader);
-    assert_eq!(cluster.figure(GATE, "requests_under_way"), 12 - 5);
+    assert_eq!(cluster.figure(GATE, "requests_in_flight"), 12 - 5);
 }
 
 #[test]
 fn a_shard_is_full_with_20_mib_of_journals_in_memory_until_their_workflows_end() {
     let mut cluster = Cluster::tuned(|tuning| (tuning.max_requests, tuning.log_bytes) = (100, 1 << 30));
     let leader = cluster.leader(FLOWS);
-    cluster.cut(&FLOWS, &SETS);
+    cluster.disconnect(&FLOWS, &SETS);
     for (workflows, is_full) in [(0..19, false), (19..21, true)] {
         for n in workflows {
             cluster.send(&format!("pay k{n} {}", "x".repeat(1 << 20)));
@@ -98,6 +98,6 @@ fn a_shard_is_full_with_20_mib_of_journals_in_memory_until_their_workflows_end()
         assert_eq!(cluster.status(leader).full, is_full);
     }
     cluster.cut_links.clear();
-    cluster.settle();
+    cluster.quiesce();
     assert!(!cluster.status(leader).full);
 }

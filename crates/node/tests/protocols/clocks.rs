@@ -140,7 +140,7 @@ fn a_leader_whose_clock_stood_still_does_not_call_again() {
             (0..3).for_each(|_| cluster.wait(RETRY_FOR));
             *cluster.fast.get_mut(&old).unwrap() -= cluster.now - fell_asleep;
         });
-        // Its connections to its peers take a while to come back, but the service is in reach.
+        // Its connections to its peers take a while to come back, but the service is reachable.
         cluster.cut_off.insert(old);
         cluster.wait(SECOND / 2);
         cluster.cut_off.clear();
@@ -234,7 +234,7 @@ fn a_busy_leader_whose_clock_has_all_but_stopped_gives_way() {
 }
 
 #[test]
-fn late_beats_do_not_make_a_leader_think_that_its_clock_is_slow() {
+fn late_heartbeats_do_not_make_a_leader_think_that_its_clock_is_slow() {
     let mut cluster = stocked(1);
     cluster.history.clear();
     cluster.wait(SECOND);
@@ -282,7 +282,7 @@ fn a_call_that_no_two_clocks_can_time_waits_and_is_reported() {
     cluster.wait(3 * SECOND);
     let (calls, stuck) = (cluster.calls.len(), cluster.status(leader).stuck_calls.remove(0));
     assert!(stuck.expired && cluster.ask("buy k 1") == "504" && cluster.calls.len() == calls);
-    cluster.settle_by_hand(leader, stuck.workflow, stuck.idempotency_key);
+    cluster.resolve_by_hand(leader, stuck.workflow, stuck.idempotency_key);
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
 }
 
@@ -295,7 +295,7 @@ fn a_replaced_disk_does_not_make_an_old_call_young() {
         assert_eq!(cluster.ask(&format!("buy j{node} 1")), "sealed ");
         cluster.fast.clear();
         cluster.start(node);
-        cluster.settle();
+        cluster.quiesce();
         cluster.wait(10 * SECOND);
     }
     cluster.stuck = Some("k");
@@ -337,14 +337,14 @@ fn a_young_call_is_never_reported_as_expired_when_the_leaders_clock_jumps() {
 /// The leader asks for the time, and sleeps with its clock stopped before the one answer reaches it. On waking it first
 /// hears the third replica, whose clock has run on.
 #[test]
-fn an_answer_from_before_a_suspension_corrects_no_other_clock() {
+fn an_answer_from_before_a_pause_corrects_no_other_clock() {
     let (mut cluster, [leader, slow_to_answer, other]) = (with_a_stuck_call(), FLOWS);
     let began = cluster.now;
     cluster.wait(10 * SECOND);
     let calls = cluster.calls.len();
     cluster.run_until(|cluster| cluster.calls.len() > calls);
     cluster.wait(SECOND * 19 / 10);
-    cluster.cut(&[slow_to_answer, other], &[leader]);
+    cluster.disconnect(&[slow_to_answer, other], &[leader]);
     cluster.wait(SECOND / 5);
     cluster.lost.retain(|packet| packet.0 == slow_to_answer);
     let fell_asleep = cluster.now;
@@ -355,7 +355,7 @@ fn an_answer_from_before_a_suspension_corrects_no_other_clock() {
     });
     cluster.lost.retain(|packet| packet.0 == other || packet.0 == slow_to_answer);
     [other, slow_to_answer].into_iter().for_each(|peer| cluster.deliver_lost(peer, leader));
-    // That one late attempt is within the documented assumption about a suspension after a peer's answer.
+    // That one late attempt is within the documented assumption about a pause after a peer's answer.
     let woke = cluster.now;
     cluster.cut_links.clear();
     cluster.cut_off.clear();

@@ -43,7 +43,7 @@ fn replicas_compare_digests_a_few_times_a_second_and_not_after_every_write() {
         cluster.now += 10 * MILLISECOND;
     }
     let packets = cluster.packets(&[SETS[0]], &[SETS[1]]).len();
-    assert!(packets <= 20, "{packets}: a second has 4 beats, 5 offers and 5 answers");
+    assert!(packets <= 20, "{packets}: a second has 4 heartbeats, 5 offers and 5 answers");
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn scattered_keys_are_repaired_some_dozens_at_a_time() {
     cluster.wait(SECOND);
     cluster.cut_off.clear();
     cluster.history.clear();
-    cluster.settle();
+    cluster.quiesce();
     let packets = cluster.packets(&[SETS[0]], &[SETS[2]]).len();
     assert!((15..50).contains(&packets), "{packets}");
 }
@@ -64,10 +64,10 @@ fn a_replica_catches_up_in_small_packets_from_what_its_peers_have_in_their_store
     let mut cluster = Cluster::tuned(|tuning| (tuning.bucket_bits, tuning.chunk_bytes) = (8, 10_000));
     add(&mut cluster, 300, 1000);
     SETS.into_iter().for_each(|node| cluster.start(node));
-    cluster.settle();
+    cluster.quiesce();
     cluster.history.clear();
     cluster.restart_with(SETS[0], Data::default());
-    cluster.settle();
+    cluster.quiesce();
     let longest = cluster.packets(&SETS, &[SETS[0]]).into_iter().max().unwrap();
     assert!((10_000..20_000).contains(&longest), "{longest} bytes");
 }
@@ -76,10 +76,10 @@ fn a_replica_catches_up_in_small_packets_from_what_its_peers_have_in_their_store
 fn a_write_costs_a_leader_one_message_to_each_follower_and_the_answer() {
     let mut cluster = crate::stocked(1);
     cluster.wait(SECOND);
-    cluster.ask("deliver u a");
+    cluster.ask("increment u a");
     cluster.drain();
     let before = cluster.figure(UNITS[0], "messages_sent");
-    assert_eq!(cluster.ask("deliver u b"), "Done");
+    assert_eq!(cluster.ask("increment u b"), "Done");
     cluster.drain();
     assert_eq!(cluster.figure(UNITS[0], "messages_sent"), before + 3);
 }
@@ -89,7 +89,7 @@ fn a_follower_that_missed_many_small_entries_is_sent_them_together() {
     let mut cluster = Cluster::tuned(roomy);
     cluster.wait(SECOND);
     cluster.cut_off.insert(UNITS[1]);
-    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
     cluster.drain();
     cluster.cut_off.clear();
     let before = cluster.figure(UNITS[0], "messages_sent");
@@ -128,7 +128,7 @@ fn the_messages_of_one_turn_share_a_packet() {
 #[test]
 fn many_writes_that_wait_for_a_sign_of_life_share_one_ping() {
     let mut cluster = Cluster::new();
-    cluster.cut(&[GATE], &SETS);
+    cluster.disconnect(&[GATE], &SETS);
     cluster.wait(2 * SECOND);
     cluster.lost.clear();
     (0..10).for_each(|n| _ = cluster.send(&format!("add k{n} a")));
@@ -140,10 +140,10 @@ fn many_writes_that_wait_for_a_sign_of_life_share_one_ping() {
 fn a_leader_stops_sending_entries_to_a_follower_that_does_not_answer() {
     let mut cluster = Cluster::new();
     cluster.wait(SECOND);
-    cluster.cut(&[UNITS[1]], &[UNITS[0]]);
+    cluster.disconnect(&[UNITS[1]], &[UNITS[0]]);
     cluster.drain();
     cluster.history.clear();
-    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
     assert_eq!(cluster.packets(&[UNITS[0]], &[UNITS[1]]).len(), 64);
 }
 
@@ -151,7 +151,7 @@ fn a_leader_stops_sending_entries_to_a_follower_that_does_not_answer() {
 fn a_restarted_replica_offers_a_long_list_of_buckets_without_the_usual_pauses() {
     let mut cluster = Cluster::tuned(|tuning| *tuning = Tuning { bucket_bits: 18, ..Tuning::default() });
     add(&mut cluster, 20_000, 1);
-    cluster.settle();
+    cluster.quiesce();
     cluster.start(SETS[0]);
     cluster.wait(100 * MILLISECOND);
     // Two offers of 8,192 have gone to each peer, and the rest is left for the next tick.

@@ -20,12 +20,12 @@ fn no_node_panics_at_a_damaged_packet_or_at_what_it_logged_from_one() {
             if packets.get() > 5_000 {
                 packet.clear();
             } else if packets.get() < 200 && random.is_multiple_of(5) {
-                // The header is left alone, or most of the damage would only end lives.
+                // The header is left alone, or most of the damage would only end incarnations.
                 let at = (random >> 8) % (packet.len() - usize::from(packet[packet.len() - 1]));
                 packet[at] = [0, 1, packet[at].wrapping_add(1), (random >> 40) as u8][random >> 62];
             }
         }));
-        _ = ["buy k 1", "deliver u 2", "buy j 1"].map(|request| cluster.send(request));
+        _ = ["buy k 1", "increment u 2", "buy j 1"].map(|request| cluster.send(request));
         cluster.wait(SECOND / 2);
         cluster.kill(FLOWS[0]);
         cluster.kill(UNITS[0]);
@@ -35,15 +35,15 @@ fn no_node_panics_at_a_damaged_packet_or_at_what_it_logged_from_one() {
     }
 }
 
-/// Runs `scene` once for each way of damaging one byte of one packet: the first that has `marker` in it.
-fn with_each_byte_damaged(prepare: fn() -> Cluster, marker: &'static [u8], scene: fn(&mut Cluster)) {
+/// Runs `scene` once for each way of damaging one byte of one packet: the first that has `needle` in it.
+fn with_each_byte_damaged(prepare: fn() -> Cluster, needle: &'static [u8], scene: fn(&mut Cluster)) {
     for at in 0.. {
         let is_struck = Rc::new(Cell::new(false));
         for damage in [|_| 0, |byte: u8| byte.wrapping_add(1)] {
             let (mut cluster, is_struck, mut is_first) = (prepare(), is_struck.clone(), true);
             cluster.tamper = Some(Box::new(move |packet| {
                 let messages = packet.len() - 1 - usize::from(packet[packet.len() - 1]);
-                if packet.windows(marker.len()).any(|it| it == marker) && std::mem::take(&mut is_first) && at < messages
+                if packet.windows(needle.len()).any(|it| it == needle) && std::mem::take(&mut is_first) && at < messages
                 {
                     packet[at] = damage(packet[at]);
                     is_struck.set(true);
@@ -52,7 +52,7 @@ fn with_each_byte_damaged(prepare: fn() -> Cluster, marker: &'static [u8], scene
             scene(&mut cluster);
         }
         if !is_struck.get() {
-            return assert!(at > marker.len(), "no packet had the marker");
+            return assert!(at > needle.len(), "no packet had the marker");
         }
     }
 }
@@ -61,7 +61,7 @@ fn with_each_byte_damaged(prepare: fn() -> Cluster, marker: &'static [u8], scene
 fn no_member_panics_at_a_snapshot_with_any_byte_damaged_or_when_it_comes_to_lead() {
     let prepare = || {
         let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 10_000);
-        assert_eq!(cluster.ask("deliver u marker"), "Done");
+        assert_eq!(cluster.ask("increment u marker"), "Done");
         cluster
     };
     with_each_byte_damaged(prepare, b"marker", |cluster| {

@@ -16,7 +16,7 @@ fn a_vote_outlasts_a_checkpoint_that_is_taken_before_its_term_has_an_entry() {
 
 fn vote_and_restart(mut cluster: Cluster) {
     let [voter, first, second] = UNITS;
-    cluster.cut(&UNITS, &UNITS);
+    cluster.disconnect(&UNITS, &UNITS);
     cluster.wait(3 * SECOND);
     cluster.lost.retain(|packet| packet.0 != voter);
     // Both learn that they could win, and so stand in the same term.
@@ -40,7 +40,7 @@ fn vote_and_restart(mut cluster: Cluster) {
 #[test]
 fn only_the_leader_that_first_sends_a_merge_may_say_that_its_key_is_full() {
     let mut cluster = Cluster::new();
-    cluster.cut(&FLOWS, &SETS);
+    cluster.disconnect(&FLOWS, &SETS);
     let pay = cluster.send("pay k 1");
     cluster.wait(SECOND);
     ["a", "b", "c"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add k {fact}")), "Done"));
@@ -56,13 +56,13 @@ fn only_the_leader_that_first_sends_a_merge_may_say_that_its_key_is_full() {
 fn a_leader_that_steps_down_drops_the_work_of_its_workflows() {
     let mut cluster = Cluster::new();
     let old = cluster.leader(FLOWS);
-    cluster.cut(&FLOWS, &SETS);
+    cluster.disconnect(&FLOWS, &SETS);
     cluster.send("pay k 1");
     cluster.wait(SECOND);
-    assert_eq!(cluster.figure(old, "jobs"), 1);
-    cluster.cut(&FLOWS, &[old]);
+    assert_eq!(cluster.figure(old, "rpcs_in_flight"), 1);
+    cluster.disconnect(&FLOWS, &[old]);
     cluster.wait(3 * SECOND);
-    assert_eq!((cluster.status(old).leader, cluster.figure(old, "jobs")), (false, 0));
+    assert_eq!((cluster.status(old).leader, cluster.figure(old, "rpcs_in_flight")), (false, 0));
 }
 
 /// Raft cannot stand for election on a snapshot that is not yet durable.
@@ -82,18 +82,18 @@ fn a_new_member_may_lose_its_peers_and_its_syncs_at_any_step_of_joining() {
         while cluster.sync_one(new) {}
         cluster.hung_logs.clear();
         cluster.cut_off.clear();
-        cluster.settle();
+        cluster.quiesce();
         assert_eq!(cluster.ask("count u"), "Units([2])");
     }
 }
 
 #[test]
-fn a_leader_is_not_settled_while_a_read_waits_for_its_peers() {
+fn a_leader_is_not_quiescent_while_a_read_waits_for_its_peers() {
     let mut cluster = Cluster::new();
     let [leader, peers @ ..] = UNITS;
-    cluster.cut(&peers, &[leader]);
-    assert!(cluster.status(leader).settled);
+    cluster.disconnect(&peers, &[leader]);
+    assert!(cluster.status(leader).quiescent);
     cluster.send("count u");
     cluster.drain();
-    assert!(!cluster.status(leader).settled);
+    assert!(!cluster.status(leader).quiescent);
 }

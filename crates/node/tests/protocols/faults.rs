@@ -6,13 +6,13 @@ use crate::cluster::{Cluster, FLOWS, UNITS};
 use crate::edits::run;
 use crate::stocked;
 
-/// Checks all that clients and an operator can see of the one faulted workflow, and gives its number.
+/// Checks all that clients and an operator can see of the one errored workflow, and gives its number.
 #[track_caller]
 fn assert_awaits_an_operator(cluster: &mut Cluster, leader: NodeId) -> u64 {
     let [listed] = &cluster.workflows(leader)[..] else { panic!("there is one workflow") };
     assert_eq!((listed.waits_for, listed.holds, listed.may_be_cancelled), (WaitsFor::Operator, 2, true));
     assert_eq!(listed.calls, cluster.calls, "the call was made once, and is listed by its key");
-    assert_eq!(cluster.status(leader).faulted, [listed.workflow]);
+    assert_eq!(cluster.status(leader).errored, [listed.workflow]);
     assert_eq!(["buy flawed 2", "count u"].map(|it| cluster.ask(it)), ["Busy", "Units([0])"]);
     listed.workflow
 }
@@ -24,7 +24,7 @@ fn a_fault_after_a_call_keeps_its_holds_and_has_no_answer_until_an_operator_ends
         |cluster| cluster.start(cluster.leader(FLOWS)),
         |cluster| {
             cluster.wait(50 * SECOND);
-            assert_eq!(cluster.figure(FLOWS[0], "workflows_shelved"), 1);
+            assert_eq!(cluster.figure(FLOWS[0], "workflows_suspended"), 1);
         },
         |cluster| {
             cluster.wait(50 * SECOND);
@@ -41,8 +41,8 @@ fn a_fault_after_a_call_keeps_its_holds_and_has_no_answer_until_an_operator_ends
         let workflow = assert_awaits_an_operator(&mut cluster, leader);
 
         cluster.input(leader, Input::Cancel { workflow });
-        cluster.settle();
-        assert!(cluster.status(leader).faulted.is_empty());
+        cluster.quiesce();
+        assert!(cluster.status(leader).errored.is_empty());
         run(&mut cluster, None);
         let answers = ["buy flawed 1", "add flawed a", "count u"].map(|it| cluster.ask(it));
         assert_eq!((answers, cluster.calls.len()), (["500", "Done", "Units([1])"].map(String::from), 1));

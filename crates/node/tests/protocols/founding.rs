@@ -1,4 +1,4 @@
-//! Only an operator founds a shard: a new one, or one that has lost two members for good.
+//! Only an operator founds a shard: a new one, or one that has lost two members permanently.
 
 use becalm_node::{Input, NodeId, SECOND};
 
@@ -14,7 +14,7 @@ fn lose(cluster: &mut Cluster, [first, second]: [NodeId; 2]) {
 }
 
 #[test]
-fn the_last_member_keeps_its_answers_holds_and_calls() {
+fn the_sole_survivor_keeps_its_answers_holds_and_calls() {
     let mut cluster = stocked(3);
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
     cluster.stuck = Some("j");
@@ -27,7 +27,7 @@ fn the_last_member_keeps_its_answers_holds_and_calls() {
     cluster.found(FLOWS[2]);
     cluster.found(UNITS[0]);
     cluster.start(UNITS[0]);
-    cluster.settle();
+    cluster.quiesce();
     cluster.kill(FLOWS[2]);
     cluster.kill(UNITS[0]);
     cluster.wait(3 * SECOND);
@@ -37,18 +37,18 @@ fn the_last_member_keeps_its_answers_holds_and_calls() {
 }
 
 #[test]
-fn what_the_last_member_missed_is_forgotten_by_every_replica() {
+fn what_the_sole_survivor_missed_is_forgotten_by_every_replica() {
     let mut cluster = stocked(1);
     cluster.kill(UNITS[2]);
-    assert_eq!(cluster.ask("deliver missed 1"), "Done");
-    (1..20).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    assert_eq!(cluster.ask("increment missed 1"), "Done");
+    (1..20).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
     let old_disk = cluster.data(UNITS[0]);
     [UNITS[0], UNITS[1]].into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
     cluster.start(UNITS[2]);
     cluster.found(UNITS[2]);
-    cluster.settle();
+    cluster.quiesce();
     cluster.restart_with(UNITS[0], old_disk);
-    cluster.settle();
+    cluster.quiesce();
     cluster.kill(UNITS[2]);
     cluster.wait(3 * SECOND);
     assert_eq!(cluster.leader(UNITS), UNITS[0], "the one whose old disk had the deliveries");
@@ -59,7 +59,7 @@ fn what_the_last_member_missed_is_forgotten_by_every_replica() {
 fn a_group_that_could_still_recover_is_not_founded_again() {
     let mut cluster = stocked(1);
     cluster.kill(UNITS[2]);
-    assert_eq!(cluster.ask("deliver u 1"), "Done");
+    assert_eq!(cluster.ask("increment u 1"), "Done");
     cluster.kill(UNITS[1]);
     cluster.restart_with(UNITS[0], Data::default());
     cluster.start(UNITS[2]);
@@ -68,7 +68,7 @@ fn a_group_that_could_still_recover_is_not_founded_again() {
     cluster.input(UNITS[2], Input::Found { after_term: 0 });
     cluster.wait(5 * SECOND);
     cluster.start(UNITS[1]);
-    cluster.settle();
+    cluster.quiesce();
     assert_eq!(cluster.ask("count u"), "Units([2])");
 }
 
@@ -82,7 +82,7 @@ fn a_member_is_not_the_last_while_a_new_one_has_the_state() {
         cluster.history.clear();
         cluster.restart_with(new, Data::default());
         cluster.run_until(|cluster| cluster.packets(&[leader], &[behind]).len() == step);
-        cluster.cut(&[leader], &[behind]);
+        cluster.disconnect(&[leader], &[behind]);
         cluster.wait(SECOND / 2);
         if cluster.status(new).ready {
             joined += 1;
@@ -101,13 +101,13 @@ fn a_member_is_not_the_last_while_a_new_one_has_the_state() {
 fn only_the_replica_whose_log_is_furthest_on_may_found_the_shard() {
     let mut cluster = stocked(1);
     cluster.kill(UNITS[2]);
-    assert_eq!(cluster.ask("deliver u missed"), "Done");
+    assert_eq!(cluster.ask("increment u missed"), "Done");
     lose(&mut cluster, [UNITS[0], UNITS[1]]);
     cluster.start(UNITS[2]);
     cluster.wait(SECOND);
     assert_eq!(UNITS.map(|node| cluster.status(node).needs_founding), [false, true, false]);
     cluster.found(UNITS[1]);
-    cluster.settle();
+    cluster.quiesce();
     assert_eq!(cluster.ask("count u"), "Units([2])");
 }
 
@@ -115,13 +115,13 @@ fn only_the_replica_whose_log_is_furthest_on_may_found_the_shard() {
 fn a_shard_that_has_lost_every_anchor_and_no_data_loses_nothing() {
     let mut cluster = stocked(2);
     assert_eq!([cluster.ask("add k a"), cluster.ask("buy k 1")], ["Done", "sealed a"]);
-    cluster.settle();
+    cluster.quiesce();
     cluster.anchors.clear();
     [SETS, FLOWS, UNITS].concat().into_iter().for_each(|node| cluster.start(node));
     cluster.wait(5 * SECOND);
     assert!(!cluster.status(SETS[0]).blank && cluster.ask("read k") == "503");
     [SETS, FLOWS, UNITS].into_iter().for_each(|shard| cluster.found(shard[0]));
-    cluster.settle();
+    cluster.quiesce();
     assert_eq!(["read k", "buy k 1", "count u"].map(|it| cluster.ask(it)), ["sealed a", "sealed a", "Units([1])"]);
 }
 
@@ -142,8 +142,8 @@ fn a_founding_is_finished_whichever_replica_is_killed_at_whatever_packet() {
         cluster.history.clear();
         cluster.run_until(|cluster| cluster.packets(&UNITS, &UNITS).len() >= packets);
         cluster.start(victim);
-        cluster.settle();
-        assert_eq!(cluster.ask("deliver u 1"), "Done");
+        cluster.quiesce();
+        assert_eq!(cluster.ask("increment u 1"), "Done");
     }
 }
 
@@ -166,7 +166,7 @@ fn a_shard_that_is_made_again_works_with_those_that_remember_the_old_one() {
             cluster.kill(leader);
             cluster.wait(3 * SECOND);
             cluster.start(leader);
-            cluster.settle();
+            cluster.quiesce();
         }
         assert_eq!(cluster.ask("buy k 1"), r#"Short(["u"])"#);
         cluster.wait(3 * SECOND);
@@ -175,7 +175,7 @@ fn a_shard_that_is_made_again_works_with_those_that_remember_the_old_one() {
             cluster.restart_with(node, Data::default());
         }
         cluster.found(lost[0]);
-        cluster.settle();
-        assert_eq!([cluster.ask("deliver u 1"), cluster.ask("buy k 2")], ["Done", "sealed "]);
+        cluster.quiesce();
+        assert_eq!([cluster.ask("increment u 1"), cluster.ask("buy k 2")], ["Done", "sealed "]);
     }
 }

@@ -57,10 +57,10 @@ fn reads_that_wait_for_a_second_replica_hold_only_so_much() {
     cluster.cut_off.extend(&SETS[1..]);
     let reads: Vec<_> = (0..10).map(|_| cluster.send("read large")).collect();
     cluster.wait(SECOND / 2);
-    assert!((10_000..25_000).contains(&cluster.figure(GATE, "bytes_gathered")));
+    assert!((10_000..25_000).contains(&cluster.figure(GATE, "buffered_bytes")));
     cluster.cut_off.clear();
     reads.into_iter().for_each(|read| assert_eq!(cluster.answer(read).len(), "open ".len() + 10_000));
-    assert_eq!(cluster.figure(GATE, "bytes_gathered"), 0);
+    assert_eq!(cluster.figure(GATE, "buffered_bytes"), 0);
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_gateway_is_ready_at_once_with_a_majority_of_each_shard_and_a_leader_where_o
     assert!(!is_ready_without(&SETS[1..]));
 
     let mut cluster = Cluster::new();
-    cluster.cut(&UNITS, &UNITS);
+    cluster.disconnect(&UNITS, &UNITS);
     cluster.wait(3 * SECOND);
     cluster.start(GATE);
     cluster.wait(SECOND);

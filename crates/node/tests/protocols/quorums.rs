@@ -21,10 +21,13 @@ fn add_without(cluster: &mut Cluster, absent: NodeId, request: &str) {
 }
 
 fn lose_the_disk(cluster: &mut Cluster, node: NodeId) {
-    let life = cluster.anchors[&node].life;
+    let incarnation = cluster.anchors[&node].incarnation;
     cluster.restart_with(node, Data::default());
     cluster.wait(300 * MILLISECOND);
-    assert!(cluster.status(node).ready && cluster.anchors[&node].life > life, "it has caught up, in a new life");
+    assert!(
+        cluster.status(node).ready && cluster.anchors[&node].incarnation > incarnation,
+        "it has caught up, in a new incarnation"
+    );
 }
 
 #[test]
@@ -33,12 +36,12 @@ fn a_read_writes_back_only_when_the_replies_differ() {
     separate_the_replicas(&mut cluster);
     assert_eq!(cluster.ask("add k a"), "Done");
     (0..3).for_each(|_| assert_eq!(cluster.ask("read k"), "open a"));
-    assert_eq!(cluster.figure(GATE, "write_backs"), 0);
+    assert_eq!(cluster.figure(GATE, "read_repairs"), 0);
 
     add_without(&mut cluster, SETS[2], "add k b");
     cluster.kill(SETS[0]);
     (0..3).for_each(|_| assert_eq!(cluster.ask("read k"), "open ab"));
-    assert_eq!(cluster.figure(GATE, "write_backs"), 1);
+    assert_eq!(cluster.figure(GATE, "read_repairs"), 1);
     assert_eq!(cluster.status(SETS[2]).digest, cluster.status(SETS[1]).digest);
 }
 
@@ -114,15 +117,15 @@ fn a_replica_that_is_fenced_while_it_catches_up_still_gets_back_what_it_had_ackn
 
 /// Anti-entropy would take some hundred milliseconds.
 #[test]
-fn a_replica_that_missed_a_release_is_thawed_by_the_first_request_that_needs_it() {
+fn a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_that_needs_it() {
     for [frozen, open, dead] in ROTATIONS {
         let mut cluster = Cluster::new();
         cluster.ask("add k a");
-        cluster.cut(&FLOWS, &UNITS);
+        cluster.disconnect(&FLOWS, &UNITS);
         let buy = cluster.send("buy k 1");
         cluster.wait(SECOND);
         cluster.cut_links.clear();
-        cluster.cut(&FLOWS, &[frozen]);
+        cluster.disconnect(&FLOWS, &[frozen]);
         assert!(cluster.answer(buy).starts_with("Short"));
         cluster.kill(dead);
         let began = cluster.now;
@@ -133,7 +136,7 @@ fn a_replica_that_missed_a_release_is_thawed_by_the_first_request_that_needs_it(
 }
 
 #[test]
-fn a_cut_has_what_any_majority_has() {
+fn a_sealed_value_has_what_any_majority_has() {
     for absent in SETS {
         let mut cluster = crate::stocked(1);
         separate_the_replicas(&mut cluster);
@@ -143,7 +146,7 @@ fn a_cut_has_what_any_majority_has() {
 }
 
 #[test]
-fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_cut_missed() {
+fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_sealed_value_missed() {
     let mut cluster = crate::stocked(1);
     cluster.ask("add k a");
     separate_the_replicas(&mut cluster);

@@ -18,39 +18,39 @@ fn called(cluster: &mut Cluster, during: impl FnOnce(&mut Cluster)) -> Vec<NodeI
 
 /// Makes a write that needs no resend, and gives the one replica that it was sent to.
 #[track_caller]
-fn relay_of(cluster: &mut Cluster, request: &str) -> NodeId {
+fn coordinator_of(cluster: &mut Cluster, request: &str) -> NodeId {
     let resends = cluster.figure(GATE, "resends");
     let called = called(cluster, |cluster| assert_eq!(cluster.ask(request), "Done"));
     assert_eq!((called.len(), cluster.figure(GATE, "resends")), (1, resends), "{called:?}");
     called[0]
 }
 
-fn with_relays() -> Cluster {
+fn with_coordinators() -> Cluster {
     let mut cluster = Cluster::new();
-    cluster.relays = true;
+    cluster.coordinators = true;
     cluster.start(GATE);
-    cluster.settle();
+    cluster.quiesce();
     cluster
 }
 
 #[test]
-fn one_relay_gathers_the_majority_for_every_write() {
-    let mut cluster = with_relays();
-    assert_eq!(relay_of(&mut cluster, "add k a"), relay_of(&mut cluster, "add j a"));
+fn one_coordinator_gathers_the_majority_for_every_write() {
+    let mut cluster = with_coordinators();
+    assert_eq!(coordinator_of(&mut cluster, "add k a"), coordinator_of(&mut cluster, "add j a"));
 }
 
 #[test]
-fn a_relay_that_has_failed_once_is_passed_over() {
-    let mut cluster = with_relays();
-    let first = relay_of(&mut cluster, "add k a");
+fn a_coordinator_that_has_failed_once_is_passed_over() {
+    let mut cluster = with_coordinators();
+    let first = coordinator_of(&mut cluster, "add k a");
     cluster.kill(first);
     cluster.wait(200 * MILLISECOND);
     assert_eq!(cluster.ask("add k b"), "Done");
-    assert_ne!(relay_of(&mut cluster, "add k c"), first);
+    assert_ne!(coordinator_of(&mut cluster, "add k c"), first);
 }
 
 #[test]
-fn a_question_is_repeated_only_to_the_leader_while_that_is_answering_others() {
+fn a_request_is_repeated_only_to_the_leader_while_that_is_answering_others() {
     let mut cluster = crate::stocked(1);
     cluster.stuck = Some("k");
     cluster.send("buy k 1");
@@ -112,7 +112,7 @@ fn a_request_that_lacks_a_majority_backs_off_and_one_for_a_frozen_key_polls() {
 fn a_leader_asks_for_a_lost_round_again_but_not_at_every_turn() {
     let mut cluster = crate::stocked(1);
     let [leader, peers @ ..] = UNITS;
-    cluster.cut(&[leader], &peers);
+    cluster.disconnect(&[leader], &peers);
     let count = cluster.send("count u");
     cluster.wait(MILLISECOND);
     cluster.cut_from_gateway.insert(leader);
@@ -125,21 +125,24 @@ fn a_leader_asks_for_a_lost_round_again_but_not_at_every_turn() {
     // The gateway's resends would each begin a round of their own.
     cluster.cut_from_gateway.clear();
     cluster.cut_links.clear();
-    cluster.cut(&[GATE], &UNITS);
+    cluster.disconnect(&[GATE], &UNITS);
     assert_eq!(cluster.answer(count), "Units([1])");
     cluster.wait(SECOND);
     let before = cluster.figure(leader, "messages_sent");
     cluster.wait(SECOND);
-    assert!(cluster.figure(leader, "messages_sent") - before <= 30, "only 10 heartbeats and 4 beats to each peer");
+    assert!(
+        cluster.figure(leader, "messages_sent") - before <= 30,
+        "only 10 Raft heartbeats and 4 other heartbeats to each peer"
+    );
 }
 
 #[test]
-fn replies_that_settle_nothing_do_not_put_off_a_resend() {
+fn replies_that_resolve_nothing_do_not_put_off_a_resend() {
     let mut cluster = crate::stocked(1);
     cluster.stuck = Some("k");
     cluster.send("buy k 1");
     cluster.wait(SECOND / 2);
-    cluster.cut(&[SETS[0]], &[GATE]);
+    cluster.disconnect(&[SETS[0]], &[GATE]);
     cluster.send("add k a");
     cluster.drain();
     let (from, _, frozen) = cluster.lost.pop().unwrap();

@@ -9,10 +9,10 @@ use crate::cluster::{Cluster, Data, UNITS};
 #[test]
 fn a_replaced_member_catches_up_although_the_snapshot_outlasts_the_retained_log() {
     let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = 8);
-    (0..1000).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u{} {n}", n % 10)), "Done"));
+    (0..1000).for_each(|n| assert_eq!(cluster.ask(&format!("increment u{} {n}", n % 10)), "Done"));
     cluster.restart_with(UNITS[1], Data::default());
     for n in 0..1000 {
-        assert_eq!(cluster.ask(&format!("deliver u{} x{n}", n % 10)), "Done");
+        assert_eq!(cluster.ask(&format!("increment u{} x{n}", n % 10)), "Done");
         cluster.wait(SECOND / 200);
     }
     assert!(cluster.status(UNITS[1]).ready && cluster.status(UNITS[0]).lagging.is_empty());
@@ -21,7 +21,7 @@ fn a_replaced_member_catches_up_although_the_snapshot_outlasts_the_retained_log(
     cluster.wait(3 * SECOND);
     assert_eq!(cluster.leader(UNITS), UNITS[1]);
     for n in 0..1000 {
-        assert_eq!(cluster.ask(&format!("deliver u{} x{n}", n % 10)), "Done");
+        assert_eq!(cluster.ask(&format!("increment u{} x{n}", n % 10)), "Done");
     }
     (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("count u{n}")), "Units([200])"));
 }
@@ -40,28 +40,28 @@ fn the_log_in_memory_keeps_what_fits_its_budget() {
 #[test]
 fn a_leader_keeps_only_ten_thousand_entries_that_every_member_has() {
     let mut cluster = Cluster::tuned(|tuning| (tuning.retained_bytes, tuning.log_bytes) = (1 << 30, 1 << 30));
-    (0..10_500).for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    (0..10_500).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
     cluster.wait(FOUNDING_PINS);
     assert_eq!(cluster.figure(cluster.leader(UNITS), "log_entries"), 10_000);
 }
 
 #[test]
-fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_few_pieces() {
+fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_few_chunks() {
     for (pause, is_kept) in [(SECOND, true), (6 * SECOND, false)] {
         let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = 2);
         let [leader, new, _] = UNITS;
-        let deliver = |cluster: &mut Cluster, numbers: Range<u32>| {
-            numbers.for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"))
+        let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
+            numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
         };
-        // A piece is known by its size.
-        let pieces = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
-        deliver(&mut cluster, 0..100);
+        // A chunk is known by its size.
+        let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+        increment(&mut cluster, 0..100);
         cluster.wait(FOUNDING_PINS);
         cluster.history.clear();
         cluster.restart_with(new, Data::default());
-        cluster.run_until(|cluster| pieces(cluster) == 3);
+        cluster.run_until(|cluster| chunks(cluster) == 3);
         cluster.cut_off.insert(new);
-        deliver(&mut cluster, 100..300);
+        increment(&mut cluster, 100..300);
         cluster.wait(pause);
         assert_eq!(cluster.figure(leader, "log_entries") >= 200, is_kept);
 

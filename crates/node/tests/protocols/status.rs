@@ -19,17 +19,17 @@ fn a_peer_is_called_lagging_once_it_has_been_silent_for_a_second() {
 #[test]
 fn a_follower_is_called_lagging_when_it_is_ten_thousand_entries_behind() {
     let mut cluster = Cluster::new();
-    cluster.cut(&[UNITS[0]], &[UNITS[1]]);
-    for (deliveries, lagging) in [(0..9_990, vec![]), (9_990..10_010, vec![UNITS[1]])] {
-        deliveries.for_each(|n| assert_eq!(cluster.ask(&format!("deliver u {n}")), "Done"));
+    cluster.disconnect(&[UNITS[0]], &[UNITS[1]]);
+    for (increments, lagging) in [(0..9_990, vec![]), (9_990..10_010, vec![UNITS[1]])] {
+        increments.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
         assert_eq!(cluster.status(UNITS[0]).lagging, lagging);
     }
 }
 
 #[test]
 fn a_call_is_a_problem_after_a_minute_even_if_its_workflow_is_in_memory() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.shelve_after = 1000 * SECOND);
-    cluster.ask("deliver u 1");
+    let mut cluster = Cluster::tuned(|tuning| tuning.suspend_after = 1000 * SECOND);
+    cluster.ask("increment u 1");
     cluster.stuck = Some("k");
     cluster.send("buy k 1");
     for (pause, expected) in [(59 * SECOND, vec![]), (2 * SECOND, vec![("stuck_calls", 1)])] {
@@ -48,7 +48,7 @@ fn the_figures_follow_the_work() {
     cluster.stuck = Some("k");
     cluster.send("buy k 1");
     cluster.wait(SECOND);
-    assert_eq!((cluster.figure(GATE, "requests_under_way"), cluster.figure(UNITS[0], "takes")), (1, 1));
+    assert_eq!((cluster.figure(GATE, "requests_in_flight"), cluster.figure(UNITS[0], "takes")), (1, 1));
 }
 
 #[test]
@@ -61,10 +61,10 @@ fn a_replica_says_that_it_has_a_bad_disk_unless_it_is_new() {
     assert!(said(&mut cluster).starts_with("the data is blank"));
     cluster.anchors.remove(&SETS[0]);
     cluster.start(SETS[0]);
-    cluster.settle();
+    cluster.quiesce();
     assert!(said(&mut cluster).starts_with("the data is not known to be all"));
     cluster.restart_with(SETS[0], Data::default());
-    cluster.settle();
+    cluster.quiesce();
     assert!(said(&mut cluster).starts_with("the data is not known to be all"));
 }
 
@@ -83,7 +83,7 @@ fn a_counter_that_is_taken_from_often_is_shown_as_hot() {
 fn members_that_agree_have_one_digest_which_changes_with_their_state() {
     let [one, two] = [1, 2].map(|units| {
         let mut cluster = stocked(units);
-        cluster.settle();
+        cluster.quiesce();
         UNITS.map(|node| cluster.group_digest(node).unwrap())
     });
     assert!(one == [one[0]; 3] && two == [two[0]; 3] && one[0].1 != two[0].1);

@@ -35,9 +35,9 @@ fn a_leader_whose_log_hangs_gives_way() {
     let mut cluster = stocked(1);
     let old = cluster.leader(UNITS);
     cluster.hung_logs.entry(old).or_default();
-    cluster.send("deliver u a");
+    cluster.send("increment u a");
     cluster.wait(4 * SECOND);
-    assert_eq!([cluster.ask("deliver u a"), cluster.ask("count u")], ["Done", "Units([2])"]);
+    assert_eq!([cluster.ask("increment u a"), cluster.ask("count u")], ["Done", "Units([2])"]);
     assert_ne!(cluster.leader(UNITS), old);
 }
 

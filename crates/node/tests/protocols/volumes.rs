@@ -9,7 +9,7 @@ fn with_a_sale() -> Cluster {
     let mut cluster = stocked(2);
     cluster.ask("add k a");
     assert_eq!(cluster.ask("buy k 1"), "sealed a");
-    cluster.settle();
+    cluster.quiesce();
     cluster
 }
 
@@ -27,9 +27,9 @@ fn a_shard_goes_on_once_its_volumes_are_mounted() {
         let nodes = [SETS, FLOWS, UNITS].map(|shard| shard[..unmounted].to_vec()).concat();
         let volumes: Vec<_> = nodes.iter().map(|&node| cluster.data(node)).collect();
         restart_all_with(&mut cluster, &nodes, std::iter::repeat(Data::default()));
-        assert!(nodes.iter().all(|&node| cluster.status(node).awaits_data == (unmounted > 1)));
+        assert!(nodes.iter().all(|&node| cluster.status(node).data_missing == (unmounted > 1)));
         restart_all_with(&mut cluster, &nodes, volumes);
-        cluster.settle();
+        cluster.quiesce();
         assert_eq!(["read k", "buy k 1", "count u"].map(|it| cluster.ask(it)), ["sealed a", "sealed a", "Units([1])"]);
         assert_eq!(cluster.calls.len(), 1);
     }
@@ -39,8 +39,8 @@ fn a_shard_goes_on_once_its_volumes_are_mounted() {
 fn the_wrong_volumes_do_no_more_harm_than_none() {
     let mut cluster = stocked(1);
     let old = UNITS.map(|node| cluster.data(node));
-    cluster.ask("deliver u new");
-    cluster.settle();
+    cluster.ask("increment u new");
+    cluster.quiesce();
     let new = UNITS.map(|node| cluster.data(node));
     restart_all_with(&mut cluster, &UNITS, old);
     assert_eq!(cluster.ask("count u"), "503");
@@ -67,7 +67,7 @@ fn an_operator_gives_up_two_volumes_by_forcing_recovery_from_the_third() {
     for survivor in [SETS[2], UNITS[0]] {
         cluster.found(survivor);
     }
-    cluster.settle();
+    cluster.quiesce();
     [SETS[2], UNITS[0]].into_iter().for_each(|node| cluster.kill(node));
     cluster.wait(3 * SECOND);
     assert_eq!([cluster.ask("read k"), cluster.ask("count u")], ["sealed a", "Units([1])"]);
@@ -86,10 +86,10 @@ fn a_shard_that_is_nearly_full_refuses_new_writes_and_goes_on_with_the_rest() {
         cluster.wait(2 * SECOND);
     };
     set_low(&mut cluster, &[SETS, FLOWS, UNITS], 1, true);
-    assert_eq!([cluster.ask("add j a"), cluster.ask("deliver u x")], ["Done", "Done"]);
+    assert_eq!([cluster.ask("add j a"), cluster.ask("increment u x")], ["Done", "Done"]);
     set_low(&mut cluster, &[SETS, FLOWS, UNITS], 2, true);
     assert!(cluster.status(SETS[2]).disk_low);
-    let refused = ["add j b", "deliver u y", "buy j 1"];
+    let refused = ["add j b", "increment u y", "buy j 1"];
     assert_eq!(refused.map(|it| cluster.ask(it)), ["503"; 3]);
     cluster.stuck = None;
     assert_eq!(
@@ -104,15 +104,15 @@ fn a_shard_that_is_nearly_full_refuses_new_writes_and_goes_on_with_the_rest() {
 fn a_peer_that_is_still_catching_up_does_not_count_as_one_that_has_its_data() {
     let mut cluster = Cluster::new();
     let [lost, unmounted, behind] = SETS;
-    cluster.cut(&[GATE, lost, unmounted], &[behind]);
+    cluster.disconnect(&[GATE, lost, unmounted], &[behind]);
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.cut_links.clear();
     let volume = cluster.data(unmounted);
     cluster.restart_with(lost, Data::default());
-    cluster.run_until(|cluster| !cluster.status(lost).awaits_data);
+    cluster.run_until(|cluster| !cluster.status(lost).data_missing);
 
     restart_all_with(&mut cluster, &[unmounted], [Data::default()]);
-    assert!(cluster.status(unmounted).awaits_data);
+    assert!(cluster.status(unmounted).data_missing);
     assert_eq!(cluster.ask("read k"), "503");
     restart_all_with(&mut cluster, &[unmounted], [volume]);
     assert_eq!(cluster.ask("read k"), "open a");
@@ -124,14 +124,14 @@ fn a_leader_with_room_refuses_for_its_followers_that_have_none() {
     let [_, followers @ ..] = UNITS;
     followers.into_iter().for_each(|node| cluster.input(node, Input::DiskSpace { low: true }));
     cluster.wait(SECOND);
-    assert_eq!([cluster.ask("count u"), cluster.ask("deliver u a")], ["Units([1])", "503"]);
+    assert_eq!([cluster.ask("count u"), cluster.ask("increment u a")], ["Units([1])", "503"]);
 }
 
 #[test]
 fn nor_does_a_new_machine_count_as_one_that_has_its_data() {
     let mut cluster = Cluster::new();
     let [lost, unmounted, behind] = SETS;
-    cluster.cut(&[GATE, lost, unmounted], &[behind]);
+    cluster.disconnect(&[GATE, lost, unmounted], &[behind]);
     assert_eq!(cluster.ask("add k a"), "Done");
     let volume = cluster.data(unmounted);
     cluster.anchors.remove(&lost);
@@ -178,7 +178,7 @@ fn swap_volumes(cluster: &mut Cluster, shard: [NodeId; 3], hidden: &mut [Hidden;
 fn no_combination_of_missing_and_returning_volumes_loses_an_acknowledged_write() {
     let shards = [
         (SETS, "add k", "read k", ["open a", "open ab"]),
-        (UNITS, "deliver u", "count u", ["Units([1])", "Units([2])"]),
+        (UNITS, "increment u", "count u", ["Units([1])", "Units([2])"]),
     ];
     for ((shard, write, read, values), case) in shards.into_iter().flat_map(|it| (0..256).map(move |case| (it, case))) {
         let lacks = |bit: usize| case >> bit & 1 == 1;
@@ -196,7 +196,7 @@ fn no_combination_of_missing_and_returning_volumes_loses_an_acknowledged_write()
         swap_volumes(&mut cluster, shard, &mut hidden, back_in_turn);
         if lost_in_turn && !back_in_turn && affected >= 2 {
             assert_eq!([cluster.ask(read), cluster.ask(read)], ["503"; 2], "case {case:08b}");
-            assert!(shard.iter().any(|&node| cluster.status(node).awaits_data), "case {case:08b}");
+            assert!(shard.iter().any(|&node| cluster.status(node).data_missing), "case {case:08b}");
             swap_volumes(&mut cluster, shard, &mut hidden, false);
         }
         assert_eq!(cluster.ask(read), values[usize::from(goes_on)], "case {case:08b}");

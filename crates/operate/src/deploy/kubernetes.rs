@@ -38,7 +38,7 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
 
     let mut groups = BTreeSet::new();
     for (node, id) in cluster.nodes.iter().zip(0..) {
-        let shard = layout.place_of(id).map(|(shard, _)| format!("{}-shard-{}", label(&node.role), shard.index));
+        let shard = layout.shard_and_index(id).map(|(shard, _)| format!("{}-shard-{}", label(&node.role), shard.index));
         let group = shard.unwrap_or_else(|| label(&node.role));
         manifests += &stateful_set(&cluster, node, &group, options);
         if groups.insert(group.clone()) {

@@ -36,7 +36,7 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         "disk_low" => {
             ("A disk is nearly full", "Free some space or enlarge the volume. New writes resume by themselves.")
         }
-        "awaits_data" => (
+        "data_missing" => (
             "A node waits, because its data or its anchor is blank, old or damaged",
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
         ),
@@ -47,12 +47,12 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A shard has no room for new workflows",
             "See with `becalm workflows` what they wait for, and mend that, or give the nodes more `memory`.",
         ),
-        "parked_workflows" => (
-            "Workflows are parked",
+        "workflows_awaiting_version" => (
+            "Workflows are awaiting their version",
             "Build with `--keep` and the version that admitted them, or end them with `becalm workflows` and `cancel`.",
         ),
-        "faulted_workflows" => (
-            "Workflows have faulted after an outside call",
+        "errored_workflows" => (
+            "Workflows have errored after an external call",
             "`becalm workflows` lists their calls' keys. Undo or accept each call with its service, then `becalm cancel`.",
         ),
         "rules_stopped" => (
@@ -65,7 +65,7 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Mend the outside service. For one that is no longer retried, find out its fate and use `becalm settle`.",
+            "Mend the external service. For one that is no longer retried, find out its fate and use `becalm resolve`.",
         ),
         _ => unreachable!("`{name}` has no advice"),
     }
@@ -96,13 +96,13 @@ mod tests {
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
             (Status { disk_low: true, ..well() }, "Free some space"),
-            (Status { awaits_data: true, ..well() }, "mount it"),
+            (Status { data_missing: true, ..well() }, "mount it"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
             (Status { rules_stopped: true, ..well() }, "rule cheaper"),
-            (Status { parked: vec![1, 2], ..well() }, "store-1: 2"),
-            (Status { faulted: vec![1], ..well() }, "Undo or accept each call"),
+            (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
+            (Status { errored: vec![1], ..well() }, "Undo or accept each call"),
             (Status { stuck_calls: vec![call; 3], ..well() }, "store-1: 3"),
         ];
         assert_eq!(cases.len(), well().problems().len());

@@ -45,7 +45,7 @@ fn mounting_is_advised_before_any_command() {
         assert!(places[0].is_some() && places[0] == places.into_iter().flatten().min(), "{text}");
         (places[1].is_some(), places[2].is_some())
     };
-    let blank = || Ok(Status { ready: false, awaits_data: true, blank: true, ..well() });
+    let blank = || Ok(Status { ready: false, data_missing: true, blank: true, ..well() });
     let founder = blank().map(|it| Status { needs_founding: true, ..it });
     assert_eq!(advice([Err("down".into()), Err("down".into()), Ok(well())]), (false, false));
     assert_eq!(advice([blank(), Err("down".into()), Ok(well())]), (false, false));
@@ -55,8 +55,8 @@ fn mounting_is_advised_before_any_command() {
 
 #[test]
 fn a_cluster_is_ready_for_a_restart_whatever_waits_for_an_operator() {
-    let parked = report([Ok(Status { parked: vec![1], ..well() }), Ok(well()), Ok(well())]);
-    assert!(parked.ready && !parked.healthy);
+    let awaiting_version = report([Ok(Status { awaiting_version: vec![1], ..well() }), Ok(well()), Ok(well())]);
+    assert!(awaiting_version.ready && !awaiting_version.healthy);
     for unsafe_to_stop in [
         Err("down".into()),
         Ok(Status { ready: false, ..well() }),

@@ -1,4 +1,4 @@
-//! Whether what the outside services did is exactly what the workflows believe that they did.
+//! Whether what the external services did is exactly what the workflows believe that they did.
 
 use super::ledger::Ledger;
 use super::require;

@@ -55,9 +55,9 @@ impl Judge<'_> {
     pub fn across_shards(&self, op: &Op) -> Option<&'static str> {
         let (kind, table, keys): (_, _, Vec<_>) = match op {
             Op::Merge { table, writes } => ("merge", table, writes.iter().map(|(key, _)| key).collect()),
-            Op::Deliver { table, deliveries } => ("delivery", table, deliveries.iter().map(|it| &it.key).collect()),
+            Op::Increment { table, increments } => ("delivery", table, increments.iter().map(|it| &it.key).collect()),
             Op::Read { table, keys, .. } => ("read", table, keys.iter().collect()),
-            Op::Peek { table, keys, .. } => ("leader read", table, keys.iter().collect()),
+            Op::LeaderRead { table, keys, .. } => ("leader read", table, keys.iter().collect()),
             Op::Take { table, amounts } => ("take", table, amounts.iter().map(|(key, _)| key).collect()),
             _ => return None,
         };

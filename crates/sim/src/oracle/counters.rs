@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use super::ledger::{Cell, CounterLog, Delivery, Fate, Ledger, Span, Take, Taking};
+use super::ledger::{Cell, CounterLog, Fate, Increment, Ledger, Span, Take, Taking};
 use super::{Judge, require};
 use crate::Violation;
 use crate::history::Moment;
@@ -70,10 +70,10 @@ impl CounterLog {
 
     /// The beginning of the span, and each moment within it at which what is known of the counter changes.
     fn instants(&self, span: Span) -> impl Iterator<Item = Instant<'_>> {
-        let deliveries = self.deliveries.iter().flat_map(|it| [it.span.began, it.span.ended]);
+        let increments = self.increments.iter().flat_map(|it| [it.span.began, it.span.ended]);
         let takes =
             self.takes.iter().flat_map(|it| [it.span.began, it.span.ended, it.ending.span.began, it.ending.gone]);
-        let within = deliveries.chain(takes).filter(move |at| span.began < *at && *at < span.ended);
+        let within = increments.chain(takes).filter(move |at| span.began < *at && *at < span.ended);
         [span.began].into_iter().chain(within).map(move |at| Instant { log: self, of: span, at })
     }
 }
@@ -148,17 +148,17 @@ impl Instant<'_> {
         self.distinct(Self::is_acknowledged).iter().map(|(_, amount)| i128::from(*amount)).sum()
     }
 
-    fn is_sent(&self, delivery: &Delivery) -> bool {
-        delivery.span.began <= self.at && delivery.fate != Fate::Refused
+    fn is_sent(&self, increment: &Increment) -> bool {
+        increment.span.began <= self.at && increment.fate != Fate::Refused
     }
 
-    fn is_acknowledged(&self, delivery: &Delivery) -> bool {
-        delivery.span.ended <= self.at && delivery.fate == Fate::Acknowledged
+    fn is_acknowledged(&self, increment: &Increment) -> bool {
+        increment.span.ended <= self.at && increment.fate == Fate::Acknowledged
     }
 
     /// The identity and amount of each such delivery.
-    fn distinct(&self, counts: impl Fn(&Self, &Delivery) -> bool) -> BTreeSet<(&[u8], u64)> {
-        self.log.deliveries.iter().filter(|it| counts(self, it)).map(|it| (&it.identity[..], it.amount)).collect()
+    fn distinct(&self, counts: impl Fn(&Self, &Increment) -> bool) -> BTreeSet<(&[u8], u64)> {
+        self.log.increments.iter().filter(|it| counts(self, it)).map(|it| (&it.identity[..], it.amount)).collect()
     }
 }
 

@@ -52,7 +52,7 @@ impl Search<'_, '_> {
             Access { kind: AccessKind::Changed { before, after }, .. } => {
                 (before == value).then(|| (index, after.clone()))
             }
-            Access { kind: AccessKind::Faulted(event), .. } => {
+            Access { kind: AccessKind::Errored(event), .. } => {
                 event.folded(value).is_err().then(|| (index, value.clone()))
             }
         };

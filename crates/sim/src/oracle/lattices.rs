@@ -78,7 +78,7 @@ impl<'l> Key<'l> {
         let alone = |writes: &[(Cell, Slots)]| matches!(writes, [(only, _)] if only == cell);
         let rebuffed = ledger.rebuffs.iter().filter(|(_, rebuff, writes)| *rebuff == Rebuff::Sealed && alone(writes));
         let seen_sealed = (rebuffed.map(|(span, ..)| span.ended))
-            .chain(log.reads.iter().filter(|read| read.note.is_some()).map(|read| read.span.ended))
+            .chain(log.reads.iter().filter(|read| read.payload.is_some()).map(|read| read.span.ended))
             .chain(log.seals.iter().filter(|seal| seal.outcome == Sealing::Sealed).map(|seal| seal.span.ended))
             .chain(committed.map(|(seal, _)| seal.ending.span.ended));
         Key {
@@ -95,13 +95,13 @@ impl<'l> Key<'l> {
         for read in &self.log.reads {
             self.holds_all_known(read.span, &read.facts, read.span.began, "a read shows all that was known before")?;
             self.was_sent(read.span, &read.facts)?;
-            let Some(note) = &read.note else {
+            let Some(payload) = &read.payload else {
                 require!(read.span.began < self.seen_sealed, "nothing is open once seen sealed", "{read:?}");
                 continue;
             };
             let fits = |(seal, cut): (&Seal, &Slots)| {
                 seal.ending.span.began < read.span.ended
-                    && seal.ending.committed.as_ref() == Some(note)
+                    && seal.ending.committed.as_ref() == Some(payload)
                     && *cut == read.facts
             };
             require!(self.committed.is_some_and(fits), "a sealed key is its cut", "{read:?}, but {:?}", self.committed);

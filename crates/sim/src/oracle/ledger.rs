@@ -72,7 +72,7 @@ pub struct Read {
     pub span: Span,
     pub facts: Slots,
     /// If the key was sealed.
-    pub note: Option<Bytes>,
+    pub payload: Option<Bytes>,
 }
 
 #[derive(Debug)]
@@ -103,13 +103,13 @@ pub struct Ending {
 
 #[derive(Default)]
 pub struct CounterLog {
-    pub deliveries: Vec<Delivery>,
+    pub increments: Vec<Increment>,
     pub takes: Vec<Take>,
     pub counts: Vec<(Span, i64)>,
 }
 
 #[derive(Debug)]
-pub struct Delivery {
+pub struct Increment {
     pub span: Span,
     pub identity: Bytes,
     pub amount: u64,
@@ -143,8 +143,8 @@ pub struct Access<'p> {
 pub enum AccessKind<'p> {
     /// A read is one of these that changes nothing.
     Changed { before: Value, after: Value },
-    /// The update of this event faulted, on some value that is not known.
-    Faulted(Box<Event<'p>>),
+    /// The update of this event errored, on some value that is not known.
+    Errored(Box<Event<'p>>),
 }
 
 impl fmt::Debug for Span {

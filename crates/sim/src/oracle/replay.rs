@@ -132,7 +132,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         };
         let mut event = event.clone();
         assert_eq!(event.resume(reference::Outcome::Done), Resumed::Moved, "the event was at a `once`");
-        let faulted = self.follow(run, &mut event, &workflow.steps, false)?;
+        let errored = self.follow(run, &mut event, &workflow.steps, false)?;
         // The reference asks to release what it holds at a fault, and the runtime does so unasked.
         let is_release = |step: &ir::Step| matches!(step.op, ir::Op::Release { .. });
         if matches!(event.next(), Next::Action { action: Action::Release(_), .. })
@@ -141,9 +141,9 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             self.counts.add("workflow: released its holds at a fault", 1);
             let _ = event.resume(reference::Outcome::Done);
         }
-        let answer = if faulted { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
+        let answer = if errored { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
         let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id as StepId);
-        let answer = if matches!(event.next(), Next::Faulted(_)) || faulted && event.has_called() {
+        let answer = if matches!(event.next(), Next::Errored(_)) || errored && event.has_called() {
             Some(self.abandonment(workflow)?)
         } else if workflow.cancelled.is_some() {
             Some(self.cancellation(workflow, answer)?)
@@ -197,8 +197,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         }
     }
 
-    /// Takes the event through the steps. Says whether a fold faulted, which ends the
-    /// event in a way that the reference can only be shown with the value that it faulted on.
+    /// Takes the event through the steps. Says whether a fold errored, which ends the
+    /// event in a way that the reference can only be shown with the value that it errored on.
     fn follow(
         &mut self,
         run: Run,
@@ -206,13 +206,13 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         steps: &[Performed<'h>],
         refused: bool,
     ) -> Result<bool, Violation> {
-        let mut faulted = false;
+        let mut errored = false;
         for performed in steps {
             let Performed { step, op, outcome, began, ended } = *performed;
             let span = Span { run: Some(run), began, ended };
             let expected = event.next().clone();
             let action = match (&expected, event.step()) {
-                (Next::Action { step: id, action }, Some(source)) if *id == step as usize && !faulted => {
+                (Next::Action { step: id, action }, Some(source)) if *id == step as usize && !errored => {
                     Some(action).filter(|action| self.judge.is_same_operation(source, action, op))
                 }
                 _ => None,
@@ -234,17 +234,17 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                 }
             }
             match (op, outcome) {
-                (Op::Fold { table, key, .. }, Some(Outcome::Fault)) => {
-                    let access = Access { span, kind: AccessKind::Faulted(Box::new(event.clone())) };
+                (Op::Fold { table, key, .. }, Some(Outcome::RuntimeError)) => {
+                    let access = Access { span, kind: AccessKind::Errored(Box::new(event.clone())) };
                     self.replayed.ledger.folds.entry(((*table).into(), key.clone())).or_default().push(access);
-                    self.counts.add("workflow: a fold faulted", 1);
-                    faulted = true;
+                    self.counts.add("workflow: a fold errored", 1);
+                    errored = true;
                 }
                 (_, Some(outcome)) => self.resume(event, action, performed, outcome)?,
                 (_, None) => {}
             }
         }
-        Ok(faulted)
+        Ok(errored)
     }
 
     fn resume(
@@ -282,7 +282,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let settles = |performed: &Performed| {
             let Op::Settle { holds } = performed.op else { return None };
             let committed = match &holds.iter().find(|(step, _)| *step == hold.step)?.1 {
-                Verdict::Commit { note } => Some(note.clone()),
+                Verdict::Commit { payload } => Some(payload.clone()),
                 Verdict::Release => None,
             };
             Some((performed.began, performed.ended, committed))
@@ -344,7 +344,7 @@ fn is_fault(answer: &Answer) -> bool {
 fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
     match event.next() {
         Next::Answer(answer) => Some(answer),
-        Next::Action { .. } | Next::Faulted(_) => None,
+        Next::Action { .. } | Next::Errored(_) => None,
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use becalm_node::{Bytes, Op, Outcome, PARTING, Reply, RequestId, Run, StepId, Trace, Version};
+use becalm_node::{Bytes, CLEANUP_STEP, Op, Outcome, Reply, RequestId, Run, StepId, Trace, Version};
 
 use super::ledger::NEVER;
 use super::require;
@@ -80,14 +80,14 @@ impl<'h> Admission<'h> {
 
 impl Performed<'_> {
     pub fn reads(&self) -> bool {
-        matches!(self.op, Op::Read { .. } | Op::Peek { .. })
+        matches!(self.op, Op::Read { .. } | Op::LeaderRead { .. })
     }
 
     /// Whether it is a seal or a take that got what it asked for.
     pub fn holds(&self) -> bool {
         matches!(
             (self.op, self.outcome),
-            (Op::Seal { .. }, Some(Outcome::Cut(_))) | (Op::Take { .. }, Some(Outcome::Done))
+            (Op::Seal { .. }, Some(Outcome::SealedValue(_))) | (Op::Take { .. }, Some(Outcome::Done))
         )
     }
 
@@ -104,9 +104,9 @@ impl Performed<'_> {
     pub fn wrote(&self) -> bool {
         self.outcome.is_some()
             && match self.op {
-                Op::Read { .. } | Op::Peek { .. } | Op::Again => false,
+                Op::Read { .. } | Op::LeaderRead { .. } | Op::Poll => false,
                 Op::Merge { writes, .. } => !writes.is_empty() && self.outcome == Some(&Outcome::Done),
-                Op::Deliver { deliveries, .. } => !deliveries.is_empty(),
+                Op::Increment { increments, .. } => !increments.is_empty(),
                 _ => true,
             }
     }
@@ -162,11 +162,11 @@ impl<'h> Runs<'h> {
                 Entry::Settled => runs.settled.push(moment),
                 Entry::Encore => runs.encore.start = moment,
                 Entry::Sequel => runs.encore.end = moment,
-                Entry::Traced(_, Trace::Faulted { .. }) | Entry::Served { .. } | Entry::Remark(_) => {}
+                Entry::Traced(_, Trace::Errored { .. }) | Entry::Served { .. } | Entry::Remark(_) => {}
             }
         }
         for (run, mut all) in performed {
-            all.retain(|(_, it)| !matches!(it.op, Op::Again));
+            all.retain(|(_, it)| !matches!(it.op, Op::Poll));
             let second_ends = second_ends.remove(&run).unwrap_or_default();
             match run {
                 Run::Request(id) => {
@@ -216,10 +216,10 @@ impl<'h> Workflow<'h> {
     /// `None` if the step has another outcome already, or if no leader had this one.
     fn log(&mut self, moment: Moment, step: StepId, outcome: &Outcome, mut tries: Vec<Performed<'h>>) -> Option<()> {
         self.last_logged = moment;
-        if step == PARTING {
+        if step == CLEANUP_STEP {
             return Some(());
         }
-        tries.retain(|it| it.step == step && !matches!(it.op, Op::Again));
+        tries.retain(|it| it.step == step && !matches!(it.op, Op::Poll));
         let last = *tries.iter().filter(|it| it.outcome == Some(outcome)).max_by_key(|it| it.ended)?;
         // An earlier try at a write may be the one that took effect.
         let first = tries.iter().find(|it| !last.reads() || it.outcome == Some(outcome))?;

@@ -4,7 +4,7 @@ use becalm_node::{Bytes, Op, Outcome, TableId};
 
 use super::Judge;
 use super::ledger::{
-    Access, AccessKind, Cell, Delivery, Ending, Fate, Ledger, Read, Rebuff, Seal, Sealing, Span, Take, Taking, Write,
+    Access, AccessKind, Cell, Ending, Fate, Increment, Ledger, Read, Rebuff, Seal, Sealing, Span, Take, Taking, Write,
 };
 use super::wire::Slots;
 
@@ -34,18 +34,18 @@ impl Ledger<'_> {
                 let writes = writes.iter().map(|(key, facts)| (cell(table, key), Slots::from(facts)));
                 self.merge(span, writes.collect(), fate, outcome);
             }
-            (Op::Deliver { table, deliveries }, _) => {
-                for it in deliveries {
-                    let delivery = Delivery { span, identity: it.identity.clone(), amount: it.amount, fate };
-                    self.counters.entry(cell(table, &it.key)).or_default().deliveries.push(delivery);
+            (Op::Increment { table, increments }, _) => {
+                for it in increments {
+                    let increment = Increment { span, identity: it.identity.clone(), amount: it.amount, fate };
+                    self.counters.entry(cell(table, &it.key)).or_default().increments.push(increment);
                 }
             }
-            (Op::Read { table, keys, .. } | Op::Peek { table, keys, .. }, Some(outcome)) => {
+            (Op::Read { table, keys, .. } | Op::LeaderRead { table, keys, .. }, Some(outcome)) => {
                 self.read(judge, span, keys.iter().map(|key| cell(table, key)), outcome);
             }
             (Op::Seal { table, key }, Some(outcome)) => {
                 let outcome = match outcome {
-                    Outcome::Cut(facts) => Sealing::Cut(facts.into()),
+                    Outcome::SealedValue(facts) => Sealing::Cut(facts.into()),
                     Outcome::Busy => Sealing::Busy,
                     Outcome::Sealed => Sealing::Sealed,
                     _ => Sealing::Unavailable,
@@ -85,11 +85,11 @@ impl Ledger<'_> {
         for (index, cell) in cells.enumerate() {
             match outcome {
                 Outcome::Facts(all) => {
-                    let read = Read { span, facts: (&all[index]).into(), note: None };
+                    let read = Read { span, facts: (&all[index]).into(), payload: None };
                     self.lattices.entry(cell).or_default().reads.push(read);
                 }
-                Outcome::Final { facts, note } => {
-                    let read = Read { span, facts: facts.into(), note: Some(note.clone()) };
+                Outcome::Final { facts, payload } => {
+                    let read = Read { span, facts: facts.into(), payload: Some(payload.clone()) };
                     self.lattices.entry(cell).or_default().reads.push(read);
                 }
                 Outcome::Units(all) => self.counters.entry(cell).or_default().counts.push((span, all[index])),

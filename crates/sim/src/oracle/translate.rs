@@ -23,13 +23,13 @@ impl Judge<'_> {
                     writes.iter().map(|(key, facts)| (key.0.clone(), Slots::from(facts))).collect();
                 is(state, table) && given.len() == writes.len() && given == expected.collect()
             }
-            (Action::Merge { state, facts }, Op::Deliver { table, deliveries }, ir::Op::Merge(merge)) => {
-                let given = deliveries.iter().map(|it| (it.key.0.clone(), it.identity.0.clone(), it.amount));
-                is(state, table) && self.deliveries(merge, facts) == given.collect()
+            (Action::Merge { state, facts }, Op::Increment { table, increments }, ir::Op::Merge(merge)) => {
+                let given = increments.iter().map(|it| (it.key.0.clone(), it.identity.0.clone(), it.amount));
+                is(state, table) && self.increments(merge, facts) == given.collect()
             }
             (
                 Action::Read { state, keys },
-                Op::Read { table, keys: given, may_give_up } | Op::Peek { table, keys: given, may_give_up },
+                Op::Read { table, keys: given, may_give_up } | Op::LeaderRead { table, keys: given, may_give_up },
                 _,
             ) => {
                 let same_keys = keys.iter().map(|key| wire.key(*state, key)).eq(given.iter().map(|key| key.0.clone()));
@@ -63,7 +63,7 @@ impl Judge<'_> {
         }
     }
 
-    fn deliveries(&self, merge: &ir::Merge, facts: &BTreeMap<Value, Facts>) -> BTreeSet<(Vec<u8>, Vec<u8>, u64)> {
+    fn increments(&self, merge: &ir::Merge, facts: &BTreeMap<Value, Facts>) -> BTreeSet<(Vec<u8>, Vec<u8>, u64)> {
         let each = facts.iter().flat_map(|(key, facts)| facts.iter().map(move |fact| (key, &fact.leaf)));
         each.filter_map(|(key, leaf)| match (leaf, &merge.identity) {
             (Leaf::Delivery { identity, amount }, Some(expression)) => {
@@ -76,12 +76,14 @@ impl Judge<'_> {
 
     fn verdicts(&self, action: &Action) -> BTreeMap<becalm_node::StepId, Verdict> {
         let step = |(Held::Key { step, .. } | Held::Units { step, .. }): &Held| *step as becalm_node::StepId;
-        let commit = |(held, note): &(Held, Option<Value>)| {
-            let note = match (held, note) {
-                (Held::Key { state, .. }, Some(note)) => self.note_type(*state).map(|ty| self.wire.encode(note, ty)),
+        let commit = |(held, payload): &(Held, Option<Value>)| {
+            let payload = match (held, payload) {
+                (Held::Key { state, .. }, Some(payload)) => {
+                    self.note_type(*state).map(|ty| self.wire.encode(payload, ty))
+                }
                 _ => None,
             };
-            (step(held), Verdict::Commit { note: note.unwrap_or_default().into() })
+            (step(held), Verdict::Commit { payload: payload.unwrap_or_default().into() })
         };
         match action {
             Action::Commit(holds) => holds.iter().map(commit).collect(),
@@ -120,11 +122,13 @@ impl Judge<'_> {
             (Action::Read { state, keys }, Outcome::Values(all)) => {
                 by_key(keys, all.iter().map(|stored| self.ordered(*state, stored.as_ref())).collect())?
             }
-            (Action::Read { state, .. }, Outcome::Final { facts, note }) => {
-                let note = wire.decode(note, self.note_type(*state)?)?;
-                reference::Outcome::Final { contents: contents(*state, facts)?, note }
+            (Action::Read { state, .. }, Outcome::Final { facts, payload }) => {
+                let payload = wire.decode(payload, self.note_type(*state)?)?;
+                reference::Outcome::Final { contents: contents(*state, facts)?, note: payload }
             }
-            (Action::Seal { state, .. }, Outcome::Cut(facts)) => reference::Outcome::Value(contents(*state, facts)?),
+            (Action::Seal { state, .. }, Outcome::SealedValue(facts)) => {
+                reference::Outcome::Value(contents(*state, facts)?)
+            }
             (Action::Take { state, amounts }, Outcome::Short(keys)) if !keys.is_empty() => {
                 let asked = |key: &Bytes| wire.decode(key, wire.key_type(*state)).filter(|it| amounts.contains_key(it));
                 reference::Outcome::Short(keys.iter().map(asked).collect::<Option<_>>()?)

@@ -172,15 +172,15 @@ fn tuning(random: &mut Random) -> Tuning {
         chunk_bytes: random.pick(&[16, 200, usual.chunk_bytes]),
         max_requests: if random.chance(0.05) { 3 } else { usual.max_requests },
         max_workflows: if random.chance(0.05) { 2 } else { usual.max_workflows },
-        relay_from_shards: random.pick(&[1, usual.relay_from_shards]),
+        coordinator_from_shards: random.pick(&[1, usual.coordinator_from_shards]),
         ..usual
     };
     // These follow from what has been drawn, so that a seed keeps the requests and faults that it had without them.
-    let shelve_after =
-        if drawn.retained_bytes == 500 { usual.shelve_after } else { drawn.bucket_bits as Time * 30_000 };
+    let suspend_after =
+        if drawn.retained_bytes == 500 { usual.suspend_after } else { drawn.bucket_bits as Time * 30_000 };
     let is_tight = (drawn.cache_bytes, drawn.log_bytes, drawn.chunk_bytes) == (600, 200, 16);
     let flow_bytes = if is_tight { 10_000 } else { usual.flow_bytes };
-    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, shelve_after, ..drawn }
+    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, suspend_after, ..drawn }
 }
 
 fn layout(random: &mut Random, variant: &Variant, options: &Options) -> (Layout, Vec<NodeId>) {

@@ -85,26 +85,29 @@ impl World<'_> {
     pub(super) fn note_timekeepers(&mut self, leader: NodeId, trace: &Trace) {
         let Trace::Began { run: run @ Run::Workflow { shard, .. }, step, op: Op::Call { .. } } = trace else { return };
         let heard = &self.machines[leader as usize].heard;
-        let life_heard = |node: NodeId| match heard.get(&node) {
-            _ if node == leader => self.life_of(node),
+        let incarnation_heard = |node: NodeId| match heard.get(&node) {
+            _ if node == leader => self.incarnation_of(node),
             heard => heard.filter(|(sent, _)| self.now < sent + SECOND)?.1,
         };
         let replicas = self.scenario.layout.replicas(*shard).iter();
-        let present: Vec<_> = replicas.filter_map(|&node| Some((node, life_heard(node)?))).collect();
+        let present: Vec<_> = replicas.filter_map(|&node| Some((node, incarnation_heard(node)?))).collect();
         for call in self.flows.calls.iter_mut().filter(|it| (it.run, it.step) == (*run, *step) && !it.is_sent) {
             call.timekeepers.get_or_insert_with(|| present.clone()).retain(|it| present.contains(it));
         }
     }
 
-    pub(super) fn life_of(&self, node: NodeId) -> Option<u64> {
-        self.machines[node as usize].disk.anchor.map(|anchor| anchor.life)
+    pub(super) fn incarnation_of(&self, node: NodeId) -> Option<u64> {
+        self.machines[node as usize].disk.anchor.map(|anchor| anchor.incarnation)
     }
 
     /// A clock can show that a call is young only if it saw the call begin, and its replica has kept its disk since.
     /// Where that rules a replica in reach out, and leaves fewer than two sound clocks, the call may be reported at any age.
     fn cannot_be_timed(&self, call: &BegunCall) -> bool {
         let kept_time = |&node: &NodeId| {
-            call.timekeepers.iter().flatten().any(|&(keeper, life)| keeper == node && self.life_of(node) == Some(life))
+            call.timekeepers
+                .iter()
+                .flatten()
+                .any(|&(keeper, incarnation)| keeper == node && self.incarnation_of(node) == Some(incarnation))
         };
         let in_reach = || self.replicas_of(call).filter(|node| !self.stranded.contains(node));
         let sound = in_reach().filter(kept_time).filter(|&node| !self.was_wrong(node, call));

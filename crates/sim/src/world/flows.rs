@@ -31,7 +31,7 @@ pub struct BegunCall {
     pub at: Time,
     pub retry_for: Time,
     pub is_sent: bool,
-    /// The replicas whose clocks saw it begin, each with the life that it had then.
+    /// The replicas whose clocks saw it begin, each with the incarnation that it had then.
     pub timekeepers: Option<Vec<(NodeId, u64)>>,
 }
 
@@ -44,7 +44,7 @@ impl Flows {
         }
         match trace {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
-            Trace::Ended { .. } | Trace::Faulted { .. } | Trace::Finished { .. } => {}
+            Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
             Trace::Cancelled { run } if !self.cancelled.insert(*run) => return false,
             Trace::Cancelled { run } => {
                 self.waiting.remove(run);
@@ -73,9 +73,9 @@ impl Flows {
         let is_at_step = |logged: &BTreeMap<StepId, Outcome>| !logged.contains_key(&step);
         match (run, op) {
             (Run::Request(attempt), Op::Once { .. }) => _ = self.handed_on.insert(attempt),
-            (Run::Request(_), Op::Again) => _ = self.waiting.insert(run, step),
-            (_, Op::Again) if self.cancelled.contains(&run) => {}
-            (_, Op::Again) if self.logged.get(&run).is_some_and(is_at_step) => _ = self.waiting.insert(run, step),
+            (Run::Request(_), Op::Poll) => _ = self.waiting.insert(run, step),
+            (_, Op::Poll) if self.cancelled.contains(&run) => {}
+            (_, Op::Poll) if self.logged.get(&run).is_some_and(is_at_step) => _ = self.waiting.insert(run, step),
             (_, Op::Call { call, .. })
                 if self.calls.iter().any(|it| (it.run, it.step) == (run, step) && it.call == **call) => {}
             (_, Op::Call { call, retry_seconds, .. }) => {

@@ -17,7 +17,7 @@ pub fn inspection_route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let keys = vec![request.body.unwrap_or_default().into()];
     let op = match request.method {
         READ => Op::Read { table, keys, may_give_up: false },
-        _ => Op::Peek { table, keys, may_give_up: false },
+        _ => Op::LeaderRead { table, keys, may_give_up: false },
     };
     let flow = async move {
         let body = postcard::to_stdvec(&cx.perform(0, op).await).expect("an outcome can be encoded");

@@ -57,7 +57,7 @@ impl Limits {
             Trace::Admitted { run, step, key, identity, .. } => {
                 self.workflows.insert((*step, key.clone(), identity.clone()), *run);
             }
-            Trace::Logged { .. } | Trace::Cancelled { .. } | Trace::Faulted { .. } | Trace::Finished { .. } => {}
+            Trace::Logged { .. } | Trace::Cancelled { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
         }
     }
 
@@ -74,7 +74,7 @@ impl Limits {
             (Op::Read { table, keys, .. }, Outcome::Facts(shown)) => {
                 keys.iter().zip(shown).for_each(|(key, facts)| self.change(table, key, facts, on_majority))
             }
-            (Op::Seal { .. }, Outcome::Cut(_)) => {}
+            (Op::Seal { .. }, Outcome::SealedValue(_)) => {}
             (Op::Seal { .. }, _) => _ = self.sealing.remove(&(run, step)),
             (Op::Settle { holds }, _) => {
                 for (seal, verdict) in holds {

@@ -32,7 +32,7 @@ pub struct Machine {
     pub deaf_until: Time,
     pub stalled_until: Time,
     pub disk_fails: bool,
-    /// By sender: when the latest packet that has reached this process was sent, and in which life.
+    /// By sender: when the latest packet that has reached this process was sent, and in which incarnation.
     pub heard: BTreeMap<NodeId, (Time, Option<u64>)>,
     syncing: bool,
     /// When it is next flushed. A `Wake` for any other time is stale.
@@ -95,7 +95,7 @@ impl Machine {
 impl World<'_> {
     pub(super) fn start(&mut self, id: NodeId) {
         let code = self.scenario.variant.build(self.machines[id as usize].release);
-        let role = self.scenario.layout.place_of(id).map(|(shard, _)| code.roles[usize::from(shard.role)]);
+        let role = self.scenario.layout.shard_and_index(id).map(|(shard, _)| code.roles[usize::from(shard.role)]);
         self.start_with(id, role.unwrap_or(code.gateway));
     }
 

@@ -81,7 +81,7 @@ enum Happening {
     Packet {
         from: NodeId,
         to: NodeId,
-        /// When it was sent, and in which life of its sender.
+        /// When it was sent, and in which incarnation of its sender.
         sent: (Time, Option<u64>),
         bytes: Vec<u8>,
     },

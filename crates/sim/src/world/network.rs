@@ -24,7 +24,7 @@ impl World<'_> {
             return;
         }
         let climate = &self.storm.climate;
-        let (mut leaves, sent) = (self.now, (self.now, self.life_of(from)));
+        let (mut leaves, sent) = (self.now, (self.now, self.incarnation_of(from)));
         if self.stormy {
             let applies = |it: &&Barrier| it.until > self.now && it.from.contains(&from) && it.to.contains(&to);
             for barrier in self.barriers.iter().filter(applies) {

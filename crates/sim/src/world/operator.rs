@@ -13,13 +13,13 @@ impl World<'_> {
         for node in self.nodes() {
             let Some(status) = self.status(node) else { continue };
             for call in status.stuck_calls.iter().filter(|call| call.expired).cloned() {
-                self.settle_by_hand(node, call)?;
+                self.resolve_by_hand(node, call)?;
             }
-            for &workflow in &status.faulted {
-                self.counts.add("operator: ended a workflow that had faulted", 1);
+            for &workflow in &status.errored {
+                self.counts.add("operator: ended a workflow that had errored", 1);
                 self.handle(node, Input::Cancel { workflow });
             }
-            if !status.parked.is_empty() || status.lacks_version.is_some() {
+            if !status.awaiting_version.is_empty() || status.lacks_version.is_some() {
                 self.deploy_both_versions(node, &status)?;
             }
         }
@@ -54,11 +54,18 @@ impl World<'_> {
     /// A leader that lacks a version goes on when its shard is given a build that has it.
     fn deploy_both_versions(&mut self, leader: NodeId, status: &Status) -> Result<(), Violation> {
         if self.scenario.variant.edit.is_none() || self.machines[leader as usize].release.build == Build::Both {
-            let detail = format!("node {leader} has parked {:?}, and lacks {:?}", status.parked, status.lacks_version);
+            let detail = format!(
+                "node {leader} has these awaiting their version: {:?}, and lacks {:?}",
+                status.awaiting_version, status.lacks_version
+            );
             return Err(Violation::new("a node runs every version that it has", detail));
         }
         self.remark(format!("node {leader} lacks a version, so its shard gets both"));
-        let why = if status.parked.is_empty() { "that a leader was asked for" } else { "of a parked workflow" };
+        let why = if status.awaiting_version.is_empty() {
+            "that a leader was asked for"
+        } else {
+            "of a workflow awaiting its version"
+        };
         self.counts.add(format!("operator: brought back the code {why}"), 1);
         self.fair_from = self.now;
         for &node in &status.shard {
@@ -69,15 +76,15 @@ impl World<'_> {
     }
 
     /// Asks the service what became of a call that is no longer retried.
-    fn settle_by_hand(&mut self, node: NodeId, stuck: StuckCall) -> Result<(), Violation> {
-        let Some((shard, _)) = self.scenario.layout.place_of(node) else { return Ok(()) };
+    fn resolve_by_hand(&mut self, node: NodeId, stuck: StuckCall) -> Result<(), Violation> {
+        let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return Ok(()) };
         let run = Run::Workflow { shard, number: stuck.workflow };
         let Some(last) = self.flows.calls.iter().rfind(|begun| begun.run == run) else { return Ok(()) };
         self.check_expiry(last)?;
         if let Some((status, body)) = self.serve(stuck.idempotency_key.clone(), last.call.clone()) {
-            self.counts.add("service: expired calls settled by hand", 1);
+            self.counts.add("service: expired calls resolved by hand", 1);
             let StuckCall { workflow, idempotency_key, .. } = stuck;
-            self.handle(node, Input::Settle { workflow, idempotency_key, status, body });
+            self.handle(node, Input::Resolve { workflow, idempotency_key, status, body });
         }
         Ok(())
     }

@@ -162,8 +162,8 @@ impl World<'_> {
 
     fn unsettled(&self, shard: Shard) -> Option<String> {
         let only_waits = |(gauge, size): &(String, u64)| match gauge.as_str() {
-            "workflows_under_way" => *size == self.flows.waiting_at(shard),
-            "unconfirmed_buckets" | "unforwarded_keys" => *size == 0,
+            "workflows_in_flight" => *size == self.flows.waiting_at(shard),
+            "unconfirmed_buckets" | "rule_backlog" => *size == 0,
             _ => true,
         };
         let excusable = !self.stormy && self.stranded.is_empty() && self.flows.some_workflow_waits();
@@ -173,9 +173,11 @@ impl World<'_> {
         let lacking = replicas.iter().find_map(|&node| match self.status(node) {
             _ if self.unmounted.contains_key(&node) => Some(format!("node {node} lacks its volume")),
             None => Some(format!("node {node} is down")),
-            // One that was parked at a threshold would otherwise pass for one that still watches it.
-            Some(status) if !status.parked.is_empty() => Some(format!("node {node} has parked workflows")),
-            Some(status) if !status.ready || !(status.settled || excused(&status)) => {
+            // One that was awaiting its version at a threshold would otherwise pass for one that still watches it.
+            Some(status) if !status.awaiting_version.is_empty() => {
+                Some(format!("node {node} has workflows awaiting their version"))
+            }
+            Some(status) if !status.ready || !(status.quiescent || excused(&status)) => {
                 Some(format!("node {node} has not settled: {}", brief(&status)))
             }
             Some(status) if *digest.get_or_insert(status.digest) != status.digest => {

@@ -15,7 +15,7 @@ use crate::history::Entry;
 use crate::random::Random;
 
 /// A witness's next heartbeat must have arrived by then.
-const NEXT_BEAT: Time = 400 * MILLISECOND;
+const NEXT_HEARTBEAT: Time = 400 * MILLISECOND;
 
 pub struct Snapshot {
     data: Backup,
@@ -45,7 +45,7 @@ pub enum Step {
     DiskFailed,
     Found(u64),
     Called(CallId, Option<(u16, Vec<u8>)>),
-    Settle(u64, String, u16, Vec<u8>),
+    Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
 }
 
@@ -89,8 +89,8 @@ impl Step {
             Input::DiskFailed => Step::DiskFailed,
             Input::Found { after_term } => Step::Found(*after_term),
             Input::Called { id, response } => Step::Called(*id, response.clone()),
-            Input::Settle { workflow, idempotency_key, status, body } => {
-                Step::Settle(*workflow, idempotency_key.clone(), *status, body.clone())
+            Input::Resolve { workflow, idempotency_key, status, body } => {
+                Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
             }
             Input::Cancel { workflow } => Step::Cancel(*workflow),
             _ => unreachable!("the world gives a replica no other input"),
@@ -111,8 +111,8 @@ impl Step {
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
             Step::Found(after_term) => node.handle(now, Input::Found { after_term }),
             Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
-            Step::Settle(workflow, idempotency_key, status, body) => {
-                node.handle(now, Input::Settle { workflow, idempotency_key, status, body })
+            Step::Resolve(workflow, idempotency_key, status, body) => {
+                node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })
             }
             Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
         }
@@ -202,7 +202,7 @@ impl World<'_> {
         let Revived { node, disk, owed, doing } = memory.replay();
         assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
         (machine.node, machine.disk, machine.revived_in_a_step) = (Some(node), disk, doing);
-        self.unaware = Some(Unaware { node: id, witnesses: witnesses.to_vec(), until: self.now + NEXT_BEAT });
+        self.unaware = Some(Unaware { node: id, witnesses: witnesses.to_vec(), until: self.now + NEXT_HEARTBEAT });
         owed.into_iter().for_each(|local| self.later(id, self.now, local));
         self.wake(id, self.now);
     }

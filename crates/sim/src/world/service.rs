@@ -1,4 +1,4 @@
-//! The outside services. They honour idempotency keys for a time, and fail before and after they act.
+//! The external services. They honour idempotency keys for a time, and fail before and after they act.
 
 use std::collections::BTreeMap;
 

@@ -210,7 +210,7 @@ impl World<'_> {
     }
 
     fn damage(&mut self, index: usize, node: NodeId, damage: Damage, restored: bool) -> &'static str {
-        let Some((shard, _)) = self.scenario.layout.place_of(node) else { return "fault: crash" };
+        let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return "fault: crash" };
         let replicas = self.scenario.layout.replicas(shard);
         let another_is_bad = self.mending.get(&shard).is_some_and(|mending| *mending != Mending::BadDisk(node));
         if another_is_bad || replicas.iter().any(|peer| *peer != node && self.stranded.contains(peer)) {

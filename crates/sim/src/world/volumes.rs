@@ -66,7 +66,7 @@ impl World<'_> {
     /// Stops the nodes for a part of the time until then, if their shard has no other trouble with its disks. Gives the
     /// number of its replicas that are spared.
     fn stop_replicas(&mut self, random: &mut Random, nodes: &[NodeId], why: Mending, until: Time) -> Option<usize> {
-        let (shard, _) = self.scenario.layout.place_of(nodes[0]).expect("a replica has a shard");
+        let (shard, _) = self.scenario.layout.shard_and_index(nodes[0]).expect("a replica has a shard");
         if self.mending.contains_key(&shard) {
             return None;
         }

@@ -1,4 +1,4 @@
-//! A call to an outside service: sent again under one key, with one body, until a response settles it.
+//! A call to an external service: sent again under one key, with one body, until a response resolves it.
 //!
 //! Once the service may have forgotten the key, another attempt could take effect a second time. So two of the shard's
 //! clocks must have only just said that the call is still young. For the first attempt, the packet that committed it
@@ -10,14 +10,14 @@
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Plan, Shared, State, Workflow};
+use super::{AfterCommit, SchedulerState, State, Workflow};
 use crate::bytes::encode;
-use crate::clocks::{Moment, slack};
+use crate::clocks::{ClockReadings, slack};
+use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
-use crate::group::journal::Note;
 use crate::leader::Context;
 use crate::leader::proposer::Then;
-use crate::probe::{Bug, mark, planted};
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::{Call, CallId, Effect, MILLISECOND, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
 
 const FIRST_BACKOFF: Time = 50 * MILLISECOND;
@@ -38,10 +38,10 @@ pub struct InFlight {
 pub struct Calling {
     pub call: Call,
     pub key: String,
-    pub settles: fn(u16, &[u8]) -> bool,
-    pub since: Moment,
+    pub resolves: fn(u16, &[u8]) -> bool,
+    pub since: ClockReadings,
     /// The readings that this leader had when it last asked for a round.
-    pub asked: Moment,
+    pub asked: ClockReadings,
     pub retry_for: Time,
     pub attempt: Attempt,
 }
@@ -50,7 +50,7 @@ pub struct Calling {
 pub enum Attempt {
     /// No leader has made one.
     First {
-        retimed: bool,
+        timer_restarted: bool,
     },
     /// Waiting to hear the clocks, in this round or a later one.
     Timing(u64),
@@ -62,60 +62,60 @@ impl Workflow {
     /// Logs a new start time for a call that has not been sent yet. A leader that has just woken may have taken the first
     /// from stale clock readings, which makes the call look old. This is done at most once: with a fast clock every new
     /// start would look old too, and the call would never be sent.
-    pub(super) fn retime_call(
+    pub(super) fn restart_call_timer(
         &mut self,
         cx: &mut Context,
-        shared: &mut Shared,
+        shared: &mut SchedulerState,
         step: StepId,
         mut calling: Box<Calling>,
     ) {
-        mark("call retimed");
-        (calling.since, calling.attempt) = (cx.env.clocks.latest(cx.env.now), Attempt::First { retimed: true });
+        covered("call timer restarted");
+        (calling.since, calling.attempt) = (cx.env.clocks.latest(cx.env.now), Attempt::First { timer_restarted: true });
         self.log_start(cx, shared, calling.since);
-        self.state = State::Logging(Plan::Call(step, calling));
+        self.state = State::Logging(AfterCommit::Call(step, calling));
         cx.proposer.then(Then::Committed(self.id));
     }
 
-    fn log_start(&mut self, cx: &mut Context, shared: &mut Shared, since: Moment) {
-        self.log(cx, shared, &encode(&Note::Retimed(since)));
-        self.ledger.retime(since).expect("the call is pending");
+    fn log_start(&mut self, cx: &mut Context, shared: &mut SchedulerState, since: ClockReadings) {
+        self.log(cx, shared, &encode(&JournalEntry::TimerRestarted(since)));
+        self.obligations.restart_timer(since).expect("the call is pending");
     }
 
     /// The call is in the committed journal, and it is time for an attempt.
-    pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut Shared) {
+    pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let env = &mut *cx.env;
         if shared.calls.contains_key(&shared.call_id(self.id, *step)) {
-            // It was sent before the workflow was put on the shelf.
+            // It was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
         } else if calling.needs_no_round(env) {
             calling.send(env, shared, InFlight { workflow: self.id, step: *step, in_window: false });
         } else if calling.is_expired(env, env.now) {
-            mark("call expired");
+            covered("call expired");
             self.back_off(env);
         } else {
-            mark(if calling.attempt == Attempt::BackingOff { "retry timed" } else { "first attempt timed" });
-            (calling.attempt, self.wake_at) = (Attempt::Timing(cx.rounds.request()), env.now + ROUND_LIMIT);
+            covered(if calling.attempt == Attempt::BackingOff { "retry timed" } else { "first attempt timed" });
+            (calling.attempt, self.wake_at) = (Attempt::Timing(cx.read_index.request()), env.now + ROUND_LIMIT);
             calling.asked = env.clocks.latest(env.now);
             shared.timing.push(self.id);
         }
     }
 
     /// Whether it is still waiting for the clocks.
-    pub fn hear_clocks(&mut self, cx: &mut Context, shared: &mut Shared) -> bool {
+    pub fn handle_clocks(&mut self, cx: &mut Context, shared: &mut SchedulerState) -> bool {
         let State::Calling(_, calling) = &mut self.state else { return false };
         let Attempt::Timing(round) = calling.attempt else { return false };
         let (clocks, now) = (&cx.env.clocks, cx.env.now);
-        let age = clocks.age_at_most(clocks.with_own(now, cx.rounds.readings_since(round)), &calling.since);
+        let age = clocks.age_at_most(clocks.with_own(now, cx.read_index.readings_since(round)), &calling.since);
         // A clock whose start is stale must not be the only one to answer, or that start would never be corrected.
-        let expected = clocks.age_at_most(clocks.in_reach(now), &calling.since).min(age);
+        let expected = clocks.age_at_most(clocks.reachable(now), &calling.since).min(age);
         if now >= self.wake_at || age >= calling.retry_for || age > expected + slack(expected) {
             return true;
         }
         // The age was bounded after the round was asked for, so it holds for readings from before then, and no others.
         // The old start is as safe as the new one, so nothing waits for the commit.
         if let Some(since) = calling.since.corrected(calling.asked, age) {
-            mark("start of a call corrected");
+            covered("start of a call corrected");
             let wait = self.wait;
             calling.since = since;
             self.log_start(cx, shared, since);
@@ -126,29 +126,35 @@ impl Workflow {
     }
 
     /// Two clocks have only just said that the call is young.
-    fn retry_call(&mut self, cx: &mut Context, shared: &mut Shared) {
+    fn retry_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let in_window = !std::mem::take(&mut self.wait.has_earned_retry);
         let window = (cx.env.config.tuning.max_workflows / WORKFLOWS_PER_RETRY).max(LEAST_RETRY_WINDOW);
         if in_window && shared.retries_in_window >= window {
             self.back_off(cx.env);
         } else {
-            mark("call retried");
+            covered("call retried");
             self.wake_at = Time::MAX;
             calling.send(cx.env, shared, InFlight { workflow: self.id, step: *step, in_window });
         }
     }
 
-    pub fn called(&mut self, cx: &mut Context, shared: &mut Shared, step: StepId, response: Option<(u16, Vec<u8>)>) {
+    pub fn called(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut SchedulerState,
+        step: StepId,
+        response: Option<(u16, Vec<u8>)>,
+    ) {
         if matches!(&self.state, State::Calling(at, _) if *at == step) {
             self.back_off(cx.env);
-            response.into_iter().for_each(|(status, body)| self.hear_response(cx, shared, status, body));
+            response.into_iter().for_each(|(status, body)| self.handle_response(cx, shared, status, body));
         }
     }
 
-    /// From the service or from an operator. It is ignored unless it settles the call.
-    pub fn hear_response(&mut self, cx: &mut Context, shared: &mut Shared, status: u16, body: Vec<u8>) {
-        if matches!(&self.state, State::Calling(_, calling) if (calling.settles)(status, &body)) {
+    /// From the service or from an operator. It is ignored unless it resolves the call.
+    pub fn handle_response(&mut self, cx: &mut Context, shared: &mut SchedulerState, status: u16, body: Vec<u8>) {
+        if matches!(&self.state, State::Calling(_, calling) if (calling.resolves)(status, &body)) {
             self.end_step(cx, shared, Outcome::Response { status, body: body.into() });
         }
     }
@@ -176,11 +182,11 @@ impl Calling {
     /// A leader that wakes with a stopped clock notes a call's start by readings that it takes for recent. The peers
     /// that commit the note tell it the time.
     pub(super) fn looks_old_already(&self, env: &Env) -> bool {
-        self.attempt == Attempt::First { retimed: false }
+        self.attempt == Attempt::First { timer_restarted: false }
             && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
     }
 
-    fn send(&mut self, env: &mut Env, shared: &mut Shared, attempt: InFlight) {
+    fn send(&mut self, env: &mut Env, shared: &mut SchedulerState, attempt: InFlight) {
         let id = shared.call_id(attempt.workflow, attempt.step);
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         self.attempt = Attempt::Sent;
@@ -190,14 +196,14 @@ impl Calling {
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
 
-    /// Whether a peer is in reach, and no two of the clocks in reach can say that the call is young.
+    /// Whether a peer is reachable, and no two of the reachable clocks can say that the call is young.
     fn is_expired(&self, env: &Env, now: Time) -> bool {
-        let readings = env.clocks.in_reach(now);
+        let readings = env.clocks.reachable(now);
         readings.clocks() >= 2 && env.clocks.age_at_most(readings, &self.since) >= self.retry_for
     }
 
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
-        if self.attempt == (Attempt::First { retimed: false }) {
+        if self.attempt == (Attempt::First { timer_restarted: false }) {
             return None;
         }
         let (age, expired) = (env.clocks.latest(now).agreed_age(&self.since), self.is_expired(env, now));
@@ -206,7 +212,7 @@ impl Calling {
     }
 }
 
-impl Shared {
+impl SchedulerState {
     /// Whose attempt has ended, unless an earlier leader made it.
     pub fn end_attempt(&mut self, call: CallId) -> Option<(WorkflowId, StepId)> {
         let InFlight { workflow, step, in_window } = self.calls.remove(&call)?;

@@ -1,46 +1,47 @@
 //! One workflow, as a state machine: durable execution by a write-ahead journal and replay.
 //!
-//! The script asks for an operation. If that has an effect, its intent is journalled, and it is begun only once that is
-//! committed. Its outcome is journalled in turn, and the script is resumed. A new leader replays the journal, and begins
+//! The body asks for an operation. If that has an effect, its intent is journalled, and it is begun only once that is
+//! committed. Its outcome is journalled in turn, and the body is resumed. A new leader replays the journal, and begins
 //! again the effect that has no outcome.
 
+mod body;
 mod call;
-mod ledger;
-mod script;
+mod obligations;
 mod steps;
 mod waiting;
 
+pub use body::Body;
 pub use call::hex;
 use call::{Calling, InFlight};
-use ledger::{Debt, Ledger, Locks};
-pub use script::Script;
+use obligations::{Locks, Obligations, PendingSettlement};
 use smallvec::SmallVec;
-use waiting::Wait;
+use waiting::WaitHistory;
 
 use super::Context;
 use super::proposer::Then;
-use super::shelf::Shelf;
-use crate::client::{Due, JobId, Owner, Work};
-use crate::disk::key::Key;
+use super::suspended::SuspendedSet;
+use crate::caller::{Due, Owner, RpcId, Work};
+use crate::consensus::journal::JournalEntry;
+use crate::consensus::{Answer, Change};
 use crate::env::{Env, HashMap};
-use crate::group::journal::Note;
-use crate::group::{Answer, Change};
-use crate::probe::{Bug, planted};
-use crate::wire::Tag;
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::key::Key;
+use crate::wire::CorrelationId;
 use crate::{Bytes, CallId, Next, NodeId, Outcome, Reply, Shard, StepId, TableId, Time, Version, WorkflowId};
 
 /// The earliest are forgotten; they ask again.
-const MAX_CALLERS: usize = 64;
+const MAX_WAITERS: usize = 64;
 
 /// What the workflows of a shard have in common.
-pub struct Shared {
+pub struct SchedulerState {
     pub shard: Shard,
     term: u64,
-    /// Numbers workflows, tickets and rounds of sealing. The term is in the high bits, so they grow from leader to leader.
+    /// Numbers workflows, operation ids and rounds of sealing. The term is in the high bits, so they grow from leader
+    /// to leader.
     pub last_number: u64,
-    /// Of the workflows in memory. Those of the others are on the shelf.
+    /// Of the workflows in memory. Those of the others are suspended.
     locks: Locks,
-    pub shelf: Shelf,
+    pub suspended: SuspendedSet,
     /// The attempts that are in flight.
     calls: HashMap<CallId, InFlight>,
     /// How many of those are retries that no client asked for.
@@ -54,37 +55,38 @@ pub struct Workflow {
     /// The key under which its answer is stored.
     pub name: Key,
     version: Version,
-    script: Script,
-    ledger: Ledger,
+    body: Body,
+    obligations: Obligations,
     state: State,
     pub wake_at: Time,
-    pub wait: Wait,
+    pub wait: WaitHistory,
     pub journal: Journal,
-    /// The debts that have been sent and not yet acknowledged.
-    unpaid: SmallVec<[Due; 2]>,
-    callers: SmallVec<[(NodeId, Tag); 1]>,
+    /// The pending settlements that have been sent and not yet acknowledged.
+    unacknowledged: SmallVec<[Due; 2]>,
+    waiters: SmallVec<[(NodeId, CorrelationId); 1]>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Journal {
     pub bytes: usize,
     /// It is in the store, and not among the group's resident journals.
-    pub shelved: bool,
+    pub suspended: bool,
 }
 
 /// What workflows in memory take up.
 #[derive(Clone, Copy, Default)]
 pub struct Footprint {
     pub journal: usize,
-    pub weight: usize,
-    /// How many the sweep has brought. One that a client has asked for stays longer, and must not take their places.
-    pub visiting: usize,
+    pub memory_estimate: usize,
+    /// How many the retry scan has brought. One that a client has asked for stays longer, and must not take their
+    /// places.
+    pub resumed: usize,
 }
 
 enum State {
     /// Waiting for the journal to be committed.
-    Logging(Plan),
-    Working(StepId, JobId),
+    Logging(AfterCommit),
+    Working(StepId, RpcId),
     /// For a key that another workflow has locked.
     Queued {
         step: StepId,
@@ -93,31 +95,40 @@ enum State {
         until: Time,
     },
     /// Between two reads of a value that has not reached its threshold.
-    Resting(StepId),
+    BetweenPolls(StepId),
     Calling(StepId, Box<Calling>),
-    /// Waiting for the debts of a commit or a release to be acknowledged.
+    /// Waiting for the pending settlements of a commit or a release to be acknowledged.
     Settling(StepId),
-    /// Its version is missing, or it has faulted after a call. It keeps its holds until that version is back, or an
+    /// Its version is missing, or it has errored after a call. It keeps its holds until that version is back, or an
     /// operator ends it.
-    Parked,
+    Blocked,
     /// Waiting for counters to hear what it has given back.
     Answering(Reply),
     Answered,
 }
 
 /// What to begin once the journal is committed.
-enum Plan {
+enum AfterCommit {
     Work { step: StepId, work: Box<Work>, may_give_up: bool },
-    Rest(StepId),
+    Poll(StepId),
     Call(StepId, Box<Calling>),
     Settle(StepId),
-    Park,
+    Block,
 }
 
-impl Shared {
-    pub fn new(env: &Env, shard: Shard, term: u64, shelf: Shelf) -> Shared {
+impl SchedulerState {
+    pub fn new(env: &Env, shard: Shard, term: u64, suspended: SuspendedSet) -> SchedulerState {
         let (locks, calls) = (env.new_map(), env.new_map());
-        Shared { shard, term, last_number: term << 36, locks, shelf, calls, retries_in_window: 0, timing: Vec::new() }
+        SchedulerState {
+            shard,
+            term,
+            last_number: term << 36,
+            locks,
+            suspended,
+            calls,
+            retries_in_window: 0,
+            timing: Vec::new(),
+        }
     }
 
     pub fn next_number(&mut self) -> u64 {
@@ -127,143 +138,154 @@ impl Shared {
 }
 
 /// A workflow that has been read from its journal, and has not yet been set going.
-pub struct Recalled {
+pub struct ReplayedWorkflow {
     pub workflow: Box<Workflow>,
     locks: Locks,
     next: Option<Next>,
 }
 
-impl Recalled {
-    /// `notes` follow the admission. `None` if no program could have written them.
+impl ReplayedWorkflow {
+    /// `entries` follow the admission. `None` if no program could have written them.
     pub fn new(
         env: &Env,
         (id, name, version): (WorkflowId, Key, Version),
-        script: Script,
+        body: Body,
         journal: Journal,
-        notes: impl Iterator<Item = Note>,
-    ) -> Option<Recalled> {
-        let script::Replayed { script, mut ledger, locks, next } = script.replay(env, notes)?;
-        if journal.shelved {
+        entries: impl Iterator<Item = JournalEntry>,
+    ) -> Option<ReplayedWorkflow> {
+        let body::ReplayedBody { body, mut obligations, locks, next } = body.replay(env, entries)?;
+        if journal.suspended {
             // It was put there owing nothing.
-            ledger.owed.clear();
+            obligations.unsent.clear();
         }
-        let (state, wait, callers) = (State::Parked, Wait::new(env.now, journal.shelved), SmallVec::new());
+        let (state, wait, waiters) = (State::Blocked, WaitHistory::new(env.now, journal.suspended), SmallVec::new());
         let wake_at = Time::MAX;
         let workflow = Workflow {
             id,
             name,
             version,
-            script,
-            ledger,
+            body,
+            obligations,
             state,
             wake_at,
             wait,
             journal,
-            unpaid: SmallVec::new(),
-            callers,
+            unacknowledged: SmallVec::new(),
+            waiters,
         };
-        Some(Recalled { workflow: Box::new(workflow), locks, next })
+        Some(ReplayedWorkflow { workflow: Box::new(workflow), locks, next })
     }
 
     /// Every workflow's locks must be claimed before any is set going.
-    pub fn claim_locks(&mut self, shared: &mut Shared) {
+    pub fn claim_locks(&mut self, shared: &mut SchedulerState) {
         shared.locks.extend(self.locks.drain());
     }
 
-    /// The workflow, and what its script asks for.
+    /// The workflow, and what its body asks for.
     pub fn into_parts(self) -> (Box<Workflow>, Option<Next>) {
         (self.workflow, self.next)
     }
 }
 
 impl Workflow {
-    pub fn add_caller(&mut self, node: NodeId, tag: Tag) {
-        if !self.callers.contains(&(node, tag)) {
-            if self.callers.len() == MAX_CALLERS {
-                self.callers.remove(0);
+    pub fn add_waiter(&mut self, node: NodeId, correlation_id: CorrelationId) {
+        if !self.waiters.contains(&(node, correlation_id)) {
+            if self.waiters.len() == MAX_WAITERS {
+                self.waiters.remove(0);
             }
-            self.callers.push((node, tag));
+            self.waiters.push((node, correlation_id));
             self.wait.has_earned_retry = true;
         }
     }
 
     pub fn footprint(&self) -> Footprint {
-        let weight = if let Script::Flow(flow) = &self.script { flow.weight() } else { 0 };
-        let visiting = usize::from(self.journal.shelved && self.callers.is_empty());
-        Footprint { journal: self.journal.bytes, weight, visiting }
+        let memory_estimate = if let Body::Flow(flow) = &self.body { flow.memory_estimate() } else { 0 };
+        let resumed = usize::from(self.journal.suspended && self.waiters.is_empty());
+        Footprint { journal: self.journal.bytes, memory_estimate, resumed }
     }
 
-    /// Adds an encoded [`Note`] to the journal.
-    pub fn log(&mut self, cx: &mut Context, shared: &mut Shared, note: &[u8]) {
-        self.leave_shelf(cx, shared);
+    /// Adds an encoded [`JournalEntry`] to the journal.
+    pub fn log(&mut self, cx: &mut Context, shared: &mut SchedulerState, entry: &[u8]) {
+        self.unsuspend(cx, shared);
         assert!(!self.is_answered(), "nothing follows an answer");
-        self.journal.bytes += note.len();
-        self.wait = Wait::new(cx.env.now, false);
-        cx.proposer.change(&Change::Notes(self.id, note));
+        self.journal.bytes += entry.len();
+        self.wait = WaitHistory::new(cx.env.now, false);
+        cx.proposer.change(&Change::Journal(self.id, entry));
     }
 
-    /// An earlier leader has answered. An answer is final, whatever the program would now do, so only debts are left.
-    pub fn pay_off(&mut self, cx: &mut Context, shared: &mut Shared) {
+    /// An earlier leader has answered. An answer is final, whatever the program would now do, so only pending
+    /// settlements are left.
+    pub fn finish_settlements(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         self.state = State::Answered;
-        self.send_debts(cx, shared);
+        self.send_settlements(cx, shared);
     }
 
-    fn answer(&mut self, cx: &mut Context, shared: &mut Shared, reply: Reply) {
-        assert!(self.ledger.holds().next().is_none(), "a workflow settles its holds before it answers");
-        self.leave_shelf(cx, shared);
+    fn answer(&mut self, cx: &mut Context, shared: &mut SchedulerState, reply: Reply) {
+        assert!(self.obligations.holds().next().is_none(), "a workflow settles its holds before it answers");
+        self.unsuspend(cx, shared);
         if self.is_giving_back() && !planted(Bug::AnswerBeforeRelease) {
             self.state = State::Answering(reply);
         } else {
-            self.tell(cx, reply);
+            self.send_reply(cx, reply);
         }
-        if !self.ledger.owed.is_empty() {
+        if !self.obligations.unsent.is_empty() {
             cx.proposer.then(Then::Committed(self.id));
         }
     }
 
-    fn tell(&mut self, cx: &mut Context, reply: Reply) {
-        for (node, tag) in self.callers.drain(..) {
-            cx.proposer.then(Then::Tell(node, tag, Outcome::Answer(reply.clone())));
+    fn send_reply(&mut self, cx: &mut Context, reply: Reply) {
+        for (node, correlation_id) in self.waiters.drain(..) {
+            cx.proposer.then(Then::Reply(node, correlation_id, Outcome::Answer(reply.clone())));
         }
         cx.proposer.put(self.name.clone(), &Answer::Given(reply));
         self.state = State::Answered;
     }
 
-    /// A debt is never given up: it is sent until it is acknowledged.
-    fn send_debts(&mut self, cx: &mut Context, shared: &Shared) {
-        for debt in self.ledger.owed.drain(..) {
-            let due = debt.due();
-            self.unpaid.push(due);
-            cx.client.begin(cx.env, Owner::Debt { workflow: self.id, due }, debt.into_work(cx.env, shared.shard));
+    /// A pending settlement is never given up: it is sent until it is acknowledged.
+    fn send_settlements(&mut self, cx: &mut Context, shared: &SchedulerState) {
+        for settlement in self.obligations.unsent.drain(..) {
+            let due = settlement.due();
+            self.unacknowledged.push(due);
+            cx.caller.begin(
+                cx.env,
+                Owner::Settlement { workflow: self.id, due },
+                settlement.into_work(cx.env, shared.shard),
+            );
         }
     }
 
-    pub fn debt_paid(&mut self, cx: &mut Context, shared: &mut Shared, due: Due) {
-        self.unpaid.remove(self.unpaid.iter().position(|&unpaid| unpaid == due).expect("it was sent"));
+    pub fn settlement_acknowledged(&mut self, cx: &mut Context, shared: &mut SchedulerState, due: Due) {
+        self.unacknowledged
+            .remove(self.unacknowledged.iter().position(|&unacknowledged| unacknowledged == due).expect("it was sent"));
         match &self.state {
-            State::Answering(reply) if !self.is_giving_back() => self.tell(cx, reply.clone()),
+            State::Answering(reply) if !self.is_giving_back() => self.send_reply(cx, reply.clone()),
             _ => self.end_settlement(cx, shared),
         }
     }
 
     fn is_giving_back(&self) -> bool {
-        self.ledger.owed.iter().map(Debt::due).chain(self.unpaid.iter().copied()).any(|due| due == Due::BeforeAnswer)
+        self.obligations
+            .unsent
+            .iter()
+            .map(PendingSettlement::due)
+            .chain(self.unacknowledged.iter().copied())
+            .any(|due| due == Due::BeforeAnswer)
     }
 
-    fn owes_nothing(&self) -> bool {
-        self.ledger.owed.is_empty() && self.unpaid.is_empty()
+    fn has_no_settlements(&self) -> bool {
+        self.obligations.unsent.is_empty() && self.unacknowledged.is_empty()
     }
 
-    pub fn tickets(&self) -> &[u64] {
-        &self.ledger.tickets
+    pub fn operation_ids(&self) -> &[u64] {
+        &self.obligations.operation_ids
     }
 
     pub fn is_answered(&self) -> bool {
         matches!(self.state, State::Answered)
     }
 
-    /// Only now may its journal go, and its markers elsewhere.
+    /// Only now may its journal go, and its deduplication records elsewhere.
     pub fn has_ended(&self) -> bool {
-        self.is_answered() && self.owes_nothing()
+        self.is_answered() && self.has_no_settlements()
     }
 }

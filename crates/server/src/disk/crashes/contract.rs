@@ -104,7 +104,7 @@ impl Contract {
     }
 
     fn anchor_at(&self, position: Position) -> Anchor {
-        Anchor { life: self.lives[position as usize - 1], position }
+        Anchor { incarnation: self.lives[position as usize - 1], position }
     }
 
     /// Some share a sector, some span blocks, and one is too large for the anchor to carry.

@@ -1,0 +1,70 @@
+//! One request for a shard's leader, sent until it is answered. Every request is safe to repeat.
+
+use super::peers::{Need, Peers};
+use super::{Responder, SubRequestStatus};
+use crate::bytes::encode;
+use crate::env::Env;
+use crate::wire::{CorrelationId, LeaderRequest, Message};
+use crate::{MILLISECOND, NodeId, Shard, Time};
+
+const ELECTION_POLL: Time = 50 * MILLISECOND;
+
+pub struct LeaderExchange {
+    shard: Shard,
+    request: Vec<u8>,
+    pub need: Need,
+    /// The leader that was last asked.
+    asked: Option<NodeId>,
+    /// Resends in a row with the leader silent.
+    unanswered_attempts: u32,
+}
+
+impl LeaderExchange {
+    pub fn new(shard: Shard, request: &LeaderRequest) -> LeaderExchange {
+        let need = if matches!(request, LeaderRequest::Once(_)) { Need::NewWorkflow } else { Need::Leader };
+        LeaderExchange { shard, request: encode(request), need, asked: None, unanswered_attempts: 0 }
+    }
+
+    pub fn shard(&self) -> Shard {
+        self.shard
+    }
+
+    pub fn begin(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
+        self.send(env, correlation_id, peers.leader(self.shard));
+    }
+
+    pub fn retry(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
+        let leader = peers.lively_leader(env, self.shard);
+        self.unanswered_attempts = if leader.is_some() { 0 } else { self.unanswered_attempts + 1 };
+        self.send(env, correlation_id, leader);
+    }
+
+    /// A replica has said that it does not lead; its header may say who does.
+    pub fn redirect(
+        &mut self,
+        env: &mut Env,
+        peers: &Peers,
+        correlation_id: CorrelationId,
+        from: &Responder,
+    ) -> SubRequestStatus {
+        if self.asked.is_some() && peers.leader(self.shard) != self.asked {
+            self.begin(env, peers, correlation_id);
+            return SubRequestStatus::Waiting;
+        }
+        match from.header.leader {
+            Some((_, replica_index)) if usize::from(replica_index) != from.replica_index => SubRequestStatus::Waiting,
+            _ => SubRequestStatus::RetryIn(ELECTION_POLL),
+        }
+    }
+
+    /// With no leader to name, asks every replica. If that does not help, the leader may be out of this node's reach
+    /// alone, so followers are asked to pass the request on.
+    fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>) {
+        self.asked = leader;
+        let replicas = env.config.layout.replicas(self.shard);
+        let forward = self.unanswered_attempts > 1 && !replicas.contains(&env.config.node);
+        for &node in replicas.iter().filter(|&&node| leader.is_none_or(|leader| leader == node)) {
+            env.outbox.send(node, &Message::ToLeader { correlation_id, request: &self.request, forward });
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! What a node has lately heard from the replicas that it calls on. Any of it may be out of date.
+
+use crate::env::{Env, HashMap};
+use crate::wire::{Header, Message};
+use crate::{MILLISECOND, NodeId, SECOND, Shard, Time};
+
+/// A replica that has answered within this time is taken to be reachable.
+const LIVENESS_WINDOW: Time = SECOND;
+const PING_EVERY: Time = 100 * MILLISECOND;
+/// A leader that has been silent for this long may have been replaced.
+const LEADER_SILENCE: Time = 300 * MILLISECOND;
+const COORDINATOR_SILENCE: Time = 100 * MILLISECOND;
+
+pub struct Peers {
+    nodes: Vec<Peer>,
+    leaders: HashMap<Shard, (u64, NodeId)>,
+    /// Some replica has come within reach since this was last cleared.
+    pub newly_reachable: bool,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    /// When it last spoke as a serving replica.
+    heard_at: Time,
+    /// When it last gave an outcome, which took a majority of its shard.
+    spoke_for_shard_at: Time,
+    overloaded: bool,
+    workflow_backpressure: bool,
+    /// As the last packet from its shard had it.
+    incarnation: u64,
+    pinged_at: Time,
+    /// When a read last had to go around it.
+    lagged_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reachability {
+    Yes,
+    Unknown,
+    Overloaded,
+}
+
+/// What a write needs of a shard.
+#[derive(Clone, Copy)]
+pub enum Need {
+    Majority,
+    Leader,
+    NewWorkflow,
+}
+
+impl Peers {
+    pub fn new(env: &Env) -> Peers {
+        Peers { nodes: vec![Peer::default(); env.config.layout.nodes], leaders: env.new_map(), newly_reachable: false }
+    }
+
+    pub fn handle_header(&mut self, env: &Env, from: NodeId, header: &Header) {
+        let Some((shard, _)) = env.shard_and_index(from) else { return };
+        for (&node, &incarnation) in env.replicas(shard).iter().zip(&header.incarnations) {
+            // A shard that has been founded again may have lower terms, if nobody who knew of the old ones was asked.
+            if std::mem::replace(&mut self.nodes[node as usize].incarnation, incarnation) < incarnation
+                && self.leader(shard) == Some(node)
+            {
+                self.leaders.remove(&shard);
+            }
+        }
+        let peer = &mut self.nodes[from as usize];
+        if header.serving {
+            self.newly_reachable |= env.now >= peer.heard_at + LIVENESS_WINDOW;
+            peer.heard_at = env.now;
+        }
+        (peer.overloaded, peer.workflow_backpressure) = (header.overloaded, header.workflow_backpressure);
+        if let Some((term, replica_index)) = header.leader
+            && let Some(&leader) = env.replicas(shard).get(replica_index as usize)
+            && self.leaders.get(&shard).is_none_or(|known| known.0 < term)
+        {
+            self.leaders.insert(shard, (term, leader));
+        }
+    }
+
+    pub fn handle_outcome(&mut self, env: &Env, from: NodeId) {
+        self.nodes[from as usize].spoke_for_shard_at = env.now;
+    }
+
+    /// Whether a write to this shard is likely to be settled. If not, asks its replicas for a sign of life.
+    pub fn reachability(&mut self, env: &mut Env, shard: Shard, need: Need) -> Reachability {
+        let replicas = env.replicas(shard);
+        let heard = || replicas.iter().filter(|&&node| self.heard_within(env, node, LIVENESS_WINDOW));
+        let busy = |node: NodeId| self.nodes[node as usize].overloaded;
+        let leader_declines = |node: NodeId| match need {
+            Need::Majority => false,
+            Need::Leader => busy(node),
+            Need::NewWorkflow => busy(node) || self.nodes[node as usize].workflow_backpressure,
+        };
+        let go_between = if let Need::Majority = need { self.coordinator(env, shard) } else { self.leader(shard) };
+        let speaks_for_shard = |node: NodeId| {
+            env.now < self.nodes[node as usize].spoke_for_shard_at + LIVENESS_WINDOW && !leader_declines(node)
+        };
+        let reachability = if go_between.is_some_and(speaks_for_shard) {
+            return Reachability::Yes;
+        } else if heard().count() <= replicas.len() / 2 {
+            Reachability::Unknown
+        } else if heard().filter(|&&node| !busy(node)).count() <= replicas.len() / 2
+            || self
+                .leader(shard)
+                .is_some_and(|node| leader_declines(node) && self.heard_within(env, node, LIVENESS_WINDOW))
+        {
+            Reachability::Overloaded
+        } else {
+            return Reachability::Yes;
+        };
+        self.ping(env, shard);
+        reachability
+    }
+
+    pub fn ping(&mut self, env: &mut Env, shard: Shard) {
+        for replica_index in 0..env.replicas(shard).len() {
+            let node = env.replicas(shard)[replica_index];
+            let peer = &mut self.nodes[node as usize];
+            if env.now >= peer.pinged_at + PING_EVERY {
+                peer.pinged_at = env.now;
+                env.outbox.send(node, &Message::Ping);
+            }
+        }
+    }
+
+    pub fn ever_reached(&self, env: &Env, shard: Shard) -> bool {
+        let replicas = env.replicas(shard);
+        replicas.iter().filter(|&&node| self.nodes[node as usize].heard_at > 0).count() > replicas.len() / 2
+            && (self.leader(shard).is_some() || !env.schema.roles[shard.role as usize].coordinated)
+    }
+
+    fn heard_within(&self, env: &Env, node: NodeId, span: Time) -> bool {
+        let heard_at = self.nodes[node as usize].heard_at;
+        heard_at > 0 && env.now < heard_at + span
+    }
+
+    pub fn incarnation(&self, node: NodeId) -> u64 {
+        self.nodes[node as usize].incarnation
+    }
+
+    pub fn leader(&self, shard: Shard) -> Option<NodeId> {
+        self.leaders.get(&shard).map(|known| known.1)
+    }
+
+    pub fn lively_leader(&self, env: &Env, shard: Shard) -> Option<NodeId> {
+        self.leader(shard).filter(|&node| self.heard_within(env, node, LEADER_SILENCE))
+    }
+
+    /// The replica that gathers majorities for this node, if it should use one. It is the same while it is sound, so
+    /// that a node in a large cluster keeps one connection busy for each shard, and not three.
+    pub fn coordinator(&self, env: &Env, shard: Shard) -> Option<NodeId> {
+        if env.config.layout.roles[shard.role as usize].len() < env.config.tuning.coordinator_from_shards {
+            return None;
+        }
+        let (replicas, own) = (env.replicas(shard), env.config.node);
+        let healthy = |&coordinator: &NodeId| {
+            let peer = &self.nodes[coordinator as usize];
+            self.heard_within(env, coordinator, LIVENESS_WINDOW)
+                && env.now >= peer.lagged_at + LIVENESS_WINDOW
+                && !peer.overloaded
+        };
+        let choices = (0..replicas.len()).map(|i| replicas[(own as usize + shard.index as usize + i) % replicas.len()]);
+        let near = choices.clone().filter(|node| env.config.near.binary_search(node).is_ok());
+        near.chain(choices).filter(|_| !replicas.contains(&own)).find(healthy)
+    }
+
+    /// Whether outcomes are still coming from this replica.
+    pub fn is_working(&self, env: &Env, node: NodeId) -> bool {
+        env.now < self.nodes[node as usize].spoke_for_shard_at + COORDINATOR_SILENCE
+    }
+
+    pub fn lagged(&mut self, env: &Env, node: NodeId) {
+        self.nodes[node as usize].lagged_at = env.now;
+    }
+
+    /// A majority to read from, as a mask of replica indexes: this node if it is one, not those that lagged lately, and
+    /// otherwise as `spread` picks.
+    pub fn readers(&self, env: &Env, shard: Shard, spread: usize) -> u8 {
+        let replicas = env.replicas(shard);
+        let n = replicas.len();
+        let lag = |replica_index: usize| {
+            self.nodes[replicas[replica_index] as usize].lagged_at.max(env.now.saturating_sub(LIVENESS_WINDOW))
+        };
+        let mut chosen = (1u8 << n) - 1;
+        for _ in 0..n / 2 {
+            let left = (0..n).map(|i| (spread + i) % n).filter(|&replica_index| chosen & 1 << replica_index != 0);
+            let left = left.filter(|&replica_index| replicas[replica_index] != env.config.node);
+            chosen &=
+                !left.max_by_key(|&replica_index| lag(replica_index)).map_or(0, |replica_index| 1 << replica_index);
+        }
+        chosen
+    }
+}

@@ -1,0 +1,193 @@
+//! How each operation is split into sub-requests, and how their outcomes are put together.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::leader_exchange::LeaderExchange;
+use super::peers::Need;
+use super::quorum::{Quorum, Stage};
+use crate::env::Env;
+use crate::sim_hooks::{Bug, planted};
+use crate::wire::{Admission, LeaderRequest, OperationId, Phase};
+use crate::{Bytes, Derived, Facts, MILLISECOND, Op, Outcome, Shard, StepId, TableId, TableKind, Time};
+
+/// Connections rarely lose a packet, so a quick resend would mostly add to the load that caused the delay.
+const RESEND_DELAY: Time = 100 * MILLISECOND;
+/// A workflow takes as long as its external calls do.
+const WORKFLOW_RESEND_DELAY: Time = 700 * MILLISECOND;
+
+pub struct Work {
+    pub(super) sub_requests: SmallVec<[SubRequest; 1]>,
+    /// The wait before the first resend.
+    pub(super) resend_delay: Time,
+    /// The outcome if there are no sub-requests.
+    empty: Outcome,
+}
+
+pub(super) enum SubRequest {
+    Quorum(Quorum),
+    Leader(LeaderExchange),
+    Done(Outcome),
+}
+
+impl Work {
+    /// For the operations that need no workflow.
+    pub fn of(env: &Env, step: StepId, op: Op) -> Work {
+        match op {
+            Op::Merge { table, mut writes } => {
+                plant_in_merge(&mut writes);
+                let merge = |(key, facts)| {
+                    let mut quorum = Quorum::new(env, table, key, Stage::Merge { repair: false }, facts);
+                    quorum.may_stay_unknown = true;
+                    SubRequest::Quorum(quorum)
+                };
+                Work::new(writes.into_iter().map(merge))
+            }
+            Op::Read { table, keys, .. } => {
+                let read = |key| SubRequest::Quorum(Quorum::new(env, table, key, Stage::Read, Facts::default()));
+                Work { empty: Outcome::Facts(Vec::new()), ..Work::new(keys.into_iter().map(read)) }
+            }
+            Op::Increment { table, increments } => {
+                Work::for_leaders(increments.into_iter().map(|increment| {
+                    (env.shard_of(table, &increment.key), LeaderRequest::Increment { table, increment })
+                }))
+            }
+            Op::LeaderRead { table, keys, .. } => {
+                let empty = match env.schema.tables[table as usize].kind {
+                    TableKind::Bounded => Outcome::Units(Vec::new()),
+                    _ => Outcome::Values(Vec::new()),
+                };
+                let reads =
+                    keys.into_iter().map(|key| (env.shard_of(table, &key), LeaderRequest::LeaderRead { table, key }));
+                Work { empty, ..Work::for_leaders(reads) }
+            }
+            Op::Once { role, version, key, identity, event } => {
+                let shard = env.config.layout.shard_of(role, &key);
+                let once = LeaderRequest::Once(Admission { step, version, key, identity, event });
+                Work { resend_delay: WORKFLOW_RESEND_DELAY, ..Work::for_leaders([(shard, once)]) }
+            }
+            op => unreachable!("the checker allows {op:?} only in a workflow"),
+        }
+    }
+
+    pub fn merge(env: &Env, writes: impl IntoIterator<Item = Derived>, repair: bool) -> Work {
+        let merge = |write: Derived| Quorum::new(env, write.table, write.key, Stage::Merge { repair }, write.facts);
+        Work::new(writes.into_iter().map(merge).map(SubRequest::Quorum))
+    }
+
+    pub fn fence(env: &Env, table: TableId, key: Bytes, token: u64) -> Work {
+        Work::new([SubRequest::Quorum(Quorum::new(env, table, key, Stage::Fence { token }, Facts::default()))])
+    }
+
+    pub fn seal_decision(
+        env: &Env,
+        table: TableId,
+        key: Bytes,
+        phase: Phase,
+        sealed_value: Facts,
+        payload: Bytes,
+    ) -> Work {
+        Work::new([SubRequest::Quorum(Quorum::new(
+            env,
+            table,
+            key,
+            Stage::SealDecision { phase, payload },
+            sealed_value,
+        ))])
+    }
+
+    pub fn take(env: &Env, operation_id: OperationId, table: TableId, amounts: Vec<(Bytes, u64)>) -> Work {
+        let mut by_shard = BTreeMap::<Shard, Vec<_>>::new();
+        for (key, amount) in amounts {
+            by_shard.entry(env.shard_of(table, &key)).or_default().push((key, amount));
+        }
+        Work::for_leaders(
+            by_shard.into_iter().map(|(shard, amounts)| (shard, LeaderRequest::Take { operation_id, table, amounts })),
+        )
+    }
+
+    pub fn for_leaders(requests: impl IntoIterator<Item = (Shard, LeaderRequest)>) -> Work {
+        let is_skipped = |(shard, request): &(Shard, LeaderRequest)| {
+            planted(Bug::ReleaseSkipsAShard)
+                && shard.index > 0
+                && matches!(request, LeaderRequest::Settle { commit: false, .. })
+        };
+        Work::new(
+            requests
+                .into_iter()
+                .filter(|request| !is_skipped(request))
+                .map(|(shard, request)| SubRequest::Leader(LeaderExchange::new(shard, &request))),
+        )
+    }
+
+    pub(super) fn new(sub_requests: impl IntoIterator<Item = SubRequest>) -> Work {
+        Work { sub_requests: sub_requests.into_iter().collect(), resend_delay: RESEND_DELAY, empty: Outcome::Done }
+    }
+
+    /// The shards that it calls on, and what it needs there.
+    pub fn shards(&self) -> impl Iterator<Item = (Shard, Need)> {
+        self.sub_requests.iter().filter_map(SubRequest::target)
+    }
+
+    pub(super) fn outcome(self) -> Outcome {
+        let outcomes = self.sub_requests.into_iter().filter_map(|sub_request| match sub_request {
+            SubRequest::Done(outcome) => Some(outcome),
+            _ => None,
+        });
+        outcomes.reduce(combine).unwrap_or(self.empty)
+    }
+}
+
+impl SubRequest {
+    pub(super) fn target(&self) -> Option<(Shard, Need)> {
+        match self {
+            SubRequest::Quorum(quorum) => Some((quorum.shard(), Need::Majority)),
+            SubRequest::Leader(exchange) => Some((exchange.shard(), exchange.need)),
+            SubRequest::Done(_) => None,
+        }
+    }
+
+    /// Of stored data.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            SubRequest::Quorum(quorum) => quorum.bytes(),
+            SubRequest::Leader(_) => 0,
+            SubRequest::Done(outcome) => outcome.bytes_read(),
+        }
+    }
+}
+
+fn plant_in_merge(writes: &mut Vec<(Bytes, Facts)>) {
+    if planted(Bug::MergeSkipsAKey) && writes.len() > 1 {
+        writes.pop();
+    }
+    if planted(Bug::MergeSplitsAKey) {
+        let singly = |(key, facts): &(Bytes, Facts)| -> Vec<_> {
+            facts.iter().map(|fact| (key.clone(), Facts::of([fact]))).collect()
+        };
+        *writes = writes.iter().flat_map(singly).collect();
+    }
+}
+
+/// Lists are joined. Otherwise the more lasting refusal wins.
+fn combine(first: Outcome, second: Outcome) -> Outcome {
+    fn join<T>(mut first: Vec<T>, second: Vec<T>) -> Vec<T> {
+        first.extend(second);
+        first
+    }
+    let rank = |outcome: &Outcome| match outcome {
+        Outcome::Full if planted(Bug::FullBeatsSealed) => 3,
+        Outcome::Busy if planted(Bug::BusyBeatsShort) => 3,
+        Outcome::Sealed | Outcome::Short(_) | Outcome::Final { .. } => 2,
+        Outcome::Full | Outcome::Busy => 1,
+        _ => 0,
+    };
+    match (first, second) {
+        (Outcome::Facts(a), Outcome::Facts(b)) => Outcome::Facts(join(a, b)),
+        (Outcome::Units(a), Outcome::Units(b)) => Outcome::Units(join(a, b)),
+        (Outcome::Values(a), Outcome::Values(b)) => Outcome::Values(join(a, b)),
+        (Outcome::Short(a), Outcome::Short(b)) if !planted(Bug::ShortForgetsAShard) => Outcome::Short(join(a, b)),
+        (a, b) => std::cmp::max_by_key(a, b, rank),
+    }
+}

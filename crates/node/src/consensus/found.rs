@@ -1,0 +1,53 @@
+//! Founding a Raft group, for a new shard or for one that has lost most of its members. Only an operator may, since the
+//! founder can lack entries that the lost members had committed.
+
+use super::{Group, Membership, Saved};
+use crate::bytes::{decode, encode};
+use crate::env::Env;
+use crate::incarnation::Lifecycle;
+use crate::storage::{Disk, GroupRecord, Record};
+use crate::wire::{RaftEntry, RaftHardState, SnapshotMeta};
+
+/// Operation ids and fencing tokens follow from the term, and a lost leader's last packets may still be on their way
+/// from a term that nobody has heard of. Each term took an election, so this is far more than can have passed unseen.
+const TERMS_SKIPPED: u64 = 1 << 10;
+
+impl Group {
+    /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
+    /// added as they begin their new incarnations, and get the state as a snapshot.
+    pub fn found(env: &Env, disk: &mut Disk, lifecycle: &Lifecycle, old: Option<Group>) -> Group {
+        let mut saved = old.map_or_else(Saved::default, |mut old| Saved {
+            log: std::mem::take(old.raft.mut_store()),
+            resident: old.resident,
+        });
+        let term = saved.log.hard_state.term.max(lifecycle.identity.highest_term) + TERMS_SKIPPED;
+        let mut log = |saved: &mut Saved, record: GroupRecord| {
+            disk.log(&Record::Group(record.clone()));
+            saved.replay(disk, record);
+        };
+        if saved.log.end().1 == 0 {
+            let resident = encode(&saved.resident).into();
+            log(
+                &mut saved,
+                GroupRecord::SnapshotMeta(SnapshotMeta { index: 1, term: 1, voters: vec![lifecycle.own()], resident }),
+            );
+        }
+        let pending = saved.log.unapplied().map(RaftEntry::of).filter(|entry| entry.membership);
+        let pending = pending.map(|entry| decode::<Membership>(entry.data).to_raft().node_id);
+        let others = saved.log.voters.iter().copied().chain(pending).filter(|&id| id != lifecycle.own());
+        let changes: Vec<_> =
+            [Membership::Add(lifecycle.own())].into_iter().chain(others.map(Membership::Remove)).collect();
+        for change in changes {
+            let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: true, data: &encode(&change) };
+            log(&mut saved, GroupRecord::Entry(entry));
+        }
+        let hard_state = RaftHardState { term, vote: 0, commit: saved.log.end().1 };
+        log(&mut saved, GroupRecord::HardState(hard_state));
+        Group::start(env, lifecycle, saved)
+    }
+
+    /// Stands for election at once, and not after a timeout.
+    pub fn campaign(&mut self) {
+        _ = self.raft.campaign();
+    }
+}

@@ -1,0 +1,84 @@
+//! A workflow's journal: its event, then each effect before it happens, and each outcome.
+//!
+//! It is a write-ahead log. What a workflow holds and owes follows from the journal alone, whatever has become of the
+//! program. A flow is deterministic, so under the version that admitted it the outcomes also bring it back
+//! to where it stood.
+
+use serde::{Deserialize, Serialize};
+
+use super::Change;
+use crate::bytes::decode_each;
+use crate::clocks::ClockReadings;
+use crate::env::Env;
+use crate::wire::Admission;
+use crate::{Bytes, Facts, Increment, Outcome, Run, StepId, TableId, Trace, Verdict, WorkflowId};
+
+#[derive(Serialize, Deserialize)]
+pub enum JournalEntry {
+    Admitted(Admission),
+    /// Committed before anything of the step leaves the node.
+    Began(StepId, Intent),
+    /// A step that only looked has no `Began`.
+    Ended(StepId, Outcome),
+    /// By an operator. The flow goes no further, and what it holds is released.
+    Cancelled,
+    /// The pending call's age counts from here: it had not been sent yet, or some clock's start has been corrected.
+    TimerRestarted(ClockReadings),
+}
+
+/// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Intent {
+    Merge {
+        table: TableId,
+        writes: Vec<(Bytes, Facts)>,
+    },
+    Increment {
+        table: TableId,
+        increments: Vec<Increment>,
+    },
+    Seal(Fence),
+    Take {
+        operation_id: u64,
+        table: TableId,
+        amounts: Vec<(Bytes, u64)>,
+    },
+    Fold {
+        operation_id: u64,
+        table: TableId,
+        key: Bytes,
+        event: Bytes,
+    },
+    ///  Only the flow can judge a response, so it may as well make the request too.
+    Call {
+        since: ClockReadings,
+    },
+    Settle(Vec<(StepId, Verdict)>),
+}
+
+/// One round of sealing one key, which the workflow has to itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fence {
+    pub table: TableId,
+    pub key: Bytes,
+    pub token: u64,
+}
+
+/// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
+pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
+    let Some((shard, _)) = env.shard_and_index(env.config.node).filter(|_| env.config.trace) else { return };
+    for change in decode_each(raft_entry) {
+        let Change::Journal(WorkflowId(number), entries) = change else { continue };
+        let run = Run::Workflow { shard, number };
+        for entry in decode_each(entries) {
+            match entry {
+                JournalEntry::Admitted(Admission { step, version, key, identity, event, .. }) => {
+                    env.trace(|| Trace::Admitted { run, step, version, key, identity, event });
+                }
+                JournalEntry::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
+                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run }),
+                JournalEntry::Began(..) | JournalEntry::TimerRestarted(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! A shard's consensus group, on raft-rs: one log of [`Change`]s, and members that follow their replicas' incarnations.
+
+mod found;
+pub mod journal;
+mod log;
+mod recover;
+
+mod state;
+mod stored;
+mod transfer;
+mod validate;
+
+use std::collections::VecDeque;
+
+use log::Log;
+use raft::eraftpb::{self, ConfChange, ConfChangeType, Entry, EntryType, MessageType};
+use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
+pub use recover::Saved;
+use serde::{Deserialize, Serialize};
+pub use state::{Change, DedupTable, Resident, SuspendedSize};
+pub use stored::{Answer, Counter, DedupRecord, Name};
+use transfer::{Pin, Transfer};
+
+use crate::bytes::{decode, encode};
+use crate::env::Env;
+use crate::incarnation::{Lifecycle, is_vacant, replica_index_of};
+use crate::sim_hooks::covered;
+use crate::storage::{Disk, GroupRecord, Record};
+use crate::wire::{MAX_REPLICAS, Message, PeerMessage, RaftEntry, RaftHardState, RaftMessage, SnapshotMeta};
+use crate::{MILLISECOND, Position, Time};
+
+const TICK: Time = 100 * MILLISECOND;
+const ELECTION_TICKS: usize = 7;
+/// In entries.
+const FAR_BEHIND: u64 = 10_000;
+
+pub struct Group {
+    raft: RawNode<Log>,
+    pub resident: Resident,
+    /// Raft's batches of writes that are not yet durable, with the positions that will make them so.
+    unsynced: VecDeque<(Position, u64)>,
+    tick_at: Time,
+    ticks: u64,
+    transfer: Option<Transfer>,
+    /// By replica index, for the followers that are fetching a snapshot from here.
+    pins: [Pin; MAX_REPLICAS],
+}
+
+/// A change of members, one at a time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Membership {
+    Add(u64),
+    Remove(u64),
+}
+
+impl Group {
+    pub fn start(env: &Env, lifecycle: &Lifecycle, saved: Saved) -> Group {
+        // Each replica has its own fixed timeout, so that votes are rarely split and a simulated run can be repeated.
+        let timeout = ELECTION_TICKS + 1 + 2 * lifecycle.replica_index;
+        let config = raft::Config {
+            id: lifecycle.own(),
+            applied: saved.log.applied,
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS,
+            min_election_tick: timeout,
+            max_election_tick: timeout + 1,
+            pre_vote: true,
+            check_quorum: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: env.config.tuning.chunk_bytes as u64,
+            max_inflight_msgs: 64,
+            ..Default::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        Group {
+            raft: RawNode::new(&config, saved.log, &logger).expect("the configuration is valid"),
+            resident: saved.resident,
+            unsynced: VecDeque::new(),
+            tick_at: env.now + TICK,
+            ticks: 0,
+            transfer: None,
+            pins: Default::default(),
+        }
+    }
+
+    pub fn handle_raft_message(&mut self, env: &mut Env, from: u64, message: &RaftMessage) {
+        let fit = message.to == self.raft.raft.id && message.is_well_formed(env);
+        let Some(message) = message.to_raft(from).filter(|message| fit && self.is_possible(message)) else { return };
+        match message.msg_type {
+            MessageType::MsgSnapshot if message.term < self.raft.raft.term => {}
+            MessageType::MsgSnapshot => self.handle_snapshot_offer(env, &message),
+            _ => _ = self.raft.step(message),
+        }
+    }
+
+    /// The entry's index; `None` if this member no longer leads.
+    pub fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {
+        self.leading_term()?;
+        self.raft.propose(Vec::new(), entry).ok()?;
+        Some(self.raft.raft.raft_log.last_index())
+    }
+
+    pub fn fire_timers(&mut self, env: &mut Env, disk: &Disk, lifecycle: &Lifecycle) {
+        self.drive_transfer(env, lifecycle);
+        // Its timers hardly run, so it would retry nothing. They also keep it from winning the next election.
+        if env.clocks.is_slow(env.now) && self.raft.raft.state == StateRole::Leader {
+            covered("leader with a slow clock stepped down");
+            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        }
+        if env.now < self.tick_at {
+            return;
+        }
+        self.tick_at = env.now + TICK;
+        // A leader whose disk hangs can apply nothing. Without its heartbeats, another takes over. And raft
+        // cannot stand for election on a snapshot that is not yet durable.
+        if disk.is_stalled(env.now) || self.raft.raft.raft_log.applied < self.applied() {
+            return;
+        }
+        self.raft.tick();
+        self.ticks += 1;
+        if self.leading_term().is_some() {
+            self.follow_incarnations(lifecycle);
+        }
+        self.offer_snapshot_again();
+        let unneeded = match self.raft.raft.state {
+            StateRole::Leader => self.raft.raft.prs().iter().map(|(_, peer)| peer.matched).min().unwrap_or(0),
+            _ => 0,
+        };
+        let unpinned = self.unpinned(env.now);
+        self.raft.mut_store().trim(unneeded.saturating_sub(FAR_BEHIND), unpinned, env.config.tuning.retained_bytes);
+    }
+
+    /// Removes a member whose incarnation has ended, then adds its successor, which has a new id and so no past to
+    /// forget. It need not be a learner first: the vote that it replaces is gone already.
+    fn follow_incarnations(&mut self, lifecycle: &Lifecycle) {
+        let voters = &self.raft.store().voters;
+        let incarnations = &lifecycle.identity.incarnations[..=lifecycle.peers.len()];
+        let missing = incarnations.iter().find(|&&id| {
+            id != 0 && !is_vacant(id) && !voters.iter().any(|&voter| replica_index_of(voter) == replica_index_of(id))
+        });
+        let ended = voters.iter().find(|&&voter| voter < incarnations[replica_index_of(voter)]);
+        let change = missing.map(|&id| Membership::Add(id)).or(ended.map(|&id| Membership::Remove(id)));
+        if let Some(change) = change.filter(|_| !self.raft.raft.has_pending_conf()) {
+            _ = self.raft.propose_conf_change(encode(&change), change.to_raft());
+        }
+    }
+
+    /// An offer to fetch a snapshot can be lost like any message.
+    fn offer_snapshot_again(&mut self) {
+        if self.ticks.is_multiple_of(5) {
+            let waiting = self.raft.raft.prs().iter().filter(|(_, peer)| peer.state == ProgressState::Snapshot);
+            for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.raft.report_snapshot(id, SnapshotStatus::Failure);
+            }
+        }
+    }
+
+    /// Does what raft asks for: logs, sends and applies.
+    pub fn pump(&mut self, env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle) {
+        loop {
+            while let Some(&(position, number)) = self.unsynced.front()
+                && position <= disk.synced()
+            {
+                self.unsynced.pop_front();
+                self.raft.on_persist_ready(number);
+            }
+            self.raft.advance_apply_to(self.applied().min(self.raft.raft.raft_log.persisted));
+            if !self.raft.has_ready() {
+                return;
+            }
+            let mut ready = self.raft.ready();
+            if !ready.snapshot().is_empty() {
+                self.install(disk, ready.snapshot());
+            }
+            for entry in ready.take_entries() {
+                disk.log(&Record::Group(GroupRecord::Entry(RaftEntry::of(&entry))));
+                self.raft.mut_store().append(entry);
+            }
+            if let Some(hard_state) = ready.hs() {
+                self.raft.mut_store().set_hard_state(RaftHardState {
+                    term: hard_state.term,
+                    vote: hard_state.vote,
+                    commit: hard_state.commit,
+                });
+            }
+            // A new commit index alone is not worth a sync: it can be learnt again.
+            if ready.must_sync() {
+                disk.log(&Record::Group(GroupRecord::HardState(self.raft.store().hard_state)));
+            }
+            ready.messages().iter().for_each(|message| send(env, lifecycle, message, false));
+            ready.persisted_messages().iter().for_each(|message| send(env, lifecycle, message, true));
+            let committed = ready.take_committed_entries();
+            self.unsynced.push_back((disk.position(), ready.number()));
+            self.raft.advance_append_async(ready);
+            committed.iter().for_each(|entry| self.apply(env, disk, entry));
+        }
+    }
+
+    fn install(&mut self, disk: &mut Disk, snapshot: &eraftpb::Snapshot) {
+        covered("snapshot installed");
+        let metadata = snapshot.get_metadata();
+        let (voters, resident) = (metadata.get_conf_state().voters.clone(), snapshot.data[..].into());
+        let snapshot_meta = SnapshotMeta { index: metadata.index, term: metadata.term, voters, resident };
+        self.resident = decode(&snapshot_meta.resident);
+        self.raft.mut_store().reset_to_snapshot(&snapshot_meta);
+        disk.log(&Record::Group(GroupRecord::SnapshotMeta(snapshot_meta)));
+    }
+
+    fn apply(&mut self, env: &mut Env, disk: &mut Disk, entry: &Entry) {
+        assert_eq!(entry.index, self.applied() + 1, "entries are applied in order, and each once");
+        env.counts.consensus_entries += 1;
+        if entry.entry_type == EntryType::EntryConfChange {
+            covered("members changed");
+            let change = decode::<Membership>(&entry.context).to_raft();
+            let mut voters = self.raft.apply_conf_change(&change).expect("the leader's change is valid").voters;
+            voters.sort_unstable();
+            self.raft.mut_store().voters = voters;
+        } else {
+            self.resident.apply(&mut disk.cache, &entry.data);
+            journal::trace_journal_entries(env, &entry.data);
+        }
+        self.raft.mut_store().applied = entry.index;
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.raft.store().applied
+    }
+
+    /// This member leads, and has applied everything from earlier terms.
+    pub fn leading_term(&self) -> Option<u64> {
+        let raft = &self.raft.raft;
+        (raft.state == StateRole::Leader && self.raft.store().applied_term() == raft.term).then_some(raft.term)
+    }
+
+    pub fn leader(&self) -> Option<(u64, u8)> {
+        let raft = &self.raft.raft;
+        (raft.leader_id != raft::INVALID_ID).then(|| (raft.term, replica_index_of(raft.leader_id) as u8))
+    }
+
+    pub fn log_end(&self) -> (u64, u64) {
+        self.raft.store().end()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn voters(&self) -> &[u64] {
+        &self.raft.store().voters
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.raft.store().voters.contains(&self.raft.raft.id)
+    }
+
+    pub fn is_quiescent(&self, lifecycle: &Lifecycle) -> bool {
+        let voters = &self.raft.store().voters;
+        self.leader().is_some()
+            && self.applied() == self.raft.raft.raft_log.last_index()
+            && lifecycle.identity.incarnations[..=lifecycle.peers.len()]
+                .iter()
+                .all(|incarnation| voters.contains(incarnation))
+    }
+
+    /// For a leader, whether this replica's member is far behind.
+    pub fn is_lagging(&self, replica_index: usize) -> bool {
+        let behind = |peer: &raft::Progress| peer.matched + FAR_BEHIND < self.applied() || peer.matched == 0;
+        self.leading_term().is_some()
+            && self.raft.raft.prs().iter().any(|(&id, peer)| replica_index_of(id) == replica_index && behind(peer))
+    }
+
+    #[cfg(feature = "sim")]
+    pub fn digest(&self, disk: &Disk) -> Option<(u64, u64)> {
+        let (mut stored, _) = disk.cache.scan(crate::storage::key::Space::Group, 0..disk.keys.buckets(), usize::MAX);
+        stored.retain(|(_, value)| !value.is_empty());
+        let digest = xxhash_rust::xxh3::xxh3_64(&encode(&(stored, &self.resident)));
+        self.transfer.is_none().then_some((self.applied(), digest))
+    }
+
+    pub fn entries_in_memory(&self) -> usize {
+        self.raft.store().count()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.transfer.as_ref().map_or(self.tick_at, |transfer| transfer.send_at.min(self.tick_at))
+    }
+}
+
+impl Membership {
+    fn to_raft(self) -> ConfChange {
+        let (change_type, node_id) = match self {
+            Membership::Add(id) => (ConfChangeType::AddNode, id),
+            Membership::Remove(id) => (ConfChangeType::RemoveNode, id),
+        };
+        ConfChange { change_type, node_id, ..Default::default() }
+    }
+}
+
+fn send(env: &mut Env, lifecycle: &Lifecycle, message: &eraftpb::Message, durably: bool) {
+    let (Some(&to), Some(message)) =
+        (env.replicas(lifecycle.shard).get(replica_index_of(message.to)), RaftMessage::of(message))
+    else {
+        return;
+    };
+    let message = Message::Peer(PeerMessage::Raft(message));
+    if durably { env.outbox.send_durably(to, &message) } else { env.outbox.send(to, &message) }
+}

@@ -1,0 +1,132 @@
+//! What a consensus group replicates.
+//!
+//! Log entries are *changes* that the leader has already worked out, not commands. So followers run no program code
+//! and read nothing, a thousand takes from one counter are one write, and applying an entry twice to stored keys does
+//! no harm, which is what lets a snapshot be copied while the group goes on.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::decode_all;
+use crate::storage::Cache;
+use crate::wire::{OperationId, Watermark};
+use crate::{Bytes, Shard, WorkflowId};
+
+#[derive(Serialize, Deserialize)]
+pub enum Change<'a> {
+    /// A stored key. An empty value stands for none.
+    Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Adds to a workflow's resident journal.
+    Journal(WorkflowId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Drops that journal.
+    End(WorkflowId),
+    Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
+    Watermark(Shard, Watermark),
+    Suspended(SuspendedSize),
+}
+
+/// The part that comes and goes. It is bounded by the work in progress, and lives in memory, so that only a
+/// workflow that waits for long leaves a tombstone in the store.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Resident {
+    pub journals: BTreeMap<WorkflowId, Bytes>,
+    pub dedup_records: DedupTable,
+    pub suspended: SuspendedSize,
+}
+
+/// Of the workflows that have left memory for the store.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SuspendedSize {
+    pub indexes: u64,
+    pub workflows: u64,
+}
+
+/// What has been done for other workflows' operation ids, kept until their senders say that they have ended.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DedupTable {
+    senders: BTreeMap<Shard, Sender>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Sender {
+    watermark: Watermark,
+    /// By the number of the operation id.
+    dedup_records: BTreeMap<u64, Bytes>,
+}
+
+impl Resident {
+    pub fn apply(&mut self, cache: &mut Cache, entry: &[u8]) {
+        for change in decode_all(entry) {
+            match change {
+                Change::Put(key, value) => cache.put(key, value),
+                Change::Journal(workflow, entries) => {
+                    self.journals.entry(workflow).or_default().extend_from_slice(entries)
+                }
+                Change::End(workflow) => _ = self.journals.remove(&workflow),
+                Change::Dedup(operation_id, dedup_record) => self.dedup_records.set(operation_id, dedup_record),
+                Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
+                Change::Suspended(size) => self.suspended = size,
+            }
+        }
+    }
+}
+
+impl DedupTable {
+    pub fn get(&self, operation_id: OperationId) -> Option<&[u8]> {
+        Some(self.senders.get(&operation_id.sender)?.dedup_records.get(&operation_id.number)?)
+    }
+
+    pub fn set(&mut self, operation_id: OperationId, dedup_record: &[u8]) {
+        self.senders
+            .entry(operation_id.sender)
+            .or_default()
+            .dedup_records
+            .insert(operation_id.number, dedup_record.into());
+    }
+
+    /// Whether the operation id is behind its sender's watermark.
+    pub fn is_spent(&self, operation_id: OperationId) -> bool {
+        self.senders.get(&operation_id.sender).is_some_and(|sender| sender.watermark.has_passed(operation_id.number))
+    }
+
+    /// A deduplication record behind the watermark has two uses left. It turns duplicates away, which the watermark
+    /// does from now on. And if it is a hold it has yet to be settled, so the leader has first moved it to the store.
+    pub fn raise(&mut self, sender: Shard, mut watermark: Watermark) {
+        let sender = self.senders.entry(sender).or_default();
+        if watermark.below >= sender.watermark.below {
+            watermark.live.retain(|&number| !sender.watermark.has_passed(number));
+            sender.dedup_records.retain(|&number, _| !watermark.has_passed(number));
+            sender.watermark = watermark;
+        }
+    }
+
+    /// The shards that have deduplication records here.
+    pub fn senders(&self) -> impl Iterator<Item = Shard> {
+        self.senders.iter().filter(|(_, sender)| !sender.dedup_records.is_empty()).map(|(&shard, _)| shard)
+    }
+
+    /// The deduplication records that raising the watermark to this would drop.
+    pub fn behind(&self, sender: Shard, watermark: &Watermark) -> impl Iterator<Item = (OperationId, &[u8])> {
+        let known = self.senders.get(&sender).filter(|known| watermark.below >= known.watermark.below);
+        let behind = known
+            .into_iter()
+            .flat_map(|known| &known.dedup_records)
+            .filter(|dedup_record| watermark.has_passed(*dedup_record.0));
+        behind.map(move |(&number, dedup_record)| (OperationId { sender, number }, &dedup_record[..]))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Bytes> {
+        self.senders.values().flat_map(|sender| sender.dedup_records.values())
+    }
+
+    pub fn count(&self) -> usize {
+        self.senders.values().map(|sender| sender.dedup_records.len()).sum()
+    }
+}
+
+impl Watermark {
+    fn has_passed(&self, number: u64) -> bool {
+        number < self.below && self.live.binary_search(&number).is_err()
+    }
+}

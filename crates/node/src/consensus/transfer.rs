@@ -1,0 +1,185 @@
+//! Snapshots, fetched chunk by chunk while the group goes on.
+//!
+//! Each chunk has the next run of the leader's stored keys, and also what has since been written to those that were
+//! fetched before. So the follower's copy keeps up, and the leader need keep only the log of one round trip, however
+//! long the whole takes. The last chunk brings the rest of the state.
+//!
+//! Until then the follower's keys are ahead of its own log. Entries are plain writes, so replaying the log makes every
+//! key right again if the transfer is abandoned. Nobody reads the keys before that: a member must hold every committed
+//! entry to be elected, and applies them all before it leads.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{Message, MessageType};
+
+use super::validate::is_stored;
+use super::{Change, Group};
+use crate::bytes::decode_each;
+use crate::env::Env;
+use crate::incarnation::{Lifecycle, replica_index_of};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::key::Space;
+use crate::storage::{Disk, GroupRecord, Record};
+use crate::wire::{self, Chunk, Copied, Entries, PeerMessage, SnapshotMeta};
+use crate::{Bytes, MILLISECOND, NodeId, SECOND, Time};
+
+const RESEND: Time = 500 * MILLISECOND;
+const PAUSE: Time = 2 * MILLISECOND;
+/// How long the leader keeps its log for a follower that has got no further.
+const PIN_TIMEOUT: Time = 5 * SECOND;
+/// Writes may take this many times the room of new keys in a chunk, so that the copy gains on a busy leader.
+const WRITES_PER_CHUNK: usize = 16;
+
+pub struct Transfer {
+    /// Changes with each chunk.
+    request: u64,
+    /// The latest leader to invite this member, and its term.
+    leader: u64,
+    term: u64,
+    copied: Copied,
+    /// An entry applied since could have set a fetched key back, so the transfer ends if this changes.
+    applied: u64,
+    pub send_at: Time,
+}
+
+/// Keeps the log that a copy needs from being trimmed.
+#[derive(Clone, Copy, Default)]
+pub struct Pin {
+    copied: Copied,
+    until: Time,
+}
+
+impl Group {
+    pub(super) fn handle_snapshot_offer(&mut self, env: &mut Env, snapshot_offer: &Message) {
+        let (index, term, log) = (snapshot_offer.index, snapshot_offer.log_term, &self.raft.raft.raft_log);
+        if index < log.committed || log.match_term(index, term) {
+            // Raft only needs to tell the leader how far it is.
+            let snapshot_meta =
+                SnapshotMeta { index, term, voters: vec![self.raft.raft.id], resident: Default::default() };
+            return self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
+        }
+        let (leader, term, applied) = (snapshot_offer.from, snapshot_offer.term, self.applied());
+        let new = Transfer { request: env.random(), leader, term, copied: Copied::default(), applied, send_at: 0 };
+        let transfer = self.transfer.get_or_insert(new);
+        if term > transfer.term {
+            (transfer.leader, transfer.term) = (leader, term);
+        }
+    }
+
+    fn step_snapshot(&mut self, from: u64, term: u64, snapshot_meta: SnapshotMeta) {
+        let to = self.raft.raft.id;
+        let mut message = Message { msg_type: MessageType::MsgSnapshot, to, from, term, ..Default::default() };
+        message.mut_snapshot().data = snapshot_meta.resident.0.into();
+        let metadata = message.mut_snapshot().mut_metadata();
+        (metadata.index, metadata.term) = (snapshot_meta.index, snapshot_meta.term);
+        metadata.mut_conf_state().voters = snapshot_meta.voters;
+        _ = self.raft.step(message);
+    }
+
+    pub(super) fn drive_transfer(&mut self, env: &mut Env, lifecycle: &Lifecycle) {
+        let applied = self.applied();
+        self.transfer.take_if(|transfer| transfer.applied != applied);
+        if let Some(transfer) = self.transfer.as_mut().filter(|transfer| env.now >= transfer.send_at) {
+            transfer.send_at = env.now + RESEND;
+            let fetch = PeerMessage::Fetch { request: transfer.request, copied: transfer.copied };
+            env.outbox.send_durably(
+                env.replicas(lifecycle.shard)[replica_index_of(transfer.leader)],
+                &wire::Message::Peer(fetch),
+            );
+        }
+    }
+
+    pub fn handle_fetch(
+        &mut self,
+        env: &mut Env,
+        disk: &Disk,
+        (replica_index, node): (usize, NodeId),
+        request: u64,
+        had: Copied,
+    ) {
+        // Not `leading_term`: this follower may be needed to commit the term's first entry.
+        if self.raft.raft.state != raft::StateRole::Leader || had.end >= disk.keys.buckets() {
+            return;
+        }
+        let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
+        let (writes, mut copied) =
+            self.writes_since(disk, had, WRITES_PER_CHUNK * budget).unwrap_or((Vec::new(), anew));
+        let (first, mut keys) = (copied.end, Entries::new());
+        if copied.index == self.applied() {
+            (keys, copied.end) = disk.cache.scan(Space::Group, first..disk.keys.buckets(), budget);
+        }
+        let needed = if first == 0 { anew } else { had };
+        if self.pins[replica_index].copied != needed {
+            self.pins[replica_index] = Pin { copied: needed, until: env.now + PIN_TIMEOUT };
+        }
+        let snapshot_meta = (copied.end == disk.keys.buckets()).then(|| self.snapshot_meta());
+        let chunk = Chunk { term: self.raft.raft.term, first, writes, keys, copied, snapshot_meta };
+        env.outbox.send(node, &wire::Message::Peer(PeerMessage::Fetched { request, chunk }));
+    }
+
+    /// What brings a copy up to date, or about `budget` bytes nearer. `None` if there is none, or the log cannot tell.
+    fn writes_since(&self, disk: &Disk, mut copied: Copied, budget: usize) -> Option<(Entries, Copied)> {
+        let (mut writes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), 0);
+        for entry in self.raft.store().applied_after(copied.index).filter(|_| copied.end > 0)? {
+            if size > budget {
+                break;
+            }
+            for change in decode_each(&entry.data) {
+                if let Change::Put(key, value) = change
+                    && disk.keys.bucket(key) < copied.end
+                    && !planted(Bug::SnapshotMissesWrites)
+                {
+                    covered("snapshot caught up with a write");
+                    size += writes.insert(key, value).map_or(key.len() + value.len(), |_| 0);
+                }
+            }
+            copied.index = entry.index;
+        }
+        Some((writes.into_iter().map(|(key, value)| (Bytes::from(key), Bytes::from(value))).collect(), copied))
+    }
+
+    /// The last index that no transfer needs the log up to.
+    pub(super) fn unpinned(&self, now: Time) -> u64 {
+        self.pins.iter().filter(|pin| now < pin.until).map(|pin| pin.copied.index).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn handle_chunk(&mut self, env: &Env, disk: &mut Disk, leader: u64, request: u64, chunk: Chunk) {
+        let applied = self.applied();
+        let Some(transfer) = &mut self.transfer else { return };
+        let is_awaited = (transfer.request, transfer.applied) == (request, applied) && chunk.term >= transfer.term;
+        let is_awaited = is_awaited || planted(Bug::StaleSnapshotChunk);
+        let follows = [0, transfer.copied.end].contains(&chunk.first) && chunk.copied.index >= applied;
+        if !(is_awaited && follows && chunk.is_well_formed(env, disk)) {
+            return;
+        }
+        // After a forced recovery, an earlier incarnation may have stored keys that the group has forgotten.
+        let (mut forgotten, _) = disk.cache.scan(Space::Group, chunk.first..chunk.copied.end, usize::MAX);
+        forgotten.retain(|(key, _)| chunk.keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
+        forgotten.iter_mut().for_each(|(_, value)| value.clear());
+        for (key, value) in forgotten.iter().chain(&chunk.writes).chain(&chunk.keys) {
+            disk.log(&Record::Group(GroupRecord::Put(key, value)));
+            disk.cache.put(key, value);
+        }
+        let (request, term, send_at) = (request.wrapping_add(1), chunk.term, env.now + PAUSE);
+        *transfer = Transfer { request, leader, term, copied: chunk.copied, applied, send_at };
+        match chunk.snapshot_meta {
+            None => covered("snapshot came in several chunks"),
+            Some(snapshot_meta) => {
+                self.transfer = None;
+                self.step_snapshot(leader, term, snapshot_meta);
+            }
+        }
+    }
+}
+
+impl Chunk {
+    fn is_well_formed(&self, env: &Env, disk: &Disk) -> bool {
+        let is_last = self.copied.end == disk.keys.buckets();
+        (self.first..=disk.keys.buckets()).contains(&self.copied.end)
+            && (1..1 << 62).contains(&self.term)
+            && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, key, value))
+            && self.snapshot_meta.as_ref().map_or(!is_last, |it| {
+                is_last && it.index == self.copied.index && it.term <= self.term && it.is_well_formed(env)
+            })
+    }
+}

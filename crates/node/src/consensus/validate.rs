@@ -1,0 +1,139 @@
+//! Whether a peer's consensus message hangs together, judged before any of it is logged. A malformed entry that got
+//! into the log would stop the node at every start, or whenever it came to lead.
+//!
+//! Only the form is judged. A peer is trusted to tell the truth, and the program's own values are not looked into.
+
+use raft::eraftpb::{Message, MessageType};
+use serde::de::DeserializeOwned;
+
+use super::journal::{Fence, Intent, JournalEntry};
+use super::{Answer, Change, Counter, DedupRecord, Group, Membership, Name, Resident};
+use crate::env::Env;
+use crate::incarnation::replica_index_of;
+use crate::storage::key::{Space, split};
+use crate::wire::{RaftEntry, RaftMessage, SnapshotMeta};
+use crate::{Bytes, TableId, TableKind};
+
+impl Group {
+    /// Raft panics at claims that no true member could make.
+    pub(super) fn is_possible(&self, message: &Message) -> bool {
+        let last = self.raft.raft.raft_log.last_index();
+        match message.msg_type {
+            // To raft, the term 0 matches any entry that it does not have.
+            MessageType::MsgAppend | MessageType::MsgSnapshot => message.log_term > 0,
+            MessageType::MsgHeartbeat => message.commit <= last,
+            MessageType::MsgAppendResponse => message.reject || message.index <= last,
+            _ => true,
+        }
+    }
+}
+
+impl RaftMessage<'_> {
+    pub(super) fn is_well_formed(&self, env: &Env) -> bool {
+        let follows = |(entry, offset): (&RaftEntry, u64)| self.index.checked_add(offset) == Some(entry.index);
+        self.entries.iter().zip(1..).all(follows)
+            && self.entries.iter().all(|entry| entry.term <= self.term && entry.is_well_formed(env))
+    }
+}
+
+impl RaftEntry<'_> {
+    fn is_well_formed(&self, env: &Env) -> bool {
+        if self.term == 0 {
+            return false;
+        }
+        if self.membership {
+            return matches!(
+                postcard::from_bytes(self.data),
+                Ok(Membership::Add(id) | Membership::Remove(id)) if is_incarnation(env, id)
+            );
+        }
+        let mut rest = self.data;
+        while let Ok((change, after)) = postcard::take_from_bytes::<Change>(rest)
+            && change.is_well_formed(env)
+        {
+            rest = after;
+        }
+        rest.is_empty()
+    }
+}
+
+impl Change<'_> {
+    fn is_well_formed(&self, env: &Env) -> bool {
+        match self {
+            Change::Put(key, value) => is_stored(env, key, value),
+            Change::Dedup(operation_id, dedup_record) => {
+                env.config.layout.has(operation_id.sender) && is_dedup_record(env, dedup_record)
+            }
+            Change::Watermark(sender, _) => env.config.layout.has(*sender),
+            Change::Journal(_, entries) => are_journal_entries(env, entries),
+            Change::End(_) | Change::Suspended(_) => true,
+        }
+    }
+}
+
+impl SnapshotMeta {
+    pub fn is_well_formed(&self, env: &Env) -> bool {
+        let is_known = |Resident { dedup_records, .. }| {
+            dedup_records.senders().all(|shard| env.config.layout.has(shard))
+                && dedup_records.all().all(|it| is_dedup_record(env, it))
+        };
+        let is_new = |(at, voter): (usize, &u64)| is_incarnation(env, *voter) && !self.voters[..at].contains(voter);
+        self.term > 0
+            && (1..1 << 62).contains(&self.index)
+            && self.voters.iter().enumerate().all(is_new)
+            && postcard::from_bytes(&self.resident).is_ok_and(is_known)
+    }
+}
+
+/// Whether a replica of this node's shard could have this id.
+fn is_incarnation(env: &Env, id: u64) -> bool {
+    id != 0
+        && env
+            .shard_and_index(env.config.node)
+            .is_some_and(|(shard, _)| replica_index_of(id) < env.replicas(shard).len())
+}
+
+fn are_journal_entries(env: &Env, mut bytes: &[u8]) -> bool {
+    use Intent::*;
+    while let Ok((entry, rest)) = postcard::take_from_bytes(bytes) {
+        if let JournalEntry::Began(
+            _,
+            Merge { table, .. } | Increment { table, .. } | Take { table, .. } | Fold { table, .. },
+        )
+        | JournalEntry::Began(_, Seal(Fence { table, .. })) = entry
+            && kind(env, table).is_none()
+        {
+            return false;
+        }
+        bytes = rest;
+    }
+    bytes.is_empty()
+}
+
+fn is_dedup_record(env: &Env, bytes: &[u8]) -> bool {
+    match postcard::from_bytes(bytes) {
+        Ok(DedupRecord::Held(table, _)) => kind(env, table) == Some(TableKind::Bounded),
+        other => other.is_ok(),
+    }
+}
+
+pub fn is_stored(env: &Env, key: &[u8], value: &[u8]) -> bool {
+    let Some((table, name)) = split(Space::Group, key) else { return false };
+    match (name.first(), kind(env, table)) {
+        _ if value.is_empty() => true,
+        (Some(&Name::VALUE), Some(TableKind::Bounded)) => postcard::from_bytes(value).is_ok_and(Counter::is_valid),
+        (Some(&Name::VALUE), _) => is::<Bytes>(value),
+        (Some(&Name::ANSWER), _) => is::<Answer>(value),
+        (Some(&Name::HOLD), _) => is_dedup_record(env, value),
+        (Some(&Name::JOURNAL), _) => postcard::from_bytes(value).is_ok_and(|entries| are_journal_entries(env, entries)),
+        _ => true,
+    }
+}
+
+fn is<T: DeserializeOwned>(bytes: &[u8]) -> bool {
+    postcard::from_bytes::<T>(bytes).is_ok()
+}
+
+fn kind(env: &Env, table: TableId) -> Option<TableKind> {
+    env.table(table).map(|table| table.kind)
+}

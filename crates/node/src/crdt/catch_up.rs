@@ -1,0 +1,87 @@
+//! A new incarnation's first task: to pull, from every peer in turn, whatever it lacks.
+//!
+//! A peer records the new incarnation before it answers, so every acknowledgement that it gives afterwards exposes any
+//! that the old incarnation gave. Those that it gave before are in the state that it sends.
+
+use super::repair::BULK_PAUSE;
+use super::{Replica, Source};
+use crate::env::Env;
+use crate::incarnation::Lifecycle;
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::Disk;
+use crate::storage::key::Space;
+use crate::wire::{Entries, Message, PeerMessage};
+use crate::{MILLISECOND, Time};
+
+/// The digests in one request.
+const WINDOW: u32 = 2048;
+const RESEND: Time = 300 * MILLISECOND;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// An index into the incarnation's peers.
+    peer: usize,
+    bucket: u32,
+    pub send_at: Time,
+}
+
+impl CatchUp {
+    pub fn flush(&mut self, env: &mut Env, lifecycle: &Lifecycle, replica: &Replica) {
+        if env.now >= self.send_at {
+            self.send_at = env.now + RESEND;
+            let digests = replica.digests[self.bucket as usize..].iter().take(WINDOW as usize).copied().collect();
+            let pull = PeerMessage::Pull { incarnation: lifecycle.own(), first: self.bucket, digests };
+            env.outbox.send_durably(lifecycle.peers[self.peer].1, &Message::Peer(pull));
+        }
+    }
+
+    /// From one peer at least.
+    pub(super) fn has_pulled(&self, bucket: u32) -> bool {
+        self.peer > 0 || bucket < self.bucket
+    }
+
+    pub fn awaits(&self, lifecycle: &Lifecycle, replica_index: usize, first: u32) -> bool {
+        lifecycle.peers[self.peer].0 == replica_index && first == self.bucket
+    }
+
+    pub fn handle_pulled(&mut self, env: &Env, disk: &mut Disk, replica: &mut Replica, end: u32, entries: &Entries) {
+        replica.merge_entries(disk, entries, Source::CatchUp);
+        self.send_at = env.now + if entries.is_empty() { 0 } else { BULK_PAUSE };
+        self.bucket = end;
+        if end >= disk.keys.buckets() {
+            (self.peer, self.bucket) = (self.peer + 1, 0);
+        }
+    }
+
+    pub fn is_finished(&self, lifecycle: &Lifecycle) -> bool {
+        self.peer == lifecycle.peers.len() || self.peer == 1 && planted(Bug::CatchUpFromOnePeer)
+    }
+}
+
+impl Replica {
+    /// The entries of the first buckets that differ, and the bucket after them. Given even while this replica is
+    /// catching up itself, or a new cluster could never start.
+    pub fn pull(&self, env: &mut Env, disk: &Disk, first: u32, theirs: &[u64]) -> (u32, Entries) {
+        let Some(mine) = self.digests.get(first as usize..first as usize + theirs.len()) else {
+            return (first, Entries::new());
+        };
+        let agreed = |at: usize| mine[at] == theirs[at];
+        let (mut entries, mut budget, mut at) = (Entries::new(), env.config.tuning.chunk_bytes, 0);
+        while at < mine.len() && budget > 0 {
+            if agreed(at) || mine[at] == 0 {
+                at += 1;
+                continue;
+            }
+            // Empty buckets cost nothing to include, and one long scan is cheaper than many short ones.
+            let run = (at..mine.len()).take_while(|&at| !agreed(at) || mine[at] == 0).count();
+            let start = first + at as u32;
+            let (found, end) = disk.cache.scan(Space::Lattice, start..start + run as u32, budget);
+            let size: usize = found.iter().map(|(key, value)| key.len() + value.len()).sum();
+            env.counts.repair_bytes += size as u64;
+            budget = budget.saturating_sub(size + 1024);
+            entries.extend(found);
+            at = (end - first) as usize;
+        }
+        (first + at as u32, entries)
+    }
+}

@@ -1,0 +1,296 @@
+//! Anti-entropy: brings a peer that missed some writes up to date.
+//!
+//! For each peer, a replica queues the buckets that have changed since the two last agreed on them. It offers their
+//! digests. For those that differ it asks for a short fingerprint of each of the peer's stored values, and sends the
+//! stored values that the peer lacks. An idle shard sends nothing, and the cost follows what has changed, not what is
+//! stored.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Replica, Source};
+use crate::caller::Responder;
+use crate::env::Env;
+use crate::incarnation::Lifecycle;
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::Disk;
+use crate::storage::key::Space;
+use crate::wire::{Entries, Fingerprints, Message, PeerMessage};
+use crate::{Bytes, MILLISECOND, NodeId, SECOND, Time};
+
+const OFFER_EVERY: Time = 200 * MILLISECOND;
+const MAX_OFFER: usize = 8192;
+/// Between bulk messages, so that they leave most of both nodes' time to requests.
+pub const BULK_PAUSE: Time = 3 * MILLISECOND;
+const GIVE_UP: Time = SECOND;
+/// Looking a bucket up costs about as much as reading this many bytes.
+const SEEK: usize = 8192;
+/// Buckets that are this near each other are read in one scan, with those between them.
+const NEAR: u32 = 4;
+const MAX_COMPARE: usize = 512;
+
+pub struct Repair {
+    /// By replica index.
+    peers: Vec<Option<PeerBacklog>>,
+    next_number: u64,
+}
+
+/// What one peer may lack.
+struct PeerBacklog {
+    /// Buckets to offer, oldest first.
+    queue: VecDeque<u32>,
+    queued: Bits,
+    /// Buckets that differed at the last offer. Once may be a write in flight; twice is worth a repair.
+    suspect: Bits,
+    /// Buckets to send. They go in order, round and round, so that after a long absence they come in runs.
+    differing: BTreeSet<u32>,
+    next_differing: u32,
+    offer: Option<(u64, Vec<u32>)>,
+    offer_at: Time,
+    push: Option<Push>,
+    push_at: Time,
+}
+
+/// An exchange about some of the differing buckets, with its number.
+#[derive(PartialEq)]
+enum Push {
+    Comparing(u64, Vec<u32>),
+    Sent(u64),
+}
+
+impl Repair {
+    /// What the peers had agreed to is not kept across a restart, so everything is offered once.
+    pub(super) fn new(env: &Env, digests: &[u64]) -> Repair {
+        let (shard, own) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
+        let peers = (0..env.replicas(shard).len())
+            .map(|replica_index| (replica_index != own).then(|| PeerBacklog::new(digests.len())));
+        let mut repair = Repair { peers: peers.collect(), next_number: env.config.seed >> 8 };
+        digests.iter().zip(0..).filter(|(digest, _)| **digest != 0).for_each(|(_, bucket)| repair.changed(bucket));
+        repair
+    }
+
+    pub(super) fn changed(&mut self, bucket: u32) {
+        self.peers.iter_mut().flatten().for_each(|backlog| backlog.enqueue(bucket));
+    }
+
+    pub fn handle_differences(&mut self, env: &Env, replica_index: usize, number: u64, differing: &[u32]) {
+        let Some(backlog) = &mut self.peers[replica_index] else { return };
+        let Some((_, offered)) = backlog.offer.take_if(|offer| offer.0 == number) else { return };
+        backlog.offer_at = env.now + if backlog.queue.len() > MAX_OFFER { BULK_PAUSE } else { OFFER_EVERY };
+        let mut differing = differing.iter().peekable();
+        for bucket in offered {
+            let differs = differing.next_if_eq(&&bucket).is_some();
+            let suspect = backlog.suspect.replace(bucket, false);
+            if differs && !suspect {
+                backlog.suspect.replace(bucket, true);
+                backlog.enqueue(bucket);
+            } else if differs {
+                backlog.differing.insert(bucket);
+            }
+        }
+    }
+
+    pub fn handle_fingerprints(
+        &mut self,
+        env: &mut Env,
+        disk: &Disk,
+        from: &Responder,
+        number: u64,
+        fingerprints: &[Fingerprints],
+    ) {
+        let Some(backlog) = &mut self.peers[from.replica_index] else { return };
+        let is_awaited = |push: &mut Push| matches!(push, Push::Comparing(asked, _) if *asked == number);
+        if let Some(Push::Comparing(_, buckets)) = backlog.push.take_if(is_awaited) {
+            backlog.push(env, disk, from.node, number, &buckets[..fingerprints.len().min(buckets.len())], fingerprints);
+        }
+    }
+
+    pub fn handle_receipt(&mut self, env: &Env, replica_index: usize, number: u64) {
+        if let Some(backlog) =
+            self.peers[replica_index].as_mut().filter(|backlog| backlog.push == Some(Push::Sent(number)))
+        {
+            (backlog.push, backlog.push_at) = (None, env.now + BULK_PAUSE);
+        }
+    }
+
+    pub fn next_timer(&self, now: Time, lifecycle: &Lifecycle) -> Time {
+        let serving =
+            self.peers.iter().enumerate().filter(|(replica_index, _)| lifecycle.peer_is_serving(now, *replica_index));
+        let timers = serving.flat_map(|(_, backlog)| backlog).flat_map(|backlog| {
+            let offering = backlog.offer.is_some() || !backlog.queue.is_empty();
+            [offering.then_some(backlog.offer_at), (!backlog.differing.is_empty()).then_some(backlog.push_at)]
+        });
+        timers.flatten().min().filter(|_| !planted(Bug::NoAntiEntropy)).unwrap_or(Time::MAX)
+    }
+
+    /// The buckets that peers are not yet known to have.
+    pub fn backlog(&self) -> usize {
+        let size = |backlog: &PeerBacklog| {
+            backlog.queue.len() + backlog.differing.len() + usize::from(backlog.offer.is_some())
+        };
+        self.peers.iter().flatten().map(size).sum()
+    }
+}
+
+impl Replica {
+    pub fn repair_peers(&mut self, env: &mut Env, lifecycle: &Lifecycle) {
+        for &(replica_index, node) in &lifecycle.peers {
+            let Some(backlog) = &mut self.repair.peers[replica_index] else { continue };
+            if !lifecycle.peer_is_serving(env.now, replica_index) || planted(Bug::NoAntiEntropy) {
+                continue;
+            }
+            self.repair.next_number += 1;
+            if env.now >= backlog.offer_at {
+                backlog.offer(env, node, self.repair.next_number, &self.digests);
+            }
+            if env.now >= backlog.push_at && !backlog.differing.is_empty() {
+                backlog.compare(env, node, self.repair.next_number);
+            }
+        }
+    }
+
+    pub fn handle_offer(&self, env: &mut Env, from: NodeId, number: u64, digests: &[(u32, u64)]) {
+        let differing = digests.iter().filter(|(bucket, digest)| self.digests.get(*bucket as usize) != Some(digest));
+        let buckets = differing.map(|offer| offer.0).collect();
+        env.outbox.send_durably(from, &Message::Peer(PeerMessage::Differ { number, buckets }));
+    }
+
+    /// Answers for as many of the buckets as it has time for.
+    pub fn handle_compare(&self, env: &mut Env, disk: &Disk, from: NodeId, number: u64, buckets: &[u32]) {
+        let mut fingerprints = Vec::new();
+        let exist = buckets.iter().take_while(|&&bucket| bucket < disk.keys.buckets()).count();
+        for stored_values in stored_values(env, disk, &buckets[..exist]) {
+            let mut mine: Fingerprints =
+                stored_values.iter().map(|(key, value)| fingerprint(disk, number, key, value)).collect();
+            mine.sort_unstable();
+            env.counts.repair_bytes += size_of_val(&mine[..]) as u64;
+            fingerprints.push(mine);
+        }
+        env.outbox.send(from, &Message::Peer(PeerMessage::Compared { number, fingerprints }));
+    }
+
+    pub fn handle_repair(&mut self, env: &mut Env, disk: &mut Disk, from: NodeId, number: u64, entries: &Entries) {
+        self.merge_entries(disk, entries, Source::Repair);
+        env.outbox.send_durably(from, &Message::Peer(PeerMessage::Repaired { number }));
+    }
+}
+
+/// Repairs one key now, on the replicas in a mask of replica indexes. No push has the number 0, so the receipt is
+/// ignored.
+pub(super) fn repair_key(env: &mut Env, disk: &mut Disk, key: &[u8], replica_mask: u8) {
+    let (shard, own) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
+    let entries = vec![(key.into(), disk.cache.get(key).into())];
+    let repair = Message::Peer(PeerMessage::Repair { number: 0, entries });
+    for (replica_index, &node) in env.config.layout.replicas(shard).iter().enumerate() {
+        if replica_mask & 1 << replica_index != 0 && replica_index != own {
+            env.outbox.send_durably(node, &repair);
+        }
+    }
+}
+
+impl PeerBacklog {
+    fn new(buckets: usize) -> PeerBacklog {
+        PeerBacklog {
+            queue: VecDeque::new(),
+            queued: Bits::new(buckets),
+            suspect: Bits::new(buckets),
+            differing: BTreeSet::new(),
+            next_differing: 0,
+            offer: None,
+            offer_at: 0,
+            push: None,
+            push_at: 0,
+        }
+    }
+
+    fn enqueue(&mut self, bucket: u32) {
+        if !self.queued.replace(bucket, true) {
+            self.queue.push_back(bucket);
+        }
+    }
+
+    fn offer(&mut self, env: &mut Env, to: NodeId, number: u64, digests: &[u64]) {
+        let unanswered = self.offer.take().map(|offer| offer.1).unwrap_or_default();
+        unanswered.into_iter().for_each(|bucket| self.enqueue(bucket));
+        if self.queue.is_empty() {
+            return;
+        }
+        let buckets: Vec<u32> = self.queue.drain(..self.queue.len().min(MAX_OFFER)).collect();
+        buckets.iter().for_each(|&bucket| _ = self.queued.replace(bucket, false));
+        let digests = buckets.iter().map(|&bucket| (bucket, digests[bucket as usize])).collect();
+        env.outbox.send_durably(to, &Message::Peer(PeerMessage::Offer { number, digests }));
+        (self.offer, self.offer_at) = (Some((number, buckets)), env.now + GIVE_UP);
+    }
+
+    fn compare(&mut self, env: &mut Env, to: NodeId, number: u64) {
+        let in_turn = self.differing.range(self.next_differing..).chain(self.differing.range(..self.next_differing));
+        let buckets: Vec<u32> = in_turn.take(MAX_COMPARE).copied().collect();
+        env.outbox.send(to, &Message::Peer(PeerMessage::Compare { number, buckets: buckets.clone() }));
+        (self.push, self.push_at) = (Some(Push::Comparing(number, buckets)), env.now + GIVE_UP);
+    }
+
+    /// Each bucket is then offered again, so a lost repair is noticed.
+    fn push(&mut self, env: &mut Env, disk: &Disk, to: NodeId, number: u64, buckets: &[u32], theirs: &[Fingerprints]) {
+        let mut entries = Entries::new();
+        for ((stored_values, &bucket), theirs) in stored_values(env, disk, buckets).into_iter().zip(buckets).zip(theirs)
+        {
+            let lacking =
+                |(key, value): &(Bytes, Bytes)| theirs.binary_search(&fingerprint(disk, number, key, value)).is_err();
+            entries.extend(stored_values.into_iter().filter(lacking));
+            self.differing.remove(&bucket);
+            self.next_differing = bucket + 1;
+            self.enqueue(bucket);
+        }
+        env.counts.repair_bytes += size(&entries) as u64;
+        env.outbox.send_durably(to, &Message::Peer(PeerMessage::Repair { number, entries }));
+        (self.push, self.push_at) = (Some(Push::Sent(number)), env.now + GIVE_UP);
+    }
+}
+
+/// The stored values of each of the first buckets: of one at least, and of as many as there is time for.
+fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
+    let (mut found, mut budget) = (Vec::new(), env.config.tuning.chunk_bytes);
+    for run in buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR) {
+        let (entries, end) = disk.cache.scan(Space::Lattice, run[0]..run[run.len() - 1] + 1, budget);
+        budget = budget.saturating_sub(SEEK + size(&entries));
+        let (first, reached) = (found.len(), &run[..run.partition_point(|&bucket| bucket < end)]);
+        found.resize(first + reached.len(), Entries::new());
+        for (key, value) in entries {
+            if let Ok(at) = reached.binary_search(&disk.keys.bucket(&key)) {
+                found[first + at].push((key, value));
+            }
+        }
+        if budget == 0 || reached.len() < run.len() {
+            break;
+        }
+    }
+    found
+}
+
+fn size(entries: &Entries) -> usize {
+    entries.iter().map(|(key, value)| key.len() + value.len()).sum()
+}
+
+/// It depends on the exchange, so stored values that collide in one are told apart in the next.
+fn fingerprint(disk: &Disk, number: u64, key: &[u8], value: &[u8]) -> [u8; 3] {
+    let [prefix @ .., _, _, _, _, _] =
+        xxh3_64_with_seed(&disk.keys.digest(key, value).to_le_bytes(), number).to_le_bytes();
+    prefix
+}
+
+struct Bits(Vec<u64>);
+
+impl Bits {
+    fn new(count: usize) -> Bits {
+        Bits(vec![0; count.div_ceil(64)])
+    }
+
+    /// Gives the old value.
+    fn replace(&mut self, index: u32, value: bool) -> bool {
+        let (word, bit) = (&mut self.0[index as usize / 64], 1 << (index % 64));
+        let old = *word & bit != 0;
+        *word = if value { *word | bit } else { *word & !bit };
+        old
+    }
+}

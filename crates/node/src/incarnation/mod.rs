@@ -1,0 +1,249 @@
+//! Incarnations: how a replica that has lost data is kept from vouching for what it no longer has.
+//!
+//! A replica keeps its *incarnation* for as long as its data and its anchor agree, and no observer contradicts them. An
+//! incarnation is also a member id in the Raft group, so none is ever used twice.
+//!
+//! Any other replica *waits*, whether it is blank, old, damaged or rolled back. It cannot tell which, and its real data
+//! may only be on a volume that is not mounted, so it writes nothing. It offers its peers a new incarnation, and begins
+//! that only when they answer that the shard can do without what it had. It then counts towards no majority until every
+//! peer has recorded the new incarnation and sent its state. If they cannot say so, only an operator can
+//! [`Lifecycle::found`] the shard.
+//!
+//! `journal/starting.md` has the rules in full.
+
+mod heartbeat;
+
+pub use heartbeat::{GroupProgress, PAUSE_THRESHOLD};
+use heartbeat::{Heard, PROBATION_HEARTBEATS};
+
+use crate::clocks::Clocks;
+use crate::env::Env;
+use crate::last_seen::{LastSeen, LogProgress};
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::{Disk, Identity, Record, Stage};
+use crate::wire::{Header, MAX_REPLICAS};
+use crate::{Anchor, NodeId, Position, SECOND, Shard, Time};
+
+/// An incarnation is an epoch in its high 32 bits, then these random bits, and its replica index in the lowest three.
+const RANDOM_BITS: u64 = 0xffff_fff8;
+
+pub struct Lifecycle {
+    pub shard: Shard,
+    pub replica_index: usize,
+    /// The other replicas: their replica indexes and nodes.
+    pub peers: Vec<(usize, NodeId)>,
+    pub identity: Identity,
+    startup_state: StartupState,
+    /// Whether this process found an anchor that had ever been written, or has written one since.
+    is_anchored: bool,
+    /// The position at which this process found the log.
+    start: Position,
+    /// Tells this unbroken stretch of running from others, and where the log was when it began.
+    boot: (u32, Position),
+    /// The position that makes this incarnation durable. Until then the replica sends nothing, since a peer that learnt
+    /// of an incarnation which a crash then undid would count on a member that never comes.
+    begins_at: Position,
+    /// By replica index: each peer's last heartbeat.
+    heard: [Heard; MAX_REPLICAS],
+    heartbeat_at: Time,
+}
+
+#[derive(Clone, Copy)]
+enum StartupState {
+    /// The replica has no incarnation that it may count in, and would begin this one.
+    Waiting {
+        offer: u64,
+    },
+    /// The replica has just started, and gives its peers a chance to say that they remember more of it. It counts
+    /// heartbeats and not time, so that neither a long replay of the log nor a pause can use the probation up.
+    Probation {
+        heartbeats_left: u32,
+        heartbeat_at: Time,
+    },
+    Trusted,
+}
+
+pub fn replica_index_of(incarnation: u64) -> usize {
+    incarnation as usize & 7
+}
+
+/// Whether this is an incarnation that no replica ever takes. A founder supersedes its peers' incarnations with such
+/// numbers, which tell them that they may join with nobody else's word.
+pub fn is_vacant(incarnation: u64) -> bool {
+    incarnation != 0 && incarnation & RANDOM_BITS == 0
+}
+
+impl Lifecycle {
+    pub fn recover(env: &mut Env, disk: &Disk, identity: Identity, anchor: Option<Anchor>) -> Lifecycle {
+        let (shard, replica_index) = env.shard_and_index(env.config.node).expect("a node with a disk is in a shard");
+        let own = identity.incarnations[replica_index];
+        assert!(own == 0 || replica_index_of(own) == replica_index, "the data is that of another replica");
+        env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock);
+        let mut lifecycle = Lifecycle {
+            shard,
+            replica_index,
+            peers: env.replicas(shard).iter().copied().enumerate().filter(|peer| peer.0 != replica_index).collect(),
+            identity,
+            startup_state: StartupState::Probation { heartbeats_left: PROBATION_HEARTBEATS, heartbeat_at: env.now },
+            is_anchored: anchor.is_some(),
+            start: disk.position(),
+            boot: (env.random() as u32, disk.position()),
+            begins_at: 0,
+            heard: Default::default(),
+            heartbeat_at: env.now,
+        };
+        // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with
+        // it.
+        let is_intact = anchor.is_some_and(|anchor| anchor.incarnation == own && anchor.position <= lifecycle.start);
+        if identity.stage == Stage::Ended || !(is_intact || planted(Bug::TrustOldDisk)) {
+            lifecycle.offer_after(env, anchor.map_or(0, |anchor| anchor.incarnation));
+        }
+        lifecycle
+    }
+
+    pub fn own(&self) -> u64 {
+        self.identity.incarnations[self.replica_index]
+    }
+
+    /// The incarnation that this replica would begin, if it is waiting.
+    pub fn offer(&self) -> Option<u64> {
+        if let StartupState::Waiting { offer } = self.startup_state { Some(offer) } else { None }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.offer().is_some()
+    }
+
+    /// Until a replica is trusted, it only exchanges heartbeats.
+    pub fn is_trusted(&self) -> bool {
+        matches!(self.startup_state, StartupState::Trusted)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.identity.stage == Stage::CaughtUp && self.is_trusted()
+    }
+
+    /// Whether nothing on this replica's disk shows that it was ever part of a working shard.
+    pub fn is_blank(&self) -> bool {
+        let is_unknown = |incarnation: u64| incarnation == 0 || is_vacant(incarnation);
+        !self.is_anchored
+            && self.peers.iter().all(|&(replica_index, _)| is_unknown(self.identity.incarnations[replica_index]))
+    }
+
+    pub fn may_send(&self, disk: &Disk) -> bool {
+        disk.synced() >= self.begins_at
+    }
+
+    pub fn progress(&self, disk: &Disk) -> LogProgress {
+        LogProgress { boot_id: self.boot.0, start: self.boot.1, position: disk.synced() }
+    }
+
+    /// Takes a new boot id after a long pause. The process may have been resumed from a VM image, and may be about to
+    /// reuse log positions that peers have already seen. A new boot id lets them detect that.
+    pub fn renew_boot_id(&mut self, env: &mut Env, disk: &Disk) {
+        self.boot = (env.random() as u32, disk.appended());
+    }
+
+    /// The latest incarnation of this replica's that the sender of a packet knows of.
+    fn known_to(&self, header: &Header, is_peer: bool) -> u64 {
+        header.last_seen.incarnation.max(if is_peer { header.incarnations[self.replica_index] } else { 0 })
+    }
+
+    /// Whether the sender knows of a later incarnation than this one, or remembers more of this one than the disk does.
+    fn is_contradicted(&self, disk: &Disk, known: u64, last_seen: &LastSeen) -> bool {
+        let is_rolled_back = last_seen.incarnation == self.own() && last_seen.is_beyond(&self.progress(disk));
+        known > self.own() || is_rolled_back && !planted(Bug::TrustOldDisk)
+    }
+
+    /// Takes in what any packet says of this replica. Gives true if that ends its incarnation, so that it now waits.
+    pub fn check_for_rollback(&mut self, env: &mut Env, disk: &mut Disk, header: &Header, is_peer: bool) -> bool {
+        let known = self.known_to(header, is_peer);
+        let has_ended = !self.is_waiting() && self.is_contradicted(disk, known, &header.last_seen);
+        if has_ended {
+            // The observer may not be there after a restart.
+            self.identity.stage = Stage::Ended;
+            self.save(disk);
+        }
+        if has_ended || self.offer().is_some_and(|offer| offer <= known) {
+            self.offer_after(env, known);
+        }
+        has_ended
+    }
+
+    fn offer_after(&mut self, env: &mut Env, incarnation: u64) {
+        let offer = self.successor(env, incarnation) | (env.random() & RANDOM_BITS).max(8) | self.replica_index as u64;
+        (self.startup_state, self.heartbeat_at) = (StartupState::Waiting { offer }, env.now);
+        self.heard.iter_mut().for_each(Heard::forget_echo);
+    }
+
+    /// An epoch, in the high bits. The clock only makes it likely to be later than those of incarnations that nobody
+    /// reachable remembers; whoever does remember one makes sure.
+    fn successor(&self, env: &Env, after: u64) -> u64 {
+        ((self.own().max(after) >> 32) + 1).max((env.now / SECOND).min(1 << 31)) << 32
+    }
+
+    /// Begins the incarnation that this replica has offered, in which it must first catch up.
+    pub fn begin(&mut self, env: &mut Env, disk: &mut Disk) {
+        let offer = self.offer().expect("only a replica that waits begins an incarnation");
+        assert!(
+            offer > self.own() && replica_index_of(offer) == self.replica_index,
+            "a replica's incarnations only rise"
+        );
+        (self.identity.incarnations[self.replica_index], self.identity.stage) = (offer, Stage::CatchingUp);
+        env.clocks.begin_incarnation(offer);
+        self.publish(env, disk);
+    }
+
+    /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded.
+    pub fn found(&mut self, env: &mut Env, disk: &mut Disk) {
+        env.clocks.trust_own(env.now);
+        if self.is_waiting() {
+            self.begin(env, disk);
+        }
+        for &(replica_index, _) in &self.peers {
+            let latest = self.identity.incarnations[replica_index].max(self.heard[replica_index].offer().unwrap_or(0));
+            self.identity.incarnations[replica_index] = self.successor(env, latest) | replica_index as u64;
+        }
+        (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
+        self.publish(env, disk);
+    }
+
+    fn publish(&mut self, env: &mut Env, disk: &mut Disk) {
+        env.outbox.clear();
+        self.save(disk);
+        (self.startup_state, self.is_anchored) = (StartupState::Trusted, true);
+        (self.begins_at, self.heartbeat_at) = (disk.position(), env.now);
+    }
+
+    /// Records the later incarnations of peers that a peer's header names.
+    pub fn learn(&mut self, env: &Env, disk: &mut Disk, header: &Header) {
+        for index in 0..self.peers.len() {
+            let replica_index = self.peers[index].0;
+            if header.incarnations[replica_index] > self.identity.incarnations[replica_index]
+                && replica_index_of(header.incarnations[replica_index]) == replica_index
+            {
+                self.identity.incarnations[replica_index] = header.incarnations[replica_index];
+                (self.heard[replica_index], self.heartbeat_at) = (Heard::default(), env.now);
+                self.save_unless_waiting(disk);
+            }
+        }
+    }
+
+    /// Records a Raft term of any shard. A shard that is founded again must go on from above its old terms.
+    pub fn handle_term(&mut self, disk: &mut Disk, term: u64) {
+        if term > self.identity.highest_term {
+            self.identity.highest_term = term;
+            self.save_unless_waiting(disk);
+        }
+    }
+
+    pub fn save(&self, disk: &mut Disk) {
+        disk.log(&Record::Identity(self.identity));
+    }
+
+    fn save_unless_waiting(&self, disk: &mut Disk) {
+        if !self.is_waiting() {
+            self.save(disk);
+        }
+    }
+}

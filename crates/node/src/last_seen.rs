@@ -1,0 +1,75 @@
+//! Every node is an observer of how far each replica's log had got, which exposes one that has been rolled back.
+//!
+//! A replica that is restored from a VM image of its whole machine has an anchor that agrees with its data, and perhaps
+//! even its memory. But each packet that it sent said how far it had got, and each packet to it says so back. So it
+//! learns that it has lost something from the very first packet of anyone to whom it acknowledged that. An observer
+//! also remembers each replica's latest incarnation, and believes no earlier one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Position};
+
+/// How far a replica's log is durable.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LogProgress {
+    /// Tells one process from another. One that has been paused for a while counts as new.
+    #[serde(with = "postcard::fixint::le")]
+    pub boot_id: u32,
+    /// Where that process found the log.
+    pub start: Position,
+    pub position: Position,
+}
+
+/// The furthest that an incarnation has been seen to get.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LastSeen {
+    pub incarnation: u64,
+    #[serde(with = "postcard::fixint::le")]
+    boot_id: u32,
+    position: Position,
+}
+
+/// By node.
+pub struct RollbackDetector(Vec<LastSeen>);
+
+impl LastSeen {
+    /// Whether a replica that has got this far has lost some of what was seen. A later process may have written past
+    /// that position, but with other things.
+    pub fn is_beyond(&self, progress: &LogProgress) -> bool {
+        self.position > if self.boot_id == progress.boot_id { progress.position } else { progress.start }
+    }
+}
+
+impl RollbackDetector {
+    pub fn new(nodes: usize) -> RollbackDetector {
+        RollbackDetector(vec![LastSeen::default(); nodes])
+    }
+
+    pub fn last_seen(&self, node: NodeId) -> LastSeen {
+        self.0[node as usize]
+    }
+
+    /// Records that a replica has had this incarnation, so that no earlier one counts again.
+    pub fn learn(&mut self, node: NodeId, incarnation: u64) {
+        if incarnation > self.0[node as usize].incarnation {
+            self.0[node as usize] = LastSeen { incarnation, ..LastSeen::default() };
+        }
+    }
+
+    /// Whether to believe the packet. If not, it is a late one from an earlier process, or its sender has been rolled
+    /// back; and the last-seen position is kept as evidence. An incarnation that has not been learnt is believed, and
+    /// not recorded.
+    pub fn observe(&mut self, node: NodeId, incarnation: u64, progress: &LogProgress) -> bool {
+        let known = &mut self.0[node as usize];
+        if incarnation != known.incarnation {
+            return incarnation > known.incarnation;
+        } else if known.boot_id == progress.boot_id {
+            known.position = known.position.max(progress.position);
+        } else if known.is_beyond(progress) {
+            return false;
+        } else {
+            (known.boot_id, known.position) = (progress.boot_id, progress.position);
+        }
+        true
+    }
+}

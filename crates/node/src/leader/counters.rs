@@ -1,0 +1,221 @@
+//! Decides for the shard's bounded counters and ordered values, one request after another.
+//!
+//! A take never waits: units that are held make it `busy`, so no set of workflows can deadlock.
+
+use super::Context;
+use crate::bytes::{decode, encode};
+use crate::consensus::{Change, Counter, DedupRecord, DedupTable, Name};
+use crate::env::{Env, HashMap};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::Disk;
+use crate::storage::key::Key;
+use crate::wire::{LeaderRequest, Message, OperationId, Watermark};
+use crate::{Bytes, FoldFn, Increment, Outcome, SECOND, Shard, TableId, TableKind, Time};
+
+const WATERMARKS_EVERY: Time = SECOND;
+/// One take in this many is counted towards the hot keys.
+const SAMPLE: u64 = 16;
+
+pub struct Counters {
+    /// The group's, with this leader's changes.
+    dedup_records: DedupTable,
+    watermarks_at: Time,
+    sampled: HashMap<(TableId, Bytes), u64>,
+    /// Of the last second.
+    pub hot_keys: Vec<((TableId, Bytes), u64)>,
+}
+
+impl Counters {
+    pub fn new(env: &Env, dedup_records: DedupTable) -> Counters {
+        Counters { dedup_records, watermarks_at: env.now, sampled: env.new_map(), hot_keys: Vec::new() }
+    }
+
+    pub fn increment(&mut self, cx: &mut Context, table: TableId, increment: &Increment) -> Outcome {
+        let receipt = Name::Increment(increment).key(cx.disk, table);
+        if cx.proposer.get(cx.disk, &receipt).is_empty() || planted(Bug::IncrementCountedTwice) {
+            let (key, counter) = counter(cx, table, &increment.key);
+            put_counter(cx, key, Counter { units: counter.units + u128::from(increment.amount), ..counter });
+            cx.proposer.put(receipt, &true);
+        }
+        Outcome::Done
+    }
+
+    /// A refusal leaves no deduplication record. The workflow releases this operation id everywhere, which undoes a
+    /// late duplicate.
+    pub fn take(
+        &mut self,
+        cx: &mut Context,
+        operation_id: OperationId,
+        table: TableId,
+        amounts: Vec<(Bytes, u64)>,
+    ) -> Option<Outcome> {
+        if let Some(dedup_record) = self.dedup_record(operation_id) {
+            covered("take repeated");
+            return matches!(dedup_record, DedupRecord::Held(..)).then_some(Outcome::Done);
+        }
+        self.sample(cx.env, table, &amounts);
+        let counters: Vec<_> = amounts.iter().map(|(key, _)| counter(cx, table, key)).collect();
+        let wanted =
+            || counters.iter().zip(&amounts).map(|((_, counter), (key, amount))| (counter, key, u128::from(*amount)));
+        let untaken = |it: &Counter| if planted(Bug::ShortCountsHolds) { it.units - it.held } else { it.units };
+        let short: Vec<_> =
+            wanted().filter(|(counter, _, amount)| untaken(counter) < *amount).map(|it| it.1.clone()).collect();
+        if !short.is_empty() {
+            return Some(Outcome::Short(short));
+        }
+        let spare = u128::from(planted(Bug::BusyWithoutAHold));
+        if wanted().any(|(counter, _, amount)| counter.units < counter.held + amount + spare)
+            && !planted(Bug::HoldsNotCounted)
+        {
+            return Some(Outcome::Busy);
+        }
+        for ((key, counter), (_, amount)) in counters.into_iter().zip(&amounts) {
+            put_counter(cx, key, Counter { held: counter.held + u128::from(*amount), ..counter });
+        }
+        self.set_dedup_record(cx, operation_id, &DedupRecord::Held(table, amounts));
+        Some(Outcome::Done)
+    }
+
+    pub fn settle(&mut self, cx: &mut Context, operation_id: OperationId, commit: bool) -> Outcome {
+        let (is_spent, stored) = (self.is_spent(operation_id), Name::Hold(operation_id).key(cx.disk, 0));
+        match if is_spent { cx.proposer.read_once(cx.disk, &stored) } else { self.dedup_record(operation_id) } {
+            Some(DedupRecord::Held(table, amounts)) => {
+                for (key, amount) in amounts {
+                    let ((key, Counter { units, held }), amount) = (counter(cx, table, &key), u128::from(amount));
+                    let units = if commit { units.saturating_sub(amount) } else { units };
+                    put_counter(cx, key, Counter { units, held: held.saturating_sub(amount) });
+                }
+            }
+            None if !is_spent => covered("release without a hold"),
+            _ => return Outcome::Done,
+        }
+        if is_spent {
+            cx.proposer.remove(stored)
+        } else {
+            self.set_dedup_record(cx, operation_id, &DedupRecord::Settled)
+        }
+        Outcome::Done
+    }
+
+    pub fn fold(
+        &mut self,
+        cx: &mut Context,
+        operation_id: OperationId,
+        update: FoldFn,
+        table: TableId,
+        key: &Bytes,
+        event: &[u8],
+    ) -> Outcome {
+        if let Some(DedupRecord::Folded(outcome)) = self.dedup_record(operation_id) {
+            covered("fold repeated");
+            return outcome;
+        }
+
+        let (key, before) = value::<Bytes>(cx, table, key);
+        let outcome = match update(before.as_ref().map(|value| &value[..]), event) {
+            Some(after) => {
+                cx.proposer.put(key, &after);
+                Outcome::Folded { before, after }
+            }
+            None => Outcome::RuntimeError,
+        };
+        self.set_dedup_record(cx, operation_id, &DedupRecord::Folded(outcome.clone()));
+        outcome
+    }
+
+    pub fn is_spent(&self, operation_id: OperationId) -> bool {
+        self.dedup_records.is_spent(operation_id) && !planted(Bug::DedupRecordDroppedEarly)
+    }
+
+    fn dedup_record(&self, operation_id: OperationId) -> Option<DedupRecord> {
+        self.dedup_records.get(operation_id).map(decode)
+    }
+
+    fn set_dedup_record(&mut self, cx: &mut Context, operation_id: OperationId, dedup_record: &DedupRecord) {
+        let dedup_record = encode(dedup_record);
+        self.dedup_records.set(operation_id, &dedup_record);
+        cx.proposer.change(&Change::Dedup(operation_id, &dedup_record));
+    }
+
+    pub fn handle_watermark(&mut self, cx: &mut Context, sender: Shard, watermark: Watermark) {
+        let mut frees_some = false;
+        for (operation_id, dedup_record) in self.dedup_records.behind(sender, &watermark) {
+            frees_some = true;
+            if let hold @ DedupRecord::Held(..) = decode(dedup_record) {
+                covered("hold moved to the store");
+                cx.proposer.put(Name::Hold(operation_id).key(cx.disk, 0), &hold);
+            }
+        }
+        if frees_some {
+            covered("deduplication records reclaimed");
+            cx.proposer.change(&Change::Watermark(sender, watermark.clone()));
+            self.dedup_records.raise(sender, watermark);
+        }
+    }
+
+    /// Whoever has deduplication records asks for the watermarks, so none is left behind when a sender changes leader
+    /// or goes quiet.
+    pub fn fire_timers(&mut self, env: &mut Env) {
+        if env.now < self.watermarks_at {
+            return;
+        }
+        self.watermarks_at = env.now + WATERMARKS_EVERY;
+        for &node in self.dedup_records.senders().flat_map(|sender| env.config.layout.replicas(sender)) {
+            env.outbox.send(node, &Message::GetWatermark);
+        }
+        self.hot_keys = self.sampled.drain().filter(|(_, takes)| *takes > SAMPLE).collect();
+        self.hot_keys.sort_unstable_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0)));
+        self.hot_keys.truncate(5);
+    }
+
+    fn sample(&mut self, env: &mut Env, table: TableId, amounts: &[(Bytes, u64)]) {
+        for (key, _) in amounts {
+            env.counts.takes += 1;
+            if env.random().is_multiple_of(SAMPLE) {
+                *self.sampled.entry((table, key.clone())).or_default() += SAMPLE;
+            }
+        }
+    }
+}
+
+/// The counters and ordered values that answering this would read.
+pub fn keys_read_by(disk: &Disk, request: &LeaderRequest) -> Vec<Key> {
+    match request {
+        LeaderRequest::LeaderRead { table, key }
+        | LeaderRequest::Fold { table, key, .. }
+        | LeaderRequest::Increment { table, increment: Increment { key, .. } } => {
+            vec![Name::Value(key).key(disk, *table)]
+        }
+        LeaderRequest::Take { table, amounts, .. } => {
+            amounts.iter().map(|(key, _)| Name::Value(key).key(disk, *table)).collect()
+        }
+        LeaderRequest::Once(_) | LeaderRequest::Settle { .. } => Vec::new(),
+    }
+}
+
+/// Of what is committed, without this leader's later changes.
+pub fn leader_read(env: &Env, disk: &mut Disk, table: TableId, key: &Bytes) -> Outcome {
+    let key = Name::Value(key).key(disk, table);
+    let stored = Some(disk.cache.get(&key)).filter(|bytes| !bytes.is_empty());
+    if env.schema.tables[table as usize].kind == TableKind::Ordered {
+        return Outcome::Values(vec![stored.map(decode)]);
+    }
+    let counter: Counter = stored.map(decode).unwrap_or_default();
+    Outcome::Units(vec![counter.units.saturating_sub(counter.held).try_into().unwrap_or(i64::MAX)])
+}
+
+fn counter(cx: &mut Context, table: TableId, key: &Bytes) -> (Key, Counter) {
+    let (key, counter) = value(cx, table, key);
+    (key, counter.unwrap_or_default())
+}
+
+fn put_counter(cx: &mut Context, key: Key, counter: Counter) {
+    assert!(counter.is_valid(), "more units are held than there are");
+    cx.proposer.put(key, &counter);
+}
+
+fn value<T: serde::de::DeserializeOwned>(cx: &mut Context, table: TableId, key: &Bytes) -> (Key, Option<T>) {
+    let key = Name::Value(key).key(cx.disk, table);
+    let value = Some(cx.proposer.get(cx.disk, &key)).filter(|bytes| !bytes.is_empty()).map(decode);
+    (key, value)
+}

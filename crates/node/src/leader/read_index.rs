@@ -1,0 +1,115 @@
+//! Rounds in which a leader asks its peers whether it still leads, and what their clocks say. They need no log entry
+//! and wait for no disk, and one does for a whole batch.
+//!
+//! A read of a counter or an ordered value waits for one, as in Raft's read index. Whatever anyone has been told is
+//! applied here already, unless a later leader told them. So the read only has to learn, after it came, that a majority
+//! has not moved on to a later term. A retry of an external call waits for one too, to learn the time.
+
+use std::collections::VecDeque;
+
+use crate::clocks::{ClockReadings, Reading};
+use crate::env::Env;
+use crate::incarnation::replica_index_of;
+use crate::sim_hooks::{Bug, planted};
+use crate::wire::{CorrelationId, Incarnations, MAX_REPLICAS, Message, PeerMessage};
+use crate::{Bytes, MILLISECOND, NodeId, TableId, Time};
+
+/// Beyond this, reads are ignored; their callers ask again.
+const MAX_WAITING: usize = 4 << 20;
+const ASK_AGAIN: Time = 50 * MILLISECOND;
+
+#[derive(Default)]
+pub struct ReadIndex {
+    /// Each with the first round that was asked for after it came.
+    waiting: VecDeque<(u64, PendingRead)>,
+    bytes: usize,
+    /// The latest round that anything waits for, and the latest that has been asked.
+    wanted: u64,
+    asked: u64,
+    asked_at: Time,
+    /// By replica index: the last round that was answered, and by which incarnation.
+    answered: [u64; MAX_REPLICAS],
+    answered_by: Incarnations,
+    /// By replica index: what the clock said in that round.
+    readings: ClockReadings,
+    /// Whether a reading has come since this was last cleared.
+    pub has_new_reading: bool,
+    confirmed: u64,
+}
+
+pub struct PendingRead {
+    pub from: NodeId,
+    pub correlation_id: CorrelationId,
+    pub table: TableId,
+    pub key: Bytes,
+}
+
+impl ReadIndex {
+    pub fn push(&mut self, read: PendingRead) {
+        if self.bytes < MAX_WAITING {
+            self.bytes += read.size();
+            let round = self.request();
+            let round = if planted(Bug::LeaderReadJoinsRoundInFlight) { self.confirmed + 1 } else { round };
+            self.waiting.push_back((round, read));
+        }
+    }
+
+    /// The first round whose answers are sure to be given after now.
+    pub fn request(&mut self) -> u64 {
+        self.wanted = self.asked + 1;
+        self.wanted
+    }
+
+    /// What peers' clocks have said in this round or a later one.
+    pub fn readings_since(&self, round: u64) -> ClockReadings {
+        ClockReadings(std::array::from_fn(|replica_index| {
+            self.readings.0[replica_index].filter(|_| self.answered[replica_index] >= round)
+        }))
+    }
+
+    /// A round that is lost is made good by any later one.
+    pub fn send_round(&mut self, env: &mut Env, term: u64, peers: &[(usize, NodeId)]) {
+        if self.wanted > self.asked || self.wanted > self.confirmed && env.now >= self.asked_at + ASK_AGAIN {
+            (self.asked, self.asked_at) = (self.asked + 1, env.now);
+            let message = Message::Peer(PeerMessage::Confirm { term, round: self.asked });
+            peers.iter().for_each(|&(_, node)| env.outbox.send(node, &message));
+        }
+    }
+
+    /// `own` and `member` are incarnations, and so ids among the `voters`.
+    pub fn handle_confirmation(&mut self, member: u64, round: u64, clock: Time, own: u64, voters: &[u64]) {
+        if !voters.contains(&member) {
+            return;
+        }
+        let replica_index = replica_index_of(member);
+        if self.answered_by[replica_index] != member || round > self.answered[replica_index] {
+            (self.answered_by[replica_index], self.answered[replica_index]) = (member, round);
+            (self.readings.0[replica_index], self.has_new_reading) =
+                (Some(Reading { incarnation: member, time: clock }), true);
+        }
+        let agrees = |&&voter: &&u64| {
+            voter == own
+                || self.answered_by[replica_index_of(voter)] == voter && self.answered[replica_index_of(voter)] >= round
+        };
+        if voters.iter().filter(agrees).count() > voters.len() / 2 {
+            self.confirmed = self.confirmed.max(round.min(self.asked));
+        }
+    }
+
+    pub fn take_confirmed(&mut self) -> Option<PendingRead> {
+        let (_, read) =
+            self.waiting.pop_front_if(|(round, _)| *round <= self.confirmed || planted(Bug::LeaderReadUnconfirmed))?;
+        self.bytes -= read.size();
+        Some(read)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
+impl PendingRead {
+    fn size(&self) -> usize {
+        size_of::<PendingRead>() + self.key.len()
+    }
+}

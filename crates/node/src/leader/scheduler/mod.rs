@@ -1,0 +1,264 @@
+//! The workflows of one shard: which events are admitted, and what wakes each.
+
+mod listing;
+mod paging;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use paging::Paging;
+
+use super::Context;
+use super::suspended::SuspendedSet;
+use super::workflow::{Body, Journal, ReplayedWorkflow, SchedulerState, Workflow};
+use crate::bytes::{decode, decode_each, encode};
+use crate::caller::Owner;
+use crate::consensus::journal::JournalEntry;
+use crate::consensus::{Answer, Change, Name, Resident};
+use crate::env::{Env, HashMap};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::key::Key;
+use crate::wire::{Admission, CorrelationId, Watermark};
+use crate::{CallId, Coroutine, Cx, NodeId, Outcome, Program, Run, Shard, Time, Trace, Version, WorkflowId};
+
+pub struct Scheduler {
+    program: &'static Program,
+    /// Those in memory.
+    running: HashMap<WorkflowId, Box<Workflow>>,
+    /// Those not yet answered, by the key under which their answer will be stored.
+    by_name: HashMap<Key, WorkflowId>,
+    /// Holds stale entries too: a workflow's `wake_at` is the truth.
+    timers: BinaryHeap<Reverse<(Time, WorkflowId)>>,
+    paging: Paging,
+    shared: SchedulerState,
+    /// Only a faulty peer can have logged these. They are left as they are, and keep their names from being used again.
+    unreadable: Vec<WorkflowId>,
+    /// The last version that was asked for and is not here, and when.
+    lacked: Option<(Version, Time)>,
+}
+
+impl Scheduler {
+    pub fn recover(cx: &mut Context, shard: Shard, term: u64, program: &'static Program, from: &Resident) -> Scheduler {
+        let mut scheduler = Scheduler {
+            program,
+            running: cx.env.new_map(),
+            by_name: cx.env.new_map(),
+            timers: BinaryHeap::new(),
+            paging: Paging::default(),
+            shared: SchedulerState::new(cx.env, shard, term, SuspendedSet::new(from.suspended)),
+            unreadable: Vec::new(),
+            lacked: None,
+        };
+        let mut replayed = Vec::new();
+        for (&id, journal) in &from.journals {
+            covered("workflow picked up by a new leader");
+            match scheduler.replay(cx, id, journal, false) {
+                Some(workflow) => replayed.push(workflow),
+                None => {
+                    scheduler.unreadable.push(id);
+                    if let Some(JournalEntry::Admitted(admission)) = decode_each(journal).next() {
+                        scheduler.by_name.insert(name_of(cx, &admission), id);
+                    }
+                }
+            }
+        }
+        replayed.iter_mut().for_each(|workflow| workflow.claim_locks(&mut scheduler.shared));
+        for (workflow, next) in replayed.into_iter().map(ReplayedWorkflow::into_parts) {
+            match stored_answer(cx, &workflow.name) {
+                Some(Answer::Given(_)) => scheduler.start(cx, workflow, Workflow::finish_settlements),
+                _ => scheduler.start(cx, workflow, |workflow, cx, shared| workflow.go_on(cx, shared, next)),
+            }
+        }
+        scheduler
+    }
+
+    fn replay(&self, cx: &Context, id: WorkflowId, journal: &[u8], suspended: bool) -> Option<ReplayedWorkflow> {
+        let mut entries = decode_each(journal);
+        let JournalEntry::Admitted(admission) = entries.next()? else { return None };
+        let (name, body) = (name_of(cx, &admission), self.body(cx, &admission).unwrap_or(Body::Missing));
+        ReplayedWorkflow::new(
+            cx.env,
+            (id, name, admission.version),
+            body,
+            Journal { bytes: journal.len(), suspended },
+            entries,
+        )
+    }
+
+    fn body(&self, cx: &Context, admission: &Admission) -> Option<Body> {
+        let (program, start) = self.program.workflow(admission.step, admission.version)?;
+        let flow_cx = Cx::new(cx.env.settings[program].clone());
+        Some(Body::Flow(Coroutine::new(flow_cx.clone(), start(flow_cx, &admission.event))))
+    }
+
+    /// Notes that this leader has been asked to run a version that it lacks. It gives no answer, not even a refusal,
+    /// because a leader that had the version may have acted on an earlier copy of the request.
+    pub fn lack(&mut self, env: &Env, version: Version) {
+        covered("asked for a version that it lacks");
+        self.lacked = Some((version, env.now));
+    }
+
+    /// Gives the answer if it is known already.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        correlation_id: CorrelationId,
+        admission: Admission,
+    ) -> Option<Outcome> {
+        let name = name_of(cx, &admission);
+        if let Some(&id) = self.by_name.get(&name) {
+            self.with(cx, id, |workflow, _, _| workflow.add_waiter(from, correlation_id));
+            return None;
+        }
+        match stored_answer(cx, &name).filter(|_| !planted(Bug::AnswerForgotten)) {
+            Some(Answer::Given(reply)) => {
+                covered("answer given again");
+                return Some(Outcome::Answer(reply));
+            }
+            Some(Answer::Suspended(id)) => {
+                self.with_any(cx, id, |workflow, _, _| workflow.add_waiter(from, correlation_id))
+            }
+            None if self.is_full(cx.env, 200) => {}
+            None => _ = self.create(cx, from, correlation_id, name, admission),
+        }
+        None
+    }
+
+    fn create(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        correlation_id: CorrelationId,
+        name: Key,
+        admission: Admission,
+    ) -> Option<()> {
+        let version = admission.version;
+        let Some(body) = self.body(cx, &admission) else {
+            self.lack(cx.env, version);
+            return None;
+        };
+        let (id, journal) = (WorkflowId(self.shared.next_number()), Journal { bytes: 0, suspended: false });
+        let (workflow, next) =
+            ReplayedWorkflow::new(cx.env, (id, name, version), body, journal, [].into_iter())?.into_parts();
+        cx.env.counts.workflows += 1;
+        self.start(cx, workflow, |workflow, cx, shared| {
+            workflow.add_waiter(from, correlation_id);
+            workflow.log(cx, shared, &encode(&JournalEntry::Admitted(admission)));
+            workflow.go_on(cx, shared, next);
+        });
+        Some(())
+    }
+
+    fn start(&mut self, cx: &mut Context, workflow: Box<Workflow>, act: impl Act) {
+        let id = workflow.id;
+        self.by_name.insert(workflow.name.clone(), id);
+        self.paging.enter(cx.env.now, id, workflow.footprint());
+        assert!(self.running.insert(id, workflow).is_none(), "a workflow is in memory once");
+        self.with(cx, id, act);
+    }
+
+    /// Lets a workflow in memory act, then keeps the indexes true.
+    fn with(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
+        let Some(workflow) = self.running.get_mut(&id) else { return };
+        let (wake_at, answered, footprint) = (workflow.wake_at, workflow.is_answered(), workflow.footprint());
+        act(workflow, cx, &mut self.shared);
+        self.paging.update(footprint, workflow.footprint());
+        if workflow.is_answered() && !answered {
+            self.by_name.remove(&workflow.name);
+        }
+        if workflow.has_ended() {
+            cx.env.trace(|| Trace::Finished { run: Run::Workflow { shard: self.shared.shard, number: id.0 } });
+            cx.proposer.change(&Change::End(id));
+            self.paging.leave(workflow.footprint());
+            self.running.remove(&id);
+        } else if workflow.journal.suspended && workflow.is_idle() {
+            self.page_out(cx, id, None);
+        } else if workflow.wake_at != wake_at && workflow.wake_at != Time::MAX {
+            self.timers.push(Reverse((workflow.wake_at, id)));
+        }
+        cx.proposer.may_end_entry(cx.env);
+    }
+
+    pub fn committed(&mut self, cx: &mut Context, id: WorkflowId) {
+        self.with(cx, id, Workflow::committed);
+    }
+
+    pub fn rpc_done(&mut self, cx: &mut Context, owner: Owner, outcome: Outcome) {
+        match owner {
+            Owner::Step(id) => {
+                self.throttle_reads(cx.env.now, id, outcome.bytes_read());
+                self.with(cx, id, |workflow, cx, shared| workflow.end_step(cx, shared, outcome));
+            }
+            Owner::Settlement { workflow, due } => {
+                self.with(cx, workflow, |workflow, cx, shared| workflow.settlement_acknowledged(cx, shared, due));
+            }
+            Owner::Request(_) | Owner::Rule(_) | Owner::Coordinator(..) => {}
+        }
+    }
+
+    pub fn called(&mut self, cx: &mut Context, call: CallId, response: Option<(u16, Vec<u8>)>) {
+        let Some((id, step)) = self.shared.end_attempt(call) else { return };
+        self.with_any(cx, id, |workflow, cx, shared| workflow.called(cx, shared, step, response));
+    }
+
+    pub fn resolve_call(&mut self, cx: &mut Context, id: WorkflowId, key: &str, status: u16, body: Vec<u8>) {
+        self.with_any(cx, id, |workflow, cx, shared| {
+            if workflow.is_calling_under(key) {
+                workflow.handle_response(cx, shared, status, body);
+            }
+        });
+    }
+
+    pub fn cancel(&mut self, cx: &mut Context, id: WorkflowId) {
+        self.with_any(cx, id, Workflow::cancel);
+    }
+
+    /// Some peer has told the time.
+    pub fn handle_clocks(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.shared.timing) {
+            self.with(cx, id, |workflow, cx, shared| {
+                if workflow.handle_clocks(cx, shared) {
+                    shared.timing.push(id);
+                }
+            });
+        }
+    }
+
+    pub fn fire_timers(&mut self, cx: &mut Context) {
+        while let Some(&Reverse((at, id))) = self.timers.peek() {
+            let stale = self.running.get(&id).is_none_or(|workflow| workflow.wake_at != at);
+            if !stale && at > cx.env.now {
+                break;
+            }
+            self.timers.pop();
+            if !stale {
+                self.with(cx, id, Workflow::wake);
+            }
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.timers.peek().map_or(Time::MAX, |timer| timer.0.0).min(self.next_scan())
+    }
+
+    /// One slow workflow is one exception, and holds nothing else back.
+    pub fn watermark(&self) -> Watermark {
+        let mut live: Vec<_> = self.running.values().flat_map(|workflow| workflow.operation_ids()).copied().collect();
+        live.sort_unstable();
+        Watermark { below: self.shared.last_number + 1, live }
+    }
+}
+
+/// Something that a workflow does.
+trait Act: FnOnce(&mut Workflow, &mut Context, &mut SchedulerState) {}
+
+impl<F: FnOnce(&mut Workflow, &mut Context, &mut SchedulerState)> Act for F {}
+
+fn name_of(cx: &Context, admission: &Admission) -> Key {
+    Name::Answer { step: admission.step, key: &admission.key, identity: &admission.identity }.key(cx.disk, 0)
+}
+
+fn stored_answer(cx: &mut Context, name: &Key) -> Option<Answer> {
+    Some(cx.proposer.get(cx.disk, name)).filter(|stored| !stored.is_empty()).map(decode)
+}

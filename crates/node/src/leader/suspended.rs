@@ -1,0 +1,126 @@
+//! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
+//!
+//! A suspended workflow's journal is stored under its id. Its name leads there, for a client that asks again, and so
+//! does an *index*, for the retry scan that tries each of them in turn. The keys that it holds frozen are stored too.
+//! Indexes are numbered densely: the retry scan fills one whose workflow has left with the last.
+
+use std::collections::BTreeMap;
+
+use super::Context;
+use crate::consensus::journal::Fence;
+use crate::consensus::{Answer, Change, Name, SuspendedSize};
+use crate::env::Env;
+use crate::storage::key::Key;
+use crate::{Bytes, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
+
+/// However little is due, the retry scan comes round this often, which keeps `troubled` up to date.
+const LONGEST_PAUSE: Time = 30 * SECOND;
+/// A status names at most this many workflows.
+pub const MAX_REPORTED: usize = 1000;
+
+pub struct SuspendedSet {
+    /// The group's, with this leader's changes.
+    pub size: SuspendedSize,
+    /// The next index to visit, while a retry scan is in flight.
+    cursor: Option<u64>,
+    /// When the first of the workflows that this retry scan has passed wants its next attempt.
+    due_at: Time,
+    /// Some of those that are awaiting their version, errored or stuck at a call, as they were last seen.
+    pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
+}
+
+impl SuspendedSet {
+    pub fn new(size: SuspendedSize) -> SuspendedSet {
+        SuspendedSet { size, cursor: None, due_at: 0, troubled: BTreeMap::new() }
+    }
+
+    /// Moves a journal here from the group's memory.
+    pub fn put<'a>(
+        &mut self,
+        cx: &mut Context,
+        id: WorkflowId,
+        name: &Key,
+        journal: &[u8],
+        frozen: impl Iterator<Item = &'a Fence>,
+    ) {
+        cx.proposer.put(Name::Journal(id).key(cx.disk, 0), &Bytes::from(journal));
+        cx.proposer.put(Name::SuspendedAt(self.size.indexes).key(cx.disk, 0), &id);
+        cx.proposer.put(name.clone(), &Answer::Suspended(id));
+        frozen.for_each(|fence| cx.proposer.put(Name::Lock(&fence.key).key(cx.disk, fence.table), &id));
+        cx.proposer.change(&Change::End(id));
+        self.resize(cx, SuspendedSize { indexes: self.size.indexes + 1, workflows: self.size.workflows + 1 });
+    }
+
+    /// Moves it back. Its name goes on leading here until it answers, but a workflow in memory is found first.
+    pub fn take<'a>(&mut self, cx: &mut Context, id: WorkflowId, frozen: impl Iterator<Item = &'a Fence>) {
+        let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
+        cx.proposer.change(&Change::Journal(id, &journal));
+        cx.proposer.remove(Name::Journal(id).key(cx.disk, 0));
+        frozen.for_each(|fence| cx.proposer.remove(Name::Lock(&fence.key).key(cx.disk, fence.table)));
+        self.troubled.remove(&id);
+        let workflows = self.size.workflows.saturating_sub(1);
+        self.resize(cx, SuspendedSize { indexes: if workflows == 0 { 0 } else { self.size.indexes }, workflows });
+    }
+
+    fn resize(&mut self, cx: &mut Context, size: SuspendedSize) {
+        self.size = size;
+        cx.proposer.change(&Change::Suspended(size));
+    }
+
+    /// A workflow has gone back to sleep, and would have tried again at this time.
+    pub fn expect(&mut self, env: &Env, retry_at: Time, summary: WorkflowSummary) {
+        self.due_at = self.due_at.min(retry_at).min(env.now + LONGEST_PAUSE);
+        let id = WorkflowId(summary.workflow);
+        self.troubled.remove(&id);
+        if self.troubled.len() < MAX_REPORTED
+            && (summary.stuck_call.is_some() || matches!(summary.waits_for, WaitsFor::Program | WaitsFor::Operator))
+        {
+            self.troubled.insert(id, summary);
+        }
+    }
+
+    pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<Bytes> {
+        self.read(cx, Name::Journal(id), 0)
+    }
+
+    pub fn at_index(&self, cx: &Context, index: u64) -> Option<WorkflowId> {
+        self.read(cx, Name::SuspendedAt(index), 0)
+    }
+
+    /// Whether a suspended workflow holds this key frozen.
+    pub fn locks(&self, cx: &Context, (table, key): &(TableId, Bytes)) -> bool {
+        self.read::<WorkflowId>(cx, Name::Lock(key), *table).is_some()
+    }
+
+    fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
+        (self.size.workflows > 0).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
+    }
+
+    /// When the retry scan next has something to do.
+    pub fn scan_due_at(&self) -> Time {
+        match self.cursor {
+            _ if self.size.indexes == 0 => Time::MAX,
+            Some(_) => 0,
+            None => self.due_at,
+        }
+    }
+
+    /// Moves the retry scan on by one index, and gives what is in it.
+    pub fn scan_next(&mut self, cx: &mut Context) -> Option<(WorkflowId, Bytes)> {
+        let index = self.cursor.unwrap_or_else(|| {
+            self.due_at = cx.env.now + LONGEST_PAUSE;
+            0
+        });
+        let found = self.at_index(cx, index).filter(|_| index < self.size.indexes);
+        let found = found.and_then(|id| Some((id, self.journal(cx, id)?)));
+        if found.is_none() && index < self.size.indexes {
+            let last = self.size.indexes - 1;
+            self.at_index(cx, last)
+                .into_iter()
+                .for_each(|id| cx.proposer.put(Name::SuspendedAt(index).key(cx.disk, 0), &id));
+            self.resize(cx, SuspendedSize { indexes: last, ..self.size });
+        }
+        self.cursor = Some(index + u64::from(found.is_some())).filter(|&next| next < self.size.indexes);
+        found
+    }
+}

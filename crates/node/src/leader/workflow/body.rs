@@ -1,0 +1,112 @@
+//! What a workflow is to do next, and how a journal is replayed to find that out.
+
+use super::obligations::{Locks, Obligations};
+use crate::consensus::journal::{Intent, JournalEntry};
+use crate::env::Env;
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::{CLEANUP_STEP, Coroutine, Next, Op, Outcome, Reply, Verdict};
+
+pub enum Body {
+    Flow(Coroutine),
+    /// The flow is over, and this is its answer once what it still holds is released.
+    Ending(Reply),
+    /// This node lacks the version that admitted the workflow, or the journal is not one that it would write.
+    Missing,
+    /// The flow met a runtime error after a call that may have taken effect. To answer with that error, or to release
+    /// the holds, would pass for a refusal, so it does neither.
+    Errored,
+}
+
+/// A journal, replayed.
+pub struct ReplayedBody {
+    pub body: Body,
+    pub obligations: Obligations,
+    pub locks: Locks,
+    /// What the body asks for, unless it has stopped. If the obligations have a pending effect, it is that one.
+    pub next: Option<Next>,
+}
+
+impl Body {
+    /// There is no outcome the first time.
+    pub fn resume(&mut self, obligations: &Obligations, outcome: Option<Outcome>) -> Option<Next> {
+        let reply = match self {
+            Body::Flow(flow) => match flow.resume(outcome) {
+                Next::RuntimeError(_) if !obligations.calls.is_empty() && !planted(Bug::ErrorAnsweredAfterCall) => {
+                    *self = Body::Errored;
+                    let holds = obligations.holds().map(|step| (step, Verdict::Release));
+                    return planted(Bug::ErrorReleasesAfterCall)
+                        .then(|| Next::Perform(CLEANUP_STEP, Op::Settle { holds: holds.collect() }));
+                }
+                Next::Reply(reply) | Next::RuntimeError(reply) => reply,
+                perform => return Some(perform),
+            },
+            Body::Ending(reply) => reply.clone(),
+            Body::Missing | Body::Errored => return None,
+        };
+        let holds: Vec<_> = obligations.holds().map(|step| (step, Verdict::Release)).collect();
+        if holds.is_empty() {
+            return Some(Next::Reply(reply));
+        }
+        covered("fault released its holds");
+        *self = Body::Ending(reply);
+        Some(Next::Perform(CLEANUP_STEP, Op::Settle { holds }))
+    }
+
+    /// The body of a workflow that an operator has ended.
+    pub fn cancelled(obligations: &Obligations) -> Body {
+        Body::Ending(if obligations.calls.is_empty() { Reply::cancelled() } else { Reply::abandoned() })
+    }
+
+    /// Runs the body and the obligations through the entries that follow a workflow's admission. A body that is lost
+    /// leaves the obligations to go on alone. `None` if no program could have written these entries.
+    pub fn replay(mut self, env: &Env, entries: impl Iterator<Item = JournalEntry>) -> Option<ReplayedBody> {
+        let (mut obligations, mut locks) = (Obligations::default(), env.new_map());
+        let mut next = self.resume(&obligations, None);
+        for entry in entries {
+            if next.as_ref().is_some_and(|next| !could_log(next, &obligations, &entry)) {
+                (self, next) = (Body::Missing, None);
+            }
+            match entry {
+                JournalEntry::Began(step, intent) => obligations.begin(&mut locks, step, intent)?,
+                JournalEntry::Ended(_, outcome) => {
+                    obligations.end(env, &mut locks, &outcome);
+                    next = self.resume(&obligations, Some(outcome));
+                }
+                JournalEntry::Cancelled => {
+                    self = Body::cancelled(&obligations);
+                    next = self.resume(&obligations, None);
+                }
+                JournalEntry::TimerRestarted(readings) => obligations.restart_timer(readings)?,
+                JournalEntry::Admitted(..) => return None,
+            }
+        }
+        Some(ReplayedBody { body: self, obligations, locks, next })
+    }
+}
+
+/// Whether a flow that asks for `next` can have logged this entry. Only a faulty peer makes it false, and the flow
+/// would then stop the node at each replay.
+fn could_log(next: &Next, obligations: &Obligations, entry: &JournalEntry) -> bool {
+    let (JournalEntry::Began(step, _) | JournalEntry::Ended(step, _)) = entry else { return true };
+    let Next::Perform(asked, op) = next else { return false };
+    let intent = obligations.pending.as_ref().map(|(_, intent)| intent);
+    let fits = match (entry, op, intent) {
+        (
+            JournalEntry::Ended(_, Outcome::Response { status, body }),
+            Op::Call { resolves, .. },
+            Some(Intent::Call { .. }),
+        ) => resolves(*status, body),
+        // A seal that finds another's lock ends without having begun.
+        (JournalEntry::Ended(_, Outcome::Busy | Outcome::Unavailable), Op::Seal { .. }, None)
+        | (JournalEntry::Began(..), ..)
+        | (_, Op::Read { .. } | Op::LeaderRead { .. }, None)
+        | (_, Op::Merge { .. }, Some(Intent::Merge { .. }))
+        | (_, Op::Increment { .. }, Some(Intent::Increment { .. }))
+        | (_, Op::Seal { .. }, Some(Intent::Seal(_)))
+        | (_, Op::Take { .. }, Some(Intent::Take { .. }))
+        | (_, Op::Fold { .. }, Some(Intent::Fold { .. }))
+        | (_, Op::Settle { .. }, Some(Intent::Settle(_))) => true,
+        _ => false,
+    };
+    fits && asked == step
+}

@@ -1,0 +1,189 @@
+//! What a workflow holds and owes. It is worked out from the journal alone, so no edit of the program can change it.
+
+use smallvec::SmallVec;
+
+use crate::caller::{Due, Work};
+use crate::clocks::ClockReadings;
+use crate::consensus::journal::{Fence, Intent};
+use crate::env::{Env, HashMap};
+use crate::sim_hooks::covered;
+use crate::wire::{LeaderRequest, OperationId, Phase};
+use crate::{Bytes, Facts, Outcome, Shard, StepId, TableId, Verdict};
+
+#[derive(Default)]
+pub struct Obligations {
+    /// The effect that has begun and has no outcome yet.
+    pub pending: Option<(StepId, Intent)>,
+    holds: Vec<(StepId, Hold)>,
+    /// To be sent once the journal so far is committed. The workflow does not end until they are acknowledged.
+    pub unsent: Vec<PendingSettlement>,
+    /// The numbers of its takes and folds, whose deduplication records other shards must keep.
+    pub operation_ids: SmallVec<[u64; 1]>,
+    /// The steps at which it has begun external calls.
+    pub calls: SmallVec<[StepId; 2]>,
+    /// The keys that stay locked until the pending settlement is over.
+    settling: Vec<(TableId, Bytes)>,
+}
+
+enum Hold {
+    /// With its sealed value.
+    Seal(Fence, Facts),
+    Take(Reservation),
+}
+
+pub struct Reservation {
+    operation_id: u64,
+    shards: Vec<Shard>,
+}
+
+pub enum PendingSettlement {
+    /// Seals the key if there is a payload, and otherwise opens it again. It is urgent if anything was decided on the
+    /// strength of the sealed value, which must then be on a majority before anyone is told.
+    SealDecision {
+        fence: Fence,
+        sealed_value: Facts,
+        payload: Option<Bytes>,
+        urgent: bool,
+    },
+    Settle {
+        reservation: Reservation,
+        commit: bool,
+    },
+}
+
+/// The keys that workflows are sealing.
+pub type Locks = HashMap<(TableId, Bytes), Lock>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lock {
+    Held,
+    /// Its owner is about to hold the key, or to let go of it.
+    Changing,
+}
+
+impl Obligations {
+    /// `None` if the intent cannot follow what came before, which only a damaged journal can ask for.
+    pub fn begin(&mut self, locks: &mut Locks, step: StepId, intent: Intent) -> Option<()> {
+        match &intent {
+            _ if self.pending.is_some() => return None,
+            Intent::Seal(fence) if !(1..u64::MAX / 2).contains(&fence.token) => return None,
+            Intent::Seal(fence) => _ = locks.insert(fence.lock_key(), Lock::Changing),
+            Intent::Take { operation_id, .. } | Intent::Fold { operation_id, .. } => {
+                self.operation_ids.push(*operation_id)
+            }
+            Intent::Call { .. } => self.calls.push(step),
+            Intent::Settle(verdicts) => {
+                verdicts.iter().try_for_each(|(taken_at, verdict)| self.settle(locks, *taken_at, verdict))?
+            }
+            Intent::Merge { .. } | Intent::Increment { .. } => {}
+        }
+        self.pending = Some((step, intent));
+        Some(())
+    }
+
+    /// `None` if no call is pending.
+    pub fn restart_timer(&mut self, readings: ClockReadings) -> Option<()> {
+        let Some((_, Intent::Call { since, .. })) = &mut self.pending else { return None };
+        *since = readings;
+        Some(())
+    }
+
+    fn settle(&mut self, locks: &mut Locks, taken_at: StepId, verdict: &Verdict) -> Option<()> {
+        let at = self.holds.iter().position(|hold| hold.0 == taken_at)?;
+        let payload = match verdict {
+            Verdict::Commit { payload } => Some(payload),
+            Verdict::Release => None,
+        };
+        self.unsent.push(match self.holds.remove(at).1 {
+            Hold::Seal(fence, sealed_value) => {
+                locks.insert(fence.lock_key(), Lock::Changing);
+                self.settling.push(fence.lock_key());
+                PendingSettlement::SealDecision { fence, sealed_value, payload: payload.cloned(), urgent: true }
+            }
+            Hold::Take(reservation) => PendingSettlement::Settle { reservation, commit: payload.is_some() },
+        });
+        Some(())
+    }
+
+    pub fn end(&mut self, env: &Env, locks: &mut Locks, outcome: &Outcome) {
+        let Some((step, intent)) = self.pending.take() else { return };
+        match (intent, outcome) {
+            (Intent::Seal(fence), Outcome::SealedValue(sealed_value)) => {
+                locks.insert(fence.lock_key(), Lock::Held);
+                self.holds.push((step, Hold::Seal(fence, sealed_value.clone())));
+            }
+            (Intent::Seal(fence), _) => {
+                locks.remove(&fence.lock_key());
+                // Some replica may be frozen, or be frozen later by a slow message.
+                if *outcome != Outcome::Sealed {
+                    self.unsent.push(PendingSettlement::SealDecision {
+                        fence,
+                        sealed_value: Facts::default(),
+                        payload: None,
+                        urgent: false,
+                    });
+                }
+            }
+            (Intent::Take { operation_id, table, amounts }, _) => {
+                let mut shards: Vec<_> = amounts.iter().map(|(key, _)| env.shard_of(table, key)).collect();
+                shards.sort_unstable();
+                shards.dedup();
+                let reservation = Reservation { operation_id, shards };
+                if *outcome == Outcome::Done {
+                    self.holds.push((step, Hold::Take(reservation)));
+                } else {
+                    covered("failed take undone");
+                    self.unsent.push(PendingSettlement::Settle { reservation, commit: false });
+                }
+            }
+            (Intent::Settle(_), _) => {
+                self.settling.drain(..).for_each(|lock_key| _ = locks.remove(&lock_key));
+                // A settlement ends only once these are acknowledged, so a replay need not send them again.
+                self.unsent.retain(|settlement| settlement.due() != Due::BeforeNextStep);
+            }
+            _ => {}
+        }
+    }
+
+    /// The steps at which it took the holds that it still has.
+    pub fn holds(&self) -> impl Iterator<Item = StepId> {
+        self.holds.iter().map(|hold| hold.0)
+    }
+
+    /// The keys that it holds frozen.
+    pub fn frozen(&self) -> impl Iterator<Item = &Fence> {
+        self.holds.iter().filter_map(|hold| if let Hold::Seal(fence, _) = &hold.1 { Some(fence) } else { None })
+    }
+}
+
+impl Fence {
+    pub fn lock_key(&self) -> (TableId, Bytes) {
+        (self.table, self.key.clone())
+    }
+}
+
+impl PendingSettlement {
+    pub fn due(&self) -> Due {
+        match self {
+            PendingSettlement::SealDecision { urgent: true, .. } => Due::BeforeNextStep,
+            // Units that are held are not counted as free. That is right for a commit, and for a release it is not.
+            PendingSettlement::Settle { commit: false, .. } => Due::BeforeAnswer,
+            _ => Due::BeforeEnd,
+        }
+    }
+
+    pub fn into_work(self, env: &Env, sender: Shard) -> Work {
+        match self {
+            PendingSettlement::SealDecision { fence: Fence { table, key, token }, sealed_value, payload, .. } => {
+                let phase = if payload.is_some() { Phase::SEALED } else { Phase::reopened(token) };
+                Work::seal_decision(env, table, key, phase, sealed_value, payload.unwrap_or_default())
+            }
+            PendingSettlement::Settle { reservation: Reservation { operation_id, shards }, commit } => {
+                let operation_id = OperationId { sender, number: operation_id };
+                Work::for_leaders(
+                    shards.into_iter().map(|shard| (shard, LeaderRequest::Settle { operation_id, commit })),
+                )
+            }
+        }
+    }
+}

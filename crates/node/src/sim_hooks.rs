@@ -1,0 +1,101 @@
+//! The simulator's two ways into the protocols: counts of rare paths, and bugs planted to prove that it can fail.
+//!
+//! Without the `sim` feature, both compile to nothing.
+
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Bug {
+            pub const ALL: &[Bug] = &[$(Bug::$name,)*];
+        }
+    };
+}
+
+bugs! {
+    AckOnOneCopy,
+    AckBeforeSync,
+    ReadShowsUnsynced,
+    RefuseAfterSending,
+    FullOnOneReplica,
+    ReadWithoutRepair,
+    NoFence,
+    ReadRepairIntoFrozen,
+    SealFromOneReplica,
+    SealKeepsLocalFacts,
+    NoSealLock,
+    DedupRecordDroppedEarly,
+    HoldsNotCounted,
+    IncrementCountedTwice,
+    LeaderReadUnconfirmed,
+    NewKeyOnRetry,
+    RetryByOwnClock,
+    AnyVersionWillDo,
+    EffectBeforeCommit,
+    AnswerForgotten,
+    ErrorAnsweredAfterCall,
+    ErrorReleasesAfterCall,
+    AnswerBeforeRelease,
+    TrustOldDisk,
+    NoWaitForData,
+    SnapshotMissesWrites,
+    CatchUpFromOnePeer,
+    RuleBacklogNotDurable,
+    NoAntiEntropy,
+    MergeSkipsAKey,
+    MergeSplitsAKey,
+    FullBeatsSealed,
+    BusyBeatsShort,
+    ShortForgetsAShard,
+    ShortCountsHolds,
+    BusyWithoutAHold,
+    ReleaseSkipsAShard,
+    EndedIncarnationKeepsItsVote,
+    LeaderReadJoinsRoundInFlight,
+    StaleSnapshotChunk,
+}
+
+#[cfg(feature = "sim")]
+pub use enabled::*;
+
+#[cfg(feature = "sim")]
+mod enabled {
+    use std::cell::{Cell, RefCell};
+    use std::collections::BTreeMap;
+
+    use super::Bug;
+
+    thread_local! {
+        static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+        static COVERAGE: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
+    }
+
+    /// Applies to every node on this thread.
+    pub fn plant(bug: Option<Bug>) {
+        PLANTED.set(bug);
+    }
+
+    /// How often each rare path has run on this thread since the last call.
+    pub fn take_coverage() -> BTreeMap<&'static str, u64> {
+        COVERAGE.take()
+    }
+
+    pub(crate) fn planted(bug: Bug) -> bool {
+        PLANTED.get() == Some(bug)
+    }
+
+    pub(crate) fn covered(path: &'static str) {
+        COVERAGE.with_borrow_mut(|coverage| *coverage.entry(path).or_default() += 1);
+    }
+}
+
+#[cfg(not(feature = "sim"))]
+pub(crate) const fn planted(_: Bug) -> bool {
+    false
+}
+
+#[cfg(not(feature = "sim"))]
+pub(crate) const fn covered(_: &'static str) {}

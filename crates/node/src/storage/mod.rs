@@ -1,0 +1,220 @@
+//! A node's durable state: one log of records, shared by everything on the node, and checkpoints that let it be cut.
+
+mod cache;
+pub mod key;
+mod record;
+
+use std::collections::VecDeque;
+
+pub use cache::{Cache, Checkpoint};
+use key::{Keys, Space, hash_of};
+pub use record::{GroupRecord, Identity, Record, Stage};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::bytes::{decode, encode, put};
+use crate::env::Env;
+use crate::sim_hooks::covered;
+use crate::wire::Entries;
+use crate::{Anchor, Bytes, Effect, Position, SECOND, Store, Time, Tuning};
+
+/// With this much waiting to be synced, the node is overloaded.
+const MAX_UNSYNCED: usize = 16 << 20;
+
+/// Far more than the keys that are waiting for a sync.
+const RECENT_HASHES: usize = 8192;
+
+/// What a checkpoint holds besides the cache's changes.
+#[derive(Clone, Copy)]
+pub enum Meta {
+    Identity,
+    Digests,
+    RuleBacklog,
+    Group,
+}
+
+impl Meta {
+    fn key(self) -> [u8; 2] {
+        [Space::Meta as u8, self as u8]
+    }
+
+    pub fn entry(self, value: &impl Serialize) -> (Bytes, Bytes) {
+        (self.key()[..].into(), encode(value).into())
+    }
+}
+
+pub struct Disk {
+    pub keys: Keys,
+    pub cache: Cache,
+    /// The host says that it is nearly full.
+    pub is_low: bool,
+    tuning: Tuning,
+    batch: Vec<u8>,
+    /// Of the last batch handed to the host.
+    position: Position,
+    synced: Position,
+    /// For each batch after `synced`: when it was handed over, and its size.
+    unsynced: VecDeque<(Time, usize)>,
+    unsynced_bytes: usize,
+    /// Where the keys with each hash were last logged, and the last record that bears on every key.
+    logged_at: Vec<Position>,
+    all_logged_at: Position,
+    logged_since_checkpoint: usize,
+    /// How much of its budget this checkpoint waits for. Replicas see the same writes, and would otherwise all be slow at
+    /// the same moment.
+    percent: usize,
+    checkpoint: Checkpointing,
+}
+
+enum Checkpointing {
+    No,
+    AwaitingSync(Checkpoint),
+    Writing,
+}
+
+impl Disk {
+    pub fn new(env: &Env, store: Box<dyn Store>, checkpoint: Position) -> Disk {
+        let keys = Keys::new(&env.config);
+        Disk {
+            keys,
+            cache: Cache::new(keys, store),
+            is_low: false,
+            tuning: env.config.tuning.clone(),
+            batch: Vec::new(),
+            position: checkpoint,
+            synced: checkpoint,
+            unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
+            logged_at: vec![0; RECENT_HASHES],
+            all_logged_at: 0,
+            logged_since_checkpoint: 0,
+            percent: stagger(env.config.seed),
+            checkpoint: Checkpointing::No,
+        }
+    }
+
+    pub fn meta<T: DeserializeOwned>(&self, meta: Meta) -> Option<T> {
+        self.cache.store().get(&meta.key()).map(|bytes| decode(&bytes))
+    }
+
+    pub fn replayed(&mut self, batch: &[u8]) {
+        self.position += 1;
+        self.synced += 1;
+        self.logged_since_checkpoint += batch.len();
+    }
+
+    pub fn log(&mut self, record: &Record) {
+        put(&mut self.batch, record);
+        match record {
+            Record::Lattice { key, .. } => self.logged_at[hash_of(key) as usize % RECENT_HASHES] = self.position + 1,
+            Record::Nothing | Record::Identity(_) => self.all_logged_at = self.position + 1,
+            Record::Group(_) => {}
+        }
+    }
+
+    /// Whether this node can vouch now for what it holds under a lattice's key. It may say no for another key's sake.
+    pub fn is_durable(&self, now: Time, key: &[u8]) -> bool {
+        let logged_at = self.logged_at[hash_of(key) as usize % RECENT_HASHES].max(self.all_logged_at);
+        // A node whose disk hangs falls silent, so that callers stop counting on it for writes.
+        logged_at <= self.synced && !self.is_stalled(now)
+    }
+
+    /// The position at which everything logged so far will be durable.
+    pub fn position(&self) -> Position {
+        self.position + u64::from(!self.batch.is_empty())
+    }
+
+    /// Of the last batch that has been handed to the host.
+    pub fn appended(&self) -> Position {
+        self.position
+    }
+
+    pub fn synced(&self) -> Position {
+        self.synced
+    }
+
+    pub fn end_batch(&mut self, env: &mut Env, incarnation: u64) {
+        if !self.batch.is_empty() {
+            let size = self.batch.len();
+            let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(size.min(1 << 20)));
+            self.position += 1;
+            self.unsynced.push_back((env.now, size));
+            self.unsynced_bytes += size;
+            self.logged_since_checkpoint += size;
+            env.counts.log_batches += 1;
+            env.counts.log_bytes += size as u64;
+            env.effects.push_back(Effect::Append { anchor: Anchor { incarnation, position: self.position }, batch });
+        }
+        env.outbox.end_batch(self.position);
+        env.outbox.release(self.synced);
+    }
+
+    pub fn on_synced(&mut self, env: &mut Env, position: Position) {
+        assert!(position <= self.position, "only what was appended can be synced");
+        while self.synced < position
+            && let Some((_, size)) = self.unsynced.pop_front()
+        {
+            self.synced += 1;
+            self.unsynced_bytes -= size;
+        }
+        env.outbox.release(self.synced);
+        self.checkpoint = match std::mem::replace(&mut self.checkpoint, Checkpointing::No) {
+            Checkpointing::AwaitingSync(checkpoint) if checkpoint.position <= self.synced => {
+                env.effects.push_back(Effect::Checkpoint(checkpoint));
+                Checkpointing::Writing
+            }
+            other => other,
+        };
+    }
+
+    pub fn checkpoint_is_due(&self) -> bool {
+        // The cache gives way to the store's index, so that memory does not grow with the data.
+        let index_bytes = self.cache.store().index_bytes().min(self.tuning.cache_bytes / 4 * 3);
+        matches!(self.checkpoint, Checkpointing::No)
+            && (self.cache.young_bytes() > (self.tuning.cache_bytes - index_bytes) / 300 * self.percent
+                || self.logged_since_checkpoint > self.tuning.log_bytes / 100 * self.percent)
+    }
+
+    /// Ends the batch, and saves the state as of its end.
+    pub fn begin_checkpoint(&mut self, env: &mut Env, incarnation: u64, meta: Entries) {
+        covered("checkpoint");
+        self.log(&Record::Nothing);
+        self.end_batch(env, incarnation);
+        env.counts.checkpoints += 1;
+        (self.logged_since_checkpoint, self.percent) = (0, stagger(env.random()));
+        self.checkpoint = Checkpointing::AwaitingSync(self.cache.checkpoint(self.position, meta));
+    }
+
+    pub fn on_checkpointed(&mut self) {
+        assert!(matches!(self.checkpoint, Checkpointing::Writing), "only a checkpoint that was handed over can end");
+        self.checkpoint = Checkpointing::No;
+    }
+
+    /// The disk is falling behind, or nearly full. Gateways are asked to refuse new writes.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_behind(1) || self.is_low
+    }
+
+    /// The disk is so far behind that the node ignores the network, which is what bounds its memory.
+    pub fn has_input_backpressure(&self) -> bool {
+        self.is_behind(2)
+    }
+
+    fn is_behind(&self, factor: usize) -> bool {
+        let checkpointing = !matches!(self.checkpoint, Checkpointing::No);
+        self.unsynced_bytes > factor * MAX_UNSYNCED
+            || checkpointing && self.cache.young_bytes() > factor * (self.tuning.cache_bytes / 3).max(1 << 20)
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.unsynced.front().is_some_and(|&(since, _)| now > since + SECOND)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.synced == self.position()
+    }
+}
+
+fn stagger(random: u64) -> usize {
+    75 + random as usize % 26
+}

@@ -1,0 +1,285 @@
+//! Workflows that wait leave memory, keep nobody out, and lose nothing by it.
+
+use becalm_node::{Input, MILLISECOND, SECOND, WaitsFor};
+
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::edits::run;
+use crate::program::HASTY;
+use crate::stocked;
+
+/// With room for eight workflows in memory.
+fn cramped(units: usize) -> Cluster {
+    let mut cluster = stocked(units);
+    cluster.tune = Some(|tuning| (tuning.max_workflows, tuning.max_requests) = (8, 1000));
+    cluster.start(GATE);
+    run(&mut cluster, None);
+    cluster
+}
+
+/// Leaves them waiting, with their clients gone.
+fn begin(cluster: &mut Cluster, requests: impl Iterator<Item = String>) {
+    for request in requests {
+        cluster.send(&request);
+        cluster.wait(50 * MILLISECOND);
+    }
+    cluster.wait(50 * SECOND);
+}
+
+fn suspended(cluster: &Cluster) -> u64 {
+    cluster.figure(FLOWS[2], "workflows_suspended")
+}
+
+#[test]
+fn what_would_wake_the_waiting_is_admitted() {
+    let mut cluster = cramped(0);
+    begin(&mut cluster, (0..40).map(|n| format!("ship k{n}")));
+    assert_eq!(suspended(&cluster), 40);
+    assert!(!cluster.status(cluster.leader(FLOWS)).full);
+    (0..40).step_by(2).for_each(|n| assert_eq!(cluster.ask(&format!("pay k{n}")), "Done"));
+    cluster.wait(3 * SECOND);
+    assert_eq!(suspended(&cluster), 20, "they go on without being asked");
+    assert_eq!([cluster.ask("ship k0"), cluster.ask("ship k1")], ["open paid", "504"]);
+    (1..40).step_by(2).for_each(|n| assert_eq!(cluster.ask(&format!("pay k{n}")), "Done"));
+    cluster.quiesce();
+}
+
+#[test]
+fn waiting_on_a_large_key_is_paced_by_its_size_and_holds_up_nobody_else() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.max_requests, tuning.flow_bytes) = (1000, 1 << 30));
+    cluster.ask(&format!("add large {}", "x".repeat(1 << 20)));
+    (0..100).for_each(|n| _ = cluster.send(&format!("ship large {n}")));
+    cluster.wait(SECOND);
+    let small = cluster.send("ship small");
+    cluster.wait(SECOND);
+    cluster.ask("pay small");
+    assert_eq!(cluster.answer(small), "open paid");
+
+    let reads = |cluster: &Cluster| SETS.iter().map(|&node| cluster.figure(node, "reads")).sum::<u64>();
+    cluster.wait(10 * SECOND);
+    for _ in ["in memory", "on their way to the suspended set", "suspended"] {
+        let before = reads(&cluster);
+        for _ in 0..15 {
+            cluster.wait(SECOND);
+            cluster.history.clear();
+        }
+        // Each poll is a read at two replicas.
+        let megabytes_a_second = (reads(&cluster) - before) / 2 / 15;
+        assert!((1..=32).contains(&megabytes_a_second), "{megabytes_a_second}");
+    }
+    assert_eq!(suspended(&cluster), 100);
+}
+
+#[test]
+fn workflows_that_weigh_much_leave_memory_at_once() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 100_000);
+    cluster.ask(&format!("add large {}", "x".repeat(10_000)));
+    for n in 0..10 {
+        cluster.send(&format!("ship large {n}"));
+        cluster.wait(SECOND / 2);
+    }
+    assert!(suspended(&cluster) >= 6);
+    assert_eq!(cluster.ask("pay other"), "Done");
+}
+
+#[test]
+fn the_wait_is_counted_from_the_last_step() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("stuck");
+    cluster.cut_off.extend(UNITS);
+    cluster.send("buy stuck 1");
+    cluster.wait(200 * MILLISECOND);
+    cluster.cut_off.clear();
+    cluster.wait(29 * SECOND);
+    assert_eq!(suspended(&cluster), 0);
+    cluster.wait(6 * SECOND);
+    assert_eq!(suspended(&cluster), 1);
+}
+
+#[test]
+fn clients_that_keep_asking_do_not_stop_the_retry_scan() {
+    let mut cluster = cramped(0);
+    begin(&mut cluster, (0..5).map(|n| format!("ship k{n}")));
+    (0..4).for_each(|n| _ = cluster.send(&format!("ship k{n}")));
+    cluster.ask("pay k4");
+    cluster.wait(3 * SECOND);
+    assert_eq!(suspended(&cluster), 4);
+}
+
+#[test]
+fn a_client_that_asks_again_brings_its_workflow_back() {
+    let mut cluster = cramped(0);
+    begin(&mut cluster, ["ship k".to_owned()].into_iter());
+    let ship = cluster.send("ship k");
+    cluster.wait(SECOND);
+    cluster.ask("pay k");
+    assert_eq!((cluster.answer(ship), cluster.figure(FLOWS[0], "workflows")), ("open paid".to_owned(), 2));
+}
+
+#[test]
+fn stuck_calls_keep_their_holds_through_restarts_and_each_takes_effect_once() {
+    let mut cluster = cramped(50);
+    cluster.stuck = Some("stuck");
+    begin(&mut cluster, (0..40).map(|n| format!("buy stuck{n} 1")));
+    assert_eq!((suspended(&cluster), cluster.figure(UNITS[1], "dedup_records")), (40, 0));
+    [FLOWS, UNITS].concat().into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(15 * SECOND);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).stuck_calls.len(), 40);
+    assert_eq!(["buy stuck7 2", "buy k 1", "count u"].map(|it| cluster.ask(it)), ["Busy", "sealed ", "Units([9])"]);
+
+    cluster.stuck = None;
+    cluster.quiesce();
+    let history = cluster.history.clone();
+    cluster.deliver_again(history);
+    assert_eq!(
+        ["buy stuck7 1", "buy stuck7 3", "count u"].map(|it| cluster.ask(it)),
+        ["sealed ", "Sealed", "Units([9])"]
+    );
+    cluster.calls.sort();
+    cluster.calls.dedup();
+    assert_eq!((cluster.calls.len(), cluster.status(cluster.leader(FLOWS)).stuck_calls.len()), (41, 0));
+    assert_eq!(cluster.ask("increment u last"), "Done");
+    (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("buy j{n} 1")), "sealed ", "no unit is still held"));
+}
+
+#[test]
+fn retries_that_no_client_asked_for_share_a_window() {
+    let mut cluster = stocked(50);
+    cluster.tune = Some(|tuning| (tuning.max_workflows, tuning.max_requests) = (1024, 1000));
+    cluster.start(GATE);
+    run(&mut cluster, None);
+    cluster.stuck = Some("stuck");
+    (0..40).for_each(|n| _ = cluster.send(&format!("buy stuck{n} 1")));
+    cluster.wait(15 * SECOND);
+
+    cluster.hangs = true;
+    cluster.calls.clear();
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.calls.len(), 16);
+    assert_eq!(cluster.ask("buy k 1"), "sealed ", "a first attempt needs no place");
+
+    cluster.stuck = None;
+    let asked: Vec<_> = (0..40).map(|n| cluster.send(&format!("buy stuck{n} 1"))).collect();
+    let answered = asked.into_iter().filter(|&request| cluster.answer(request) == "sealed ").count();
+    assert_eq!(answered, 40 - 16, "nor does the retry that a client asks for");
+}
+
+#[test]
+fn an_operator_lists_them_and_cancels_those_that_have_not_called() {
+    let mut cluster = cramped(1);
+    cluster.stuck = Some("stuck");
+    begin(&mut cluster, (0..10).map(|n| format!("ship k{n}")).chain(["buy stuck 1".to_owned()]));
+    cluster.send("ship new");
+    cluster.wait(MILLISECOND);
+    let leader = cluster.leader(FLOWS);
+    let listed = cluster.workflows(leader);
+    let count = |waits_for, suspended| {
+        listed.iter().filter(|it| (it.waits_for, it.suspended) == (waits_for, suspended)).count()
+    };
+    assert_eq!([count(WaitsFor::Data, true), count(WaitsFor::Call, true), count(WaitsFor::Data, false)], [10, 1, 1]);
+
+    listed.iter().for_each(|it| cluster.input(leader, Input::Cancel { workflow: it.workflow }));
+    cluster.wait(SECOND);
+    assert_eq!(["ship k3", "ship new", "buy stuck 1"].map(|it| cluster.ask(it)), ["409", "409", "504"]);
+    let [left] = &cluster.workflows(leader)[..] else { panic!("one is left") };
+    cluster.resolve_by_hand(leader, left.workflow, cluster.calls[0].clone());
+    assert_eq!(cluster.ask("buy stuck 1"), "sealed ");
+}
+
+/// A call that is pending keeps its workflow from being cancelled as any effect does. This one is over.
+#[test]
+fn a_workflow_that_has_called_is_not_cancelled_wherever_it_waits_afterwards() {
+    let situations: [fn(&mut Cluster); 5] = [
+        |_| {},
+        |cluster| cluster.cut_off.extend(SETS),
+        |cluster| cluster.wait(50 * SECOND),
+        |cluster| run(cluster, None),
+        |cluster| run(cluster, Some(&HASTY)),
+    ];
+    for situation in situations {
+        let mut cluster = cramped(0);
+        cluster.send("order k");
+        cluster.wait(SECOND);
+        situation(&mut cluster);
+        cluster.wait(SECOND);
+        let leader = cluster.leader(FLOWS);
+        let waiting = cluster.workflows(leader).remove(0);
+        assert!(cluster.calls.len() == 1 && waiting.waits_for != WaitsFor::Call);
+        cluster.input(leader, Input::Cancel { workflow: waiting.workflow });
+        cluster.wait(SECOND);
+
+        cluster.cut_off.clear();
+        run(&mut cluster, None);
+        assert_eq!([cluster.ask("pay k"), cluster.ask("order k")], ["Done", "open paid"]);
+        assert!(!waiting.may_be_cancelled);
+    }
+}
+
+#[test]
+fn a_shard_that_is_full_of_work_says_so_and_refuses_more() {
+    let mut cluster = cramped(0);
+    cluster.ask("pay early");
+    cluster.cut_off.extend(SETS);
+    (0..8).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
+    cluster.wait(SECOND);
+    assert!(cluster.status(cluster.leader(FLOWS)).full);
+    assert_eq!(cluster.ask("pay early"), "Done", "with this answer the gateway hears of it");
+    assert_eq!(cluster.ask("pay j"), "503");
+    cluster.cut_off.clear();
+    cluster.quiesce();
+}
+
+#[test]
+fn a_workflow_whose_read_waits_for_a_shard_that_is_down_leaves_memory_too() {
+    let mut cluster = cramped(0);
+    cluster.ask("add k a");
+    cluster.cut_off.extend(SETS);
+    begin(&mut cluster, ["ship k".to_owned()].into_iter());
+    assert_eq!(suspended(&cluster), 1);
+    cluster.cut_off.clear();
+    cluster.quiesce();
+    assert_eq!(cluster.ask("ship k"), "open a");
+}
+
+#[test]
+fn a_workflow_is_listed_by_its_key_and_identity_and_is_not_cancelled_in_the_middle_of_an_effect() {
+    let mut cluster = stocked(1);
+    let leader = cluster.leader(FLOWS);
+    cluster.disconnect(&UNITS, &FLOWS);
+    let buy = cluster.send("buy key 12");
+    cluster.wait(SECOND);
+    let [listed] = &cluster.workflows(leader)[..] else { panic!("there is one") };
+    assert_eq!((&*listed.key, &*listed.identity, listed.may_be_cancelled), ("6b6579", "3132", false));
+    cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(buy), "sealed ");
+}
+
+#[test]
+fn while_there_is_room_a_workflow_stays_in_memory_until_it_has_got_nowhere_for_30_seconds() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("k");
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(2 * SECOND);
+    cluster.cut_links.clear();
+    cluster.wait(29 * SECOND);
+    assert_eq!(suspended(&cluster), 0);
+    cluster.wait(31 * SECOND);
+    assert_eq!(suspended(&cluster), 1);
+}
+
+/// A suspended workflow sends nothing, so the counter would never hear of the commit.
+#[test]
+fn a_workflow_whose_commit_has_not_been_heard_is_not_suspended() {
+    let mut cluster = cramped(1);
+    cluster.send("book k 1");
+    cluster.wait(SECOND);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.ask("add k a");
+    cluster.wait(60 * SECOND);
+    run(&mut cluster, None);
+    cluster.cut_links.clear();
+    cluster.ask("add later a");
+    cluster.quiesce();
+    assert_eq!(cluster.ask("buy j 1"), r#"Short(["u"])"#, "the unit is sold, and not held for ever");
+}
