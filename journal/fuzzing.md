@@ -1,6 +1,6 @@
 # Fuzzing
 
-How to run the targets is in [fuzz/README.md](../fuzz/README.md). All runs were on a busy 32-core machine.
+How to run the targets is in [fuzz/README.md](../verify/fuzz/README.md). All runs were on a busy 32-core machine.
 
 ## The compiler's front end
 

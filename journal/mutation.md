@@ -23,7 +23,7 @@ The second column is a lower bound for samples 2 and 3, since the whole suite fo
   quick tests alone caught 121 of sample 2, and 132 of sample 3.
 
 ## Method
-[`fuzz/mutants/run`](../fuzz/README.md#mutation-testing) shuffles all that `cargo mutants --list` gives (2,782 mutants at
+[`fuzz/mutants/run`](../verify/mutants/README.md) shuffles all that `cargo mutants --list` gives (2,782 mutants at
 first and 3,360 later, with version 27.1.0), and takes the first 160 that compile. Each sample's number is its seed.
 
 | Option | Verdict |

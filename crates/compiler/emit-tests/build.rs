@@ -1,0 +1,27 @@
+//! Emits each program as a module, with its text as `SOURCE`.
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use becalm_emit::Source;
+
+const PROGRAMS: [(&str, &str); 4] = [
+    ("settings", "programs/settings.calm"),
+    ("costs", "programs/costs.calm"),
+    ("echo", "programs/echo.calm"),
+    ("quillmart", "../../../examples/quillmart/quillmart.calm"),
+];
+
+fn main() {
+    let mut code = String::new();
+    for (name, path) in PROGRAMS {
+        println!("cargo::rerun-if-changed={path}");
+        let text = &fs::read_to_string(path).expect("the program can be read");
+        let program = becalm_resolve::resolve(text).expect("the program resolves");
+        becalm_check::check(&program).expect("the program passes");
+        let emitted = becalm_emit::library(Source { name, text, program: &program });
+        code += &format!("pub mod {name} {{ {emitted} pub const SOURCE: &str = {text:?}; }}\n");
+    }
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
+    fs::write(out.join("programs.rs"), code).expect("the output can be written");
+}

@@ -1,0 +1,318 @@
+//! One exchange with a majority of one key's replicas: a merge, a read, a fence or a seal decision.
+//!
+//! This is the caller's half of `verify/models/seal.rs`, in its variant where a frozen replica counts for fences and
+//! nothing else. That variant lets one sealed replica speak for all, and needs no muting after a catch-up.
+
+use super::peers::Peers;
+use super::{Responder, SubRequestStatus};
+use crate::env::Env;
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::wire::{CorrelationId, FromReplica, Incarnations, KeyRef, Message, Phase, ToReplica};
+use crate::{Bytes, Facts, FactsRef, MILLISECOND, NodeId, Outcome, Shard, TableId, Time};
+
+/// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
+const HEDGE: Time = 4 * MILLISECOND;
+const FROZEN_POLL: Time = 30 * MILLISECOND;
+
+pub struct Quorum {
+    shard: Shard,
+    table: TableId,
+    key: Bytes,
+    stage: Stage,
+    /// What is being written; for a read or a fence, the union of the replies so far.
+    facts: Facts,
+    /// The latest open phase that a replica has been in, and its replica index as a mask.
+    open: (Phase, u8),
+    /// The latest incarnations that any reply has named. A vote from an earlier incarnation counts for nothing.
+    incarnations: Incarnations,
+    /// The incarnations that this node had heard of when it began.
+    first_incarnations: Incarnations,
+    /// Masks of replica indexes.
+    asked: u8,
+    votes: u8,
+    /// For a merge, those that are full; for a read, those that hold all of `facts`.
+    flagged: u8,
+    /// Those that said they were frozen, and have not been unfrozen since.
+    frozen: u8,
+    frozen_at: Phase,
+    /// The replica that was asked to do all this instead.
+    coordinator: Option<NodeId>,
+    /// This is that replica's sub-request. It may be one of several, so what to do at a limit is left to the owner.
+    as_coordinator: bool,
+    /// The owner is a gateway, which can answer that it does not know what became of a merge.
+    pub may_stay_unknown: bool,
+}
+
+pub enum Stage {
+    Merge {
+        repair: bool,
+    },
+    Read,
+    /// A read whose replies differed may show their union only once a majority holds it.
+    ReadRepair,
+    Fence {
+        token: u64,
+    },
+    SealDecision {
+        phase: Phase,
+        payload: Bytes,
+    },
+}
+
+impl Quorum {
+    pub fn new(env: &Env, table: TableId, key: Bytes, stage: Stage, facts: Facts) -> Quorum {
+        let (shard, incarnations) = (env.shard_of(table, &key), Incarnations::default());
+        Quorum {
+            shard,
+            table,
+            key,
+            stage,
+            facts,
+            open: Default::default(),
+            incarnations,
+            first_incarnations: incarnations,
+            asked: 0,
+            votes: 0,
+            flagged: 0,
+            frozen: 0,
+            frozen_at: Phase::default(),
+            coordinator: None,
+            as_coordinator: false,
+            may_stay_unknown: false,
+        }
+    }
+
+    /// For a request that another node has handed over.
+    pub fn as_coordinator(env: &Env, key: KeyRef, request: ToReplica) -> Option<Quorum> {
+        let (stage, facts) = match request {
+            ToReplica::Merge { facts, repair } => (Stage::Merge { repair }, facts),
+            ToReplica::Read => (Stage::Read, FactsRef::default()),
+            ToReplica::Fence { token } => (Stage::Fence { token }, FactsRef::default()),
+            ToReplica::SealDecision { phase, sealed_value, payload } => {
+                (Stage::SealDecision { phase, payload: payload.into() }, sealed_value)
+            }
+            ToReplica::Unfreeze { .. } => return None,
+        };
+        env.table(key.table)?;
+        Some(Quorum { as_coordinator: true, ..Quorum::new(env, key.table, key.key.into(), stage, facts.to_facts()) })
+    }
+
+    pub fn shard(&self) -> Shard {
+        self.shard
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.facts.view().bytes().len()
+    }
+
+    pub fn begin(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
+        self.first_incarnations
+            .iter_mut()
+            .zip(env.replicas(self.shard))
+            .for_each(|(incarnation, &node)| *incarnation = peers.incarnation(node));
+        self.coordinator = peers.coordinator(env, self.shard);
+        if let Some(coordinator) = self.coordinator {
+            let key = KeyRef { table: self.table, key: &self.key };
+            return env.outbox.send(coordinator, &Message::Coordinate(correlation_id, key, self.request()));
+        }
+        let replica_mask = match self.stage {
+            Stage::Read => peers.readers(env, self.shard, correlation_id.rpc as usize),
+            _ => u8::MAX,
+        };
+        self.send(env, correlation_id, replica_mask);
+    }
+
+    /// A coordinator gets one chance. After that nothing depends on any one replica, or on their reaching each other.
+    pub fn retry(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
+        if let Some(coordinator) = self.coordinator.take() {
+            covered("went around a coordinator");
+            // If it is finishing other sub-requests, this one is more likely waiting for a frozen key.
+            if !peers.is_working(env, coordinator) {
+                peers.lagged(env, coordinator);
+            }
+        } else if let Stage::Read = self.stage {
+            let silent = self.asked & !self.votes & !self.frozen;
+            let replicas = env.replicas(self.shard).iter().enumerate();
+            replicas
+                .filter(|(replica_index, _)| silent & 1 << replica_index != 0)
+                .for_each(|(_, &node)| peers.lagged(env, node));
+        }
+        self.send(env, correlation_id, !self.votes);
+    }
+
+    fn request(&self) -> ToReplica<'_> {
+        let facts = self.facts.view();
+        match &self.stage {
+            &Stage::Merge { repair } => ToReplica::Merge { facts, repair },
+            Stage::ReadRepair => ToReplica::Merge { facts, repair: true },
+            Stage::Read => ToReplica::Read,
+            &Stage::Fence { token } => ToReplica::Fence { token },
+            Stage::SealDecision { phase, payload } => {
+                ToReplica::SealDecision { phase: *phase, sealed_value: facts, payload }
+            }
+        }
+    }
+
+    fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
+        self.post(env, correlation_id, replica_mask, self.request());
+        self.asked |= replica_mask;
+    }
+
+    fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
+        let message = Message::ToReplica(correlation_id, KeyRef { table: self.table, key: &self.key }, request);
+        for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
+            if replica_mask & 1 << replica_index != 0 {
+                env.outbox.send(node, &message);
+            }
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        env: &mut Env,
+        correlation_id: CorrelationId,
+        from: &Responder,
+        reply: FromReplica,
+    ) -> SubRequestStatus {
+        // Only a logged commit seals a replica, so one is enough, and from any incarnation.
+        if let FromReplica::Final(facts, payload) = reply {
+            return self.handle_sealed(facts, payload);
+        }
+        if !self.learn_incarnations(from) {
+            covered("reply from an ended incarnation");
+            return SubRequestStatus::Waiting;
+        }
+        let voter = 1 << from.replica_index;
+        match (reply, &self.stage) {
+            (FromReplica::Frozen(phase), _) => {
+                self.frozen |= voter;
+                self.frozen_at = self.frozen_at.max(phase);
+                self.send(env, correlation_id, !self.asked);
+            }
+            (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
+                self.learn_phase(phase, voter);
+                self.votes |= voter;
+            }
+            (FromReplica::Full(phase), Stage::Merge { .. }) => {
+                self.learn_phase(phase, voter);
+                self.flagged |= voter;
+            }
+            (FromReplica::Facts(phase, facts), Stage::Read | Stage::Fence { .. }) => {
+                self.learn_phase(phase, voter);
+                self.gather(voter, facts);
+            }
+            _ => return SubRequestStatus::Waiting,
+        }
+        self.judge(env, correlation_id)
+    }
+
+    fn handle_sealed(&mut self, facts: FactsRef, payload: &[u8]) -> SubRequestStatus {
+        SubRequestStatus::Done(match self.stage {
+            Stage::Merge { .. } if facts.covers(self.facts.view()) => Outcome::Done,
+            Stage::Merge { .. } | Stage::Fence { .. } => Outcome::Sealed,
+            Stage::Read | Stage::ReadRepair => Outcome::Final { facts: facts.to_facts(), payload: payload.into() },
+            Stage::SealDecision { .. } => return SubRequestStatus::Waiting,
+        })
+    }
+
+    /// Whether the reply's own incarnation is the latest.
+    fn learn_incarnations(&mut self, from: &Responder) -> bool {
+        for (replica_index, (known, &incarnation)) in
+            self.incarnations.iter_mut().zip(&from.header.incarnations).enumerate()
+        {
+            if incarnation > *known {
+                *known = incarnation;
+                self.votes &= if planted(Bug::EndedIncarnationKeepsItsVote) { u8::MAX } else { !(1 << replica_index) };
+                self.flagged &= !(1 << replica_index);
+            }
+        }
+        from.header.incarnations[from.replica_index] == self.incarnations[from.replica_index]
+    }
+
+    fn learn_phase(&mut self, phase: Phase, voter: u8) {
+        if phase.is_open() {
+            self.open = self.open.max((phase, voter));
+        }
+    }
+
+    fn gather(&mut self, voter: u8, facts: FactsRef) {
+        self.votes |= voter;
+        if !self.facts.view().covers(facts) {
+            self.facts = if self.facts.is_empty() { facts.to_facts() } else { self.facts.view().union(facts) };
+            self.flagged = 0;
+        }
+        if facts == self.facts.view() {
+            self.flagged |= voter;
+        }
+    }
+
+    fn judge(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
+        let replicas = env.replicas(self.shard).len() as u32;
+        let majority = |mask: u8| mask.count_ones() > replicas / 2;
+        let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
+        match self.stage {
+            Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
+            Stage::Fence { .. } if enough => {
+                return SubRequestStatus::Done(Outcome::SealedValue(std::mem::take(&mut self.facts)));
+            }
+            Stage::Read if enough && !majority(self.flagged) && !planted(Bug::ReadWithoutRepair) => {
+                covered("read repair");
+                env.counts.read_repairs += 1;
+                (self.stage, self.votes) = (Stage::ReadRepair, self.flagged);
+                self.send(env, correlation_id, !self.votes);
+            }
+            Stage::Read | Stage::ReadRepair if enough => {
+                return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
+            }
+            Stage::Merge { .. } if self.as_coordinator => {}
+            // Anything less than all of them, and a late copy could still land. And an incarnation that has ended may
+            // have stored the facts, and shown them to a read that is about to write them back.
+            Stage::Merge { repair: false } if self.flagged.count_ones() == replicas && !self.outlived() => {
+                return SubRequestStatus::Done(Outcome::Full);
+            }
+            Stage::Merge { .. } if self.flagged != 0 && planted(Bug::FullOnOneReplica) => {
+                return SubRequestStatus::Done(Outcome::Full);
+            }
+            Stage::Merge { repair: false } if self.flagged != 0 && (self.votes != 0 || self.must_force()) => {
+                covered("merge passed a limit to repair");
+                self.stage = Stage::Merge { repair: true };
+                self.send(env, correlation_id, !self.votes);
+            }
+            _ => {}
+        }
+        self.wait(env, correlation_id)
+    }
+
+    fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
+        if self.frozen != 0 && self.open.0 > self.frozen_at {
+            covered("unfroze a replica that missed a release");
+            let replica_mask = std::mem::take(&mut self.frozen);
+            self.post(env, correlation_id, self.open.1, ToReplica::Unfreeze { replica_mask });
+            return SubRequestStatus::RetryIn(HEDGE);
+        }
+        match self.stage {
+            _ if self.frozen != 0 => SubRequestStatus::RetryIn(FROZEN_POLL),
+            Stage::Read if self.asked != u8::MAX => SubRequestStatus::RetryIn(HEDGE),
+            _ => SubRequestStatus::Waiting,
+        }
+    }
+
+    /// A merge that has outlived a replica cannot be called full. A gateway leaves it unknown, since any number of
+    /// clients' merges may be waiting. A workflow or a rule has no such outcome, and so passes the limit.
+    fn must_force(&self) -> bool {
+        self.outlived() && !self.may_stay_unknown
+    }
+
+    /// Whether an incarnation may have ended since this began.
+    fn outlived(&self) -> bool {
+        self.first_incarnations != self.incarnations
+    }
+
+    fn trusts_one_replica(&self) -> bool {
+        match self.stage {
+            Stage::Merge { .. } => planted(Bug::AckOnOneCopy),
+            Stage::Fence { .. } => planted(Bug::SealFromOneReplica),
+            _ => false,
+        }
+    }
+}

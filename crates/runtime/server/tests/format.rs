@@ -1,0 +1,150 @@
+//! Notices a change to what nodes store or send, which must come with a raise of `FORMAT`.
+//!
+//! It digests definitions and not samples, so that a new type, variant or field cannot be left out by mistake. Comments,
+//! visibility, layout and the file that something is in do not count.
+
+use std::collections::BTreeSet;
+
+use proc_macro2::{TokenStream, TokenTree};
+use quote::ToTokens;
+use syn::{ImplItem, Item};
+
+/// `FORMAT`, and the digest that goes with it.
+const RECORDED: (u32, &str) = (9, "1a2fba4ce3c7dfa9");
+
+/// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
+const CRATES: [&str; 3] = ["data", "node", "server"];
+const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
+
+/// What is encoded by hand: a file, and names in it.
+const BY_HAND: [(&str, &[&str]); 20] = [
+    ("data/src/collections.rs", &["encode"]),
+    ("data/src/encoding.rs", &["encode"]),
+    ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
+    ("data/src/macros.rs", &["record", "variants"]),
+    ("data/src/text.rs", &["encode_text"]),
+    ("node/src/api/layout.rs", &["shard_of"]),
+    ("node/src/bytes.rs", &["put_varint"]),
+    ("node/src/storage/key.rs", &["Space", "new", "key", "hash", "digest"]),
+    ("node/src/storage/mod.rs", &["Meta", "key"]),
+    ("node/src/facts.rs", &["put_fact"]),
+    ("node/src/wire/raft.rs", &["KINDS"]),
+    ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
+    ("node/src/crdt/stored_value.rs", &["split"]),
+    ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened"]),
+    ("server/src/disk/anchor.rs", &["SLOT", "decode", "checksum"]),
+    ("server/src/disk/log.rs", &["record", "checksum"]),
+    ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
+    ("server/src/peers/frame.rs", &["put"]),
+    ("server/src/peers/handshake.rs", &["new", "receive"]),
+    ("server/src/peers/parcel.rs", &["Kind", "put"]),
+];
+
+#[test]
+fn the_format_has_its_number() {
+    let all = definitions();
+    let format: u32 =
+        named(&all, "server/src/place.rs", "FORMAT")[0].words.iter().rev().nth(1).unwrap().parse().unwrap();
+    let digest = digest(&all);
+    assert!(
+        (format, digest.as_str()) == RECORDED,
+        "What nodes store or send is not as recorded for format {}.\n\
+         1. If any byte now differs in form or meaning, raise FORMAT in crates/runtime/server/src/place.rs, so that\n   \
+            nodes refuse old data and old peers instead of misreading them. It is now {format}.\n   \
+            A mere renaming needs no raise.\n\
+         2. In {}, set RECORDED to (that number, \"{digest}\").",
+        RECORDED.0,
+        file!(),
+    );
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Definition {
+    words: Vec<String>,
+    name: String,
+    file: String,
+    is_serialized: bool,
+    /// A constant or an alias, which counts if something that counts mentions it.
+    is_shorthand: bool,
+}
+
+fn digest(all: &[Definition]) -> String {
+    let mut counted: BTreeSet<_> = all.iter().filter(|it| it.is_serialized && it.file != NOT_BETWEEN_NODES).collect();
+    counted.extend(BY_HAND.iter().flat_map(|(file, names)| names.iter().flat_map(|name| named(all, file, name))));
+    let is_used_by = |it: &Definition, user: &Definition| it.krate() == user.krate() && user.words.contains(&it.name);
+    while let Some(used) = all
+        .iter()
+        .find(|it| it.is_shorthand && !counted.contains(it) && counted.iter().any(|user| is_used_by(it, user)))
+    {
+        counted.insert(used);
+    }
+    let text: Vec<_> = counted.iter().map(|it| it.words.join(" ")).collect();
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.join("\n").as_bytes()))
+}
+
+fn named<'a>(all: &'a [Definition], file: &str, name: &str) -> Vec<&'a Definition> {
+    let found: Vec<_> = all.iter().filter(|it| it.file == file && it.name == name).collect();
+    assert!(!found.is_empty(), "`{name}` is no longer in {file}: say where it went, in {}", file!());
+    found
+}
+
+/// Tests run in their crate's folder.
+fn definitions() -> Vec<Definition> {
+    let mut all = Vec::new();
+    for path in CRATES.iter().flat_map(|name| glob::glob(&format!("../{name}/src/**/*.rs")).unwrap()) {
+        let path = path.unwrap();
+        let file = path.strip_prefix("..").unwrap().to_str().unwrap();
+        for item in syn::parse_file(&std::fs::read_to_string(&path).unwrap()).unwrap().items {
+            let (name, attributes) = match &item {
+                Item::Struct(it) => (&it.ident, &it.attrs),
+                Item::Enum(it) => (&it.ident, &it.attrs),
+                Item::Const(it) => (&it.ident, &it.attrs),
+                Item::Type(it) => (&it.ident, &it.attrs),
+                Item::Fn(it) => (&it.sig.ident, &it.attrs),
+                Item::Macro(syn::ItemMacro { ident: Some(name), attrs, .. }) => (name, attrs),
+                Item::Impl(block) => {
+                    all.extend(block.items.iter().filter_map(|item| match item {
+                        ImplItem::Fn(method) => Some(Definition::new(file, &method.sig.ident, method)),
+                        _ => None,
+                    }));
+                    continue;
+                }
+                _ => continue,
+            };
+            let mut derived = attributes.iter().filter(|it| it.path().is_ident("derive"));
+            all.push(Definition {
+                is_serialized: derived.any(|it| it.to_token_stream().to_string().contains("Serialize")),
+                is_shorthand: matches!(item, Item::Const(_) | Item::Type(_)),
+                ..Definition::new(file, name, &item)
+            });
+        }
+    }
+    all
+}
+
+impl Definition {
+    fn new(file: &str, name: &syn::Ident, code: &impl ToTokens) -> Definition {
+        let (words, name) = (words(code.to_token_stream()), name.to_string());
+        Definition { words, name, file: file.into(), is_serialized: false, is_shorthand: false }
+    }
+
+    fn krate(&self) -> &str {
+        self.file.split('/').next().unwrap()
+    }
+}
+
+fn words(code: TokenStream) -> Vec<String> {
+    let (mut tokens, mut all) = (code.into_iter().peekable(), Vec::new());
+    while let Some(token) = tokens.next() {
+        match (token.to_string().as_str(), token) {
+            ("#", _) => _ = tokens.next_if(|attribute| !attribute.to_string().starts_with("[serde")),
+            ("pub", _) => _ = tokens.next_if(|scope| matches!(scope.to_string().as_str(), "(crate)" | "(super)")),
+            (",", _) => {}
+            (_, TokenTree::Group(group)) => {
+                all.extend([vec!["(".into()], words(group.stream()), vec![")".into()]].concat())
+            }
+            (word, _) => all.push(word.into()),
+        }
+    }
+    all
+}

@@ -1,0 +1,64 @@
+//! Every program in the documents does what the documents say.
+//!
+//! A `calm` block must check. A `calm,error` block must be rejected, and if a `text` block comes next, the errors that
+//! it quotes must be among those given. A `calm,fragment` block is not a whole program.
+
+use becalm_syntax::{Diagnostic, Style, render};
+
+struct Block<'a> {
+    tag: &'a str,
+    line: usize,
+    text: String,
+}
+
+fn blocks(document: &str) -> Vec<Block<'_>> {
+    let mut blocks = Vec::new();
+    let mut lines = (1..).zip(document.lines());
+    while let Some((line, tag)) = lines.find_map(|(line, text)| Some((line, text.trim().strip_prefix("```")?))) {
+        let inside = lines.by_ref().map(|(_, text)| text).take_while(|text| text.trim() != "```");
+        blocks.push(Block { tag, line, text: inside.flat_map(|text| [text, "\n"]).collect() });
+    }
+    blocks
+}
+
+fn errors(source: &str) -> Vec<Diagnostic> {
+    becalm_resolve::resolve(source).and_then(|program| becalm_check::check(&program)).err().unwrap_or_default()
+}
+
+fn complaint(block: &Block, next: Option<&Block>) -> Option<String> {
+    match block.tag {
+        "calm" => {
+            let errors = errors(&block.text);
+            (!errors.is_empty()).then(|| render(&errors, "block", &block.text, Style::Plain))
+        }
+        "calm,error" => {
+            let titles: Vec<_> = errors(&block.text).into_iter().map(|error| error.title).collect();
+            if titles.is_empty() {
+                return Some("this is accepted".to_owned());
+            }
+            let mut quoted =
+                next.filter(|next| next.tag == "text")?.text.lines().filter_map(|line| line.strip_prefix("error: "));
+            let stale = quoted.find(|quoted| !titles.iter().any(|title| title == quoted))?;
+            Some(format!("the error is not {stale:?}, but {titles:?}"))
+        }
+        tag => (tag.starts_with("calm") && tag != "calm,fragment").then(|| format!("unknown tag `{tag}`")),
+    }
+}
+
+#[test]
+fn programs_in_the_documents_check_or_fail_as_they_say() {
+    let (mut complaints, mut programs) = (Vec::new(), 0);
+    let root = glob::Pattern::escape(concat!(env!("CARGO_MANIFEST_DIR"), "/../../.."));
+    for path in ["*.md", "docs/*.md"].iter().flat_map(|pattern| glob::glob(&format!("{root}/{pattern}")).unwrap()) {
+        let path = path.unwrap();
+        let document = std::fs::read_to_string(&path).unwrap();
+        let blocks = blocks(&document);
+        programs += blocks.iter().filter(|block| block.tag == "calm").count();
+        for (index, block) in blocks.iter().enumerate() {
+            let complaint = complaint(block, blocks.get(index + 1));
+            complaints.extend(complaint.map(|complaint| format!("{}:{}: {complaint}", path.display(), block.line)));
+        }
+    }
+    assert!(programs > 0, "the documents were not found");
+    assert!(complaints.is_empty(), "{}", complaints.join("\n"));
+}

@@ -1,0 +1,70 @@
+//! Housekeeping: the rules about the repository itself that no compiler would notice.
+
+const MAX_LINES: usize = 600;
+
+const RUST: [&str; 4] =
+    ["crates/*/**/*.rs", "examples/*/*/src/**/*.rs", "examples/*/*/tests/**/*.rs", "verify/fuzz/fuzz_targets/*.rs"];
+
+/// The words of the main example, of which the compiler and the runtime must never have heard.
+const SHOP_WORDS: [&str; 6] = ["cart", "checkout", "quillmart", "restock", "sku", "stock"];
+
+/// `breaks` is given each file's path from the root, and its text.
+#[track_caller]
+fn assert_no_file(patterns: &[&str], problem: &str, breaks: impl Fn(&str, &str) -> bool) {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap();
+    let escaped = glob::Pattern::escape(root.to_str().unwrap());
+    let paths = patterns.iter().flat_map(|pattern| glob::glob(&format!("{escaped}/{pattern}")).unwrap());
+    let files: Vec<_> = paths.map(Result::unwrap).filter(|path| path.is_file()).collect();
+    assert!(!files.is_empty(), "nothing matches {patterns:?}");
+    let named =
+        files.iter().map(|path| (path.strip_prefix(root).unwrap().to_str().unwrap(), std::fs::read(path).unwrap()));
+    let broken: Vec<_> =
+        named.filter(|(name, text)| breaks(name, &String::from_utf8_lossy(text))).map(|(name, _)| name).collect();
+    assert!(broken.is_empty(), "{problem}: {broken:#?}");
+}
+
+#[test]
+fn every_module_opens_with_a_comment() {
+    assert_no_file(&RUST, "no opening `//!` comment", |_, text| !text.starts_with("//!"));
+}
+
+#[test]
+fn no_file_is_too_long() {
+    assert_no_file(&RUST, "too long to read in one go", |_, text| text.lines().count() > MAX_LINES);
+}
+
+#[test]
+fn the_crates_know_nothing_of_shops() {
+    assert_no_file(&["crates/*/*/src/**/*"], &format!("mentions one of {SHOP_WORDS:?}"), |name, text| {
+        let is_test = name.ends_with("/tests.rs") || name.contains("/tests/");
+        let code = text.split("#[cfg(test)]\nmod tests {").next().unwrap_or_default();
+        // A capital starts a word, unless it follows another.
+        let words = code.as_bytes().chunk_by(|left, right| {
+            left.is_ascii_alphabetic() && right.is_ascii_lowercase()
+                || left.is_ascii_uppercase() && right.is_ascii_uppercase()
+        });
+        let mut words = words.map(|word| String::from_utf8_lossy(word).to_lowercase());
+        !is_test && words.any(|word| SHOP_WORDS.contains(&word.trim_end_matches('s')))
+    });
+}
+
+#[test]
+fn the_examples_are_formatted() {
+    let problem = "not as `becalm fmt` would have it";
+    assert_no_file(&["examples/*/*.calm"], problem, |_, text| becalm_syntax::format(text).as_deref() != Ok(text));
+}
+
+/// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
+const LAYERS: &str = "bytes sim_hooks facts api last_seen clocks wire outbox env bulkheads storage incarnation \
+    caller crdt consensus leader gateway storage_node node";
+
+#[test]
+fn imports_in_the_runtime_point_down() {
+    let height = |module: &str| LAYERS.split(' ').position(|layer| layer == module);
+    let sources = ["crates/runtime/node/src/**/*.rs"];
+    assert_no_file(&sources, "imports a module above it, or is in no layer", |name, text| {
+        let module = name["crates/runtime/node/src/".len()..].split(['/', '.']).next().unwrap();
+        let imported = text.lines().filter_map(|line| height(line.strip_prefix("use crate::")?.split("::").next()?));
+        module != "lib" && height(module).is_none_or(|own| imported.max() > Some(own))
+    });
+}

@@ -1,0 +1,172 @@
+//! Where emitted packages are compiled.
+//!
+//! ```text
+//! lock                    held for the whole of a build
+//! target/                 shared by all, so that each dependency is compiled once
+//! COMPILER/runtime/       the sources embedded in one compiler
+//! COMPILER/programs/NAME/
+//! ```
+//!
+//! A package is always built here, and never where it is copied for reading. Cargo tells packages apart by their
+//! names and not their folders, and goes by the times of files: given two of one name, it would pass one's binary off
+//! as the other's.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use becalm_cluster::own_folder;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::files;
+use crate::group::Group;
+
+/// Our workspace, less the crates that emitted code has no use for.
+const RUNTIME: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/runtime.rs"));
+
+/// A cargo package, less its manifest.
+pub struct Package<'a> {
+    /// Packages of one name take turns in one folder, so the cache does not grow with every edit.
+    pub name: &'a str,
+    /// Our crates that it depends on, such as `data` for `becalm-data`.
+    pub uses: &'a [&'a str],
+    /// Each file's path, under `src/`, and text. A `src/lib.rs` is the library `shared`.
+    pub files: Vec<(String, String)>,
+    /// Each binary's name, and the path of its `main`.
+    pub binaries: Vec<(String, String)>,
+    /// Whether its own code is. What it depends on always is.
+    pub optimised: bool,
+}
+
+pub struct Cache {
+    root: PathBuf,
+    /// This compiler's part.
+    own: PathBuf,
+}
+
+impl Cache {
+    /// In `BECALM_CACHE`, or else the user's cache folder.
+    pub fn open() -> Result<Cache> {
+        let under = |variable, rest: &str| {
+            Some(PathBuf::from(std::env::var_os(variable).filter(|it| !it.is_empty())?).join(rest))
+        };
+        let root = under("BECALM_CACHE", "").or(under("XDG_CACHE_HOME", "becalm")).or(under("HOME", ".cache/becalm"));
+        Cache::at(&root.context("set BECALM_CACHE to a folder in which to build")?)
+    }
+
+    pub fn at(root: &Path) -> Result<Cache> {
+        let root = std::path::absolute(root)?;
+        // Compilers with one key but other sources are still right, since each writes its own under the lock.
+        let key =
+            format!("{}-{:08x}", env!("CARGO_PKG_VERSION"), xxh3_64(env!("CARGO_MANIFEST_DIR").as_bytes()) as u32);
+        Ok(Cache { own: root.join(key), root })
+    }
+
+    /// Compiles a package for release, with cargo's progress on standard error, and copies its binaries into `out`.
+    pub fn build(&self, package: &Package, out: &Path) -> Result<Vec<PathBuf>> {
+        own_folder(out)?;
+        let _lock = self.lock()?;
+        self.unpack_runtime()?;
+        let (folder, target) = (self.own.join("programs").join(package.cargo_name()), self.root.join("target"));
+        self.write(package, &folder)?;
+        // Cargo has locks of its own there.
+        files::private_folder(&target)?;
+
+        let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+        cargo.args(["build", "--release", "--message-format=json-render-diagnostics", "--target-dir"]).arg(&target);
+        cargo.current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::piped());
+        let group = Group::new()?;
+        let output = group.spawn(&mut cargo).context("is Rust installed? See https://rustup.rs")?.wait_with_output()?;
+        ensure!(output.status.success(), "cargo could not build {}", folder.display());
+
+        let messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
+        let messages: Vec<_> = messages.collect::<Result<_, _>>().context("cannot read cargo's messages")?;
+        let copy = |(name, _): &(String, String)| {
+            let of_binary = messages.iter().filter(|it| it["target"]["name"] == package.cargo_binary(name));
+            let built =
+                of_binary.filter_map(|it| it["executable"].as_str()).next().context("cargo left out a binary")?;
+            files::write(&out.join(name), &fs::read(built)?, files::EXECUTABLE)?;
+            Ok(out.join(name))
+        };
+        package.binaries.iter().map(copy).collect()
+    }
+
+    /// Writes a package that cargo can build, with the versions of dependencies that this compiler was built with.
+    pub fn write(&self, package: &Package, folder: &Path) -> Result<()> {
+        own_folder(folder)?;
+        let manifest = self.manifest(package).to_string();
+        let sources = package.files.iter().map(|(path, text)| (path.as_str(), text.as_bytes()));
+        files::mirror(folder, "src", sources.chain([("Cargo.toml", manifest.as_bytes()), embedded("Cargo.lock")]))
+    }
+
+    fn lock(&self) -> Result<File> {
+        let file = files::open_lock(&self.root)?;
+        if let Err(TryLockError::WouldBlock) = file.try_lock() {
+            eprintln!("Waiting for another build in {}", self.root.display());
+        }
+        file.lock().context("cannot lock the cache")?;
+        Ok(file)
+    }
+
+    fn unpack_runtime(&self) -> Result<()> {
+        let mut workspace = embedded_workspace();
+        workspace["workspace"]["members"] = vec!["crates/*/*"].into();
+        let workspace = workspace.to_string();
+        let crates = RUNTIME.iter().copied().filter(|(path, _)| path.starts_with("crates/"));
+        files::mirror(&self.own.join("runtime"), "crates", crates.chain([("Cargo.toml", workspace.as_bytes())]))
+    }
+
+    fn manifest(&self, package: &Package) -> toml::Table {
+        let name = package.cargo_name();
+        let mut manifest = toml::toml! {
+            [package]
+            name = name
+            edition = "2024"
+            autobins = false
+
+            [workspace]
+        };
+        let workspace = embedded_workspace();
+        let dependency = |name: &&str| {
+            let name = format!("becalm-{name}");
+            let folder = workspace["workspace"]["dependencies"][&name]["path"].as_str().expect("a path is text");
+            let path = self.own.join("runtime").join(folder).display().to_string();
+            (name, toml::toml! { path = path }.into())
+        };
+        manifest.insert("dependencies".into(), package.uses.iter().map(dependency).collect::<toml::Table>().into());
+        if package.files.iter().any(|(path, _)| path == "src/lib.rs") {
+            manifest.insert("lib".into(), toml::toml! { name = "shared" }.into());
+        }
+        if !package.optimised {
+            let own = toml::Table::from_iter([(package.cargo_name(), toml::toml! { opt-level = 0 }.into())]);
+            manifest.insert("profile".into(), toml::toml! { release.package = own }.into());
+        }
+        let binary = |(name, path): &(String, String)| {
+            let (name, path) = (package.cargo_binary(name), path.as_str());
+            toml::toml! { name = name path = path }
+        };
+        manifest.insert("bin".into(), package.binaries.iter().map(binary).collect::<Vec<_>>().into());
+        manifest
+    }
+}
+
+impl Package<'_> {
+    /// Valid whatever the program is called, and never that of a dependency.
+    fn cargo_name(&self) -> String {
+        format!("calm-{}", self.name.replace(|c: char| !c.is_ascii_alphanumeric(), "-"))
+    }
+
+    fn cargo_binary(&self, binary: &str) -> String {
+        format!("{}-{binary}", self.cargo_name())
+    }
+}
+
+/// The manifest of our workspace, whose `workspace.dependencies` says where each of our crates is.
+fn embedded_workspace() -> toml::Table {
+    toml::from_slice(embedded("Cargo.toml").1).expect("cargo has read this manifest")
+}
+
+fn embedded(path: &str) -> (&'static str, &'static [u8]) {
+    *RUNTIME.iter().find(|file| file.0 == path).expect("the build script embeds this file")
+}

@@ -1,0 +1,133 @@
+//! Emits each program as a module, and some of them again with a compiler's mistake in them.
+//!
+//! The mistakes are made here, on either side of the emitter, so the compiler itself has no trace of them.
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use becalm_emit::Source;
+use becalm_ir::{Op, Program, Step};
+
+const PROGRAMS: [(&str, &str); 12] = [
+    ("quillmart", "../../../examples/quillmart/quillmart.calm"),
+    ("poll", "../../../examples/poll/poll.calm"),
+    ("seats", "../../../examples/seats/seats.calm"),
+    ("chat", "../../../examples/chat/chat.calm"),
+    ("reach", "../../../examples/reach/reach.calm"),
+    ("auction", "../../../examples/auction/auction.calm"),
+    ("ledger", "../../../examples/ledger/ledger.calm"),
+    ("oddments", "oddments.calm"),
+    ("corners", "corners.calm"),
+    ("late_faults", "late_faults.calm"),
+    ("several_keys", "several_keys.calm"),
+    ("shop", "shop.calm"),
+];
+
+/// The shop's second versions, which between them have every kind of edit that the fingerprint accepts.
+const SHOP_EDITS: [&[(&str, &str)]; 3] = [
+    // Expressions after the `once`: other branches, another amount, another key and another reply.
+    &[
+        ("qty > most + 1", "qty > most"),
+        ("take qty from", "take (if qty == 2 then 1 else qty) from"),
+        ("if qty == 3", "if qty == 2"),
+        ("then gift else sku", "then sku else gift"),
+        ("Thank you.", "Come again."),
+        ("amount > review_above", "amount >= review_above"),
+    ],
+    // A fold's update, a service's body, and a sum that moves ahead of the `once` and so changes the event.
+    &[
+        ("before + qty + fee", "before + qty + fee + 100"),
+        ("json { amount, order }", "json { amount, order, edition: 2 }"),
+        ("buy\n  |> once", "buy\n  |> let due = qty + fee + 5\n  |> once"),
+        ("charge(qty + fee, id)", "charge(due, id)"),
+    ],
+    // Settings come and go above the secret, and a reply changes at the gateway. `buy` keeps its version.
+    &[
+        ("setting most", "setting greeting: Text\nsetting closing_hour: Int(0..23)\nsetting most"),
+        ("setting review_above: Int(0..9)\n", ""),
+        ("amount > review_above", "amount > closing_hour"),
+        ("reply { all, left, total }", "let sold = count(all) |> reply { greeting, sold, left, total }"),
+    ],
+];
+
+enum Mistake {
+    None,
+    Planned(fn(&mut Program)),
+    /// The first of these in the emitted text becomes the second.
+    Emitted(&'static str, &'static str),
+}
+
+/// The name of each miscompilation, and of the program that it is of.
+const MISCOMPILED: [(&str, &str, Mistake); 4] = [
+    ("routed_by_the_wrong_key", "chat", Mistake::Planned(route_by_identity)),
+    ("rule_left_out", "reach", Mistake::Planned(|program| drop(program.rules.pop()))),
+    ("commit_as_release", "seats", Mistake::Planned(commit_as_release)),
+    (
+        "merge_not_awaited",
+        "poll",
+        Mistake::Emitted("BALLOTS.merge(&cx, 0, writes).await", "drop(BALLOTS.merge(&cx, 0, writes))"),
+    ),
+];
+
+fn main() {
+    let mut code = String::new();
+    let correct = PROGRAMS.map(|(name, _)| (name, name, Mistake::None));
+    for (module, name, mistake) in correct.into_iter().chain(MISCOMPILED) {
+        let path = PROGRAMS.iter().find(|program| program.0 == name).expect("it is listed").1;
+        println!("cargo::rerun-if-changed={path}");
+        let text = &fs::read_to_string(path).expect("the program can be read");
+        let mut subject = emit(&mut code, module, name, text, &mistake);
+        if module == "shop" {
+            let edits = SHOP_EDITS.iter().enumerate().map(|(number, edits)| {
+                let edited = edits.iter().fold(text.clone(), |text, (old, new)| replace(&text, old, new));
+                emit(&mut code, &format!("edited_shop_{number}"), name, &edited, &mistake)
+            });
+            subject += &format!(".with_edits(&[{}])", Vec::from_iter(edits).join(", "));
+        }
+        code += &format!("pub fn {module}() -> Subject {{ {subject} }}\n");
+    }
+    let all = PROGRAMS.map(|(name, _)| format!("({name:?}, {name})")).join(", ");
+    code += &format!("pub const ALL: [(&str, Make); {}] = [{all}];\n", PROGRAMS.len());
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
+    fs::write(out.join("programs.rs"), code).expect("the output can be written");
+}
+
+/// Adds the module to `code`, and gives an expression for its `Subject`.
+fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mistake) -> String {
+    let mut program = becalm_resolve::resolve(text).expect("the program resolves");
+    becalm_check::check(&program).expect("the program passes");
+    if let Mistake::Planned(make) = mistake {
+        make(&mut program);
+    }
+    let mut emitted = becalm_emit::library(Source { name, text, program: &program });
+    if let Mistake::Emitted(right, wrong) = mistake {
+        emitted = replace(&emitted, right, wrong);
+    }
+    *code += &format!("mod {module} {{ {emitted} }}\n");
+    format!("Subject::new({text:?}, {module}::GATEWAY, {module}::ROLES)")
+}
+
+fn replace(text: &str, old: &str, new: &str) -> String {
+    assert!(text.contains(old), "there is no longer any `{old}` to replace");
+    text.replacen(old, new, 1)
+}
+
+fn main_lines(program: &mut Program) -> impl Iterator<Item = &mut Step> {
+    program.requests.iter_mut().flat_map(|request| &mut request.flow.steps)
+}
+
+fn route_by_identity(program: &mut Program) {
+    for step in main_lines(program) {
+        if let Op::Once { identity, key, .. } = &mut step.op {
+            key.value = identity[0].clone();
+        }
+    }
+}
+
+fn commit_as_release(program: &mut Program) {
+    for step in main_lines(program) {
+        if let Op::Commit { holds } = &step.op {
+            step.op = Op::Release { holds: holds.iter().map(|(hold, _)| *hold).collect() };
+        }
+    }
+}

@@ -1,0 +1,26 @@
+"""Copies of Quillmart with small edits."""
+
+from pathlib import Path
+
+QUILLMART = Path(__file__).resolve().parents[2] / "examples/quillmart/quillmart.calm"
+RETRY_FOR = 30  # Seconds, in the copy that is run under wrong clocks.
+MARGIN = 5  # For how much longer the provider then remembers a key.
+
+SHORT_RETRY = {"retry for 23 hours": f"retry for {RETRY_FOR} seconds"}
+# Its calls and its rejections say that they are of the second edition. It has the same fingerprint.
+SECOND_EDITION = {
+    "confirm: true, description": "confirm: true, edition: 2, description",
+    'reason: Text } = { status: "rejected", id, reason }':
+        'reason: Text, edition: Int } = { status: "rejected", id, reason, edition: 2 }',
+}
+
+
+def edited(source, edits, folder):
+    text = source.read_text()
+    for old, new in edits.items():
+        if text.count(old) != 1:
+            raise SystemExit(f"cannot edit {source}: it should have `{old}` once")
+        text = text.replace(old, new)
+    folder.mkdir()
+    (folder / source.name).write_text(text)
+    return folder / source.name
