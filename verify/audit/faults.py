@@ -299,7 +299,7 @@ class Faults:
 
         def packets():
             return [sum(node.metric(f"becalm_peer_packets_{way}_total") for node in c.nodes.values())
-                    for way in ("forwarded", "detoured")]
+                    for way in ("forwarded", "direct_fallback")]
 
         with c.change("every hub cut off", 3.5):
             c.cut((c.hubs, self.others(c.hubs)))

@@ -92,7 +92,7 @@ pub struct Cluster {
     /// Each node's memory budget, unless its command line gives one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory: Option<Size>,
-    /// The longest that a busy node gathers input before it acts. More suits a network whose packets are dear.
+    /// The longest that a busy node gathers input before it acts. More suits a network whose packets are expensive.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batch_ms: Option<u8>,
     /// The time between a busy node's writes to its hub, and between a busy hub's turns.

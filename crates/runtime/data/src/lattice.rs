@@ -61,20 +61,20 @@ impl FactPath {
     }
 
     pub fn max(self, value: &impl Value) -> Write {
-        let slot_end = self.bytes.len();
-        self.entry(value).finish(slot_end)
+        let path_end = self.bytes.len();
+        self.entry(value).finish(path_end)
     }
 
     pub fn min(mut self, value: &impl Value) -> Write {
-        let slot_end = self.bytes.len();
+        let path_end = self.bytes.len();
         value.encode(&mut self.bytes);
-        self.bytes[slot_end..].iter_mut().for_each(|byte| *byte = !*byte);
-        self.finish(slot_end)
+        self.bytes[path_end..].iter_mut().for_each(|byte| *byte = !*byte);
+        self.finish(path_end)
     }
 
     pub fn flag(self, raised: bool) -> Write {
-        let slot_end = self.bytes.len();
-        let write = self.finish(slot_end);
+        let path_end = self.bytes.len();
+        let write = self.finish(path_end);
         if raised { write } else { Write { facts: Facts::default(), ..write } }
     }
 
@@ -83,8 +83,8 @@ impl FactPath {
         Ok(self.entry(&amount).element(identity))
     }
 
-    fn finish(mut self, slot_end: usize) -> Write {
-        let facts = Facts::one(&self.bytes[self.key_length..slot_end], &self.bytes[slot_end..]);
+    fn finish(mut self, path_end: usize) -> Write {
+        let facts = Facts::one(&self.bytes[self.key_length..path_end], &self.bytes[path_end..]);
         self.bytes.truncate(self.key_length);
         Write { key: Bytes(self.bytes), facts }
     }

@@ -128,7 +128,7 @@ proptest! {
     }
 
     #[test]
-    fn slots_read_back_as_the_lattice_that_was_meant(merges in vec((text(), 0..5_i64, int()), 0..30)) {
+    fn facts_read_back_as_the_lattice_that_was_meant(merges in vec((text(), 0..5_i64, int()), 0..30)) {
         check_lattice(merges);
     }
 }

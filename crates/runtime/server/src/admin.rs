@@ -17,7 +17,7 @@ use crate::http::{Limits, Response, Server};
 use crate::net::Source;
 use crate::os;
 use crate::peers::Peers;
-use crate::place::Place;
+use crate::setup::NodeSetup;
 use guard::Guard;
 
 /// The node does nothing else while it makes a page, and may read each workflow from its store.
@@ -59,11 +59,11 @@ impl Admin {
         (os::raise_file_limit() / 16).clamp(64, 1024)
     }
 
-    pub fn listen(place: &Place, registry: &Registry) -> anyhow::Result<Admin> {
+    pub fn listen(setup: &NodeSetup, registry: &Registry) -> anyhow::Result<Admin> {
         let limits = Limits { connections: Admin::most_connections(), buffered_bytes: 4 << 20 };
-        let server = Server::listen(place.address(place.node().admin_port), limits, registry, Source::Admin)?;
-        let server = server.closed_to_pages(&place.cluster.machine_of(place.node()).address);
-        Ok(Admin { server, guard: Guard::new(place.secrets.admin_key.clone(), place.node().name.clone()) })
+        let server = Server::listen(setup.address(setup.node().admin_port), limits, registry, Source::Admin)?;
+        let server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
+        Ok(Admin { server, guard: Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone()) })
     }
 
     /// A hub has no node, and is ready as soon as it listens.

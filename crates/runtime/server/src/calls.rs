@@ -38,10 +38,10 @@ type Failure = Box<dyn Error + Send + Sync>;
 pub struct Calls {
     /// Most nodes never call, and do without the thread.
     runtime: Option<Handle>,
-    shared: Arc<Shared>,
+    shared: Arc<CallsState>,
 }
 
-struct Shared {
+struct CallsState {
     /// For services on loopback: it connects from the node's own address if that is on loopback too.
     local: Client,
     remote: Client,
@@ -52,7 +52,7 @@ struct Shared {
 
 impl Calls {
     pub fn new(own_ip: IpAddr, files: usize, mailbox: Mailbox) -> Calls {
-        let shared = Shared {
+        let shared = CallsState {
             local: client(own_ip.is_loopback().then_some(own_ip)),
             remote: client(None),
             in_flight: Semaphore::new(files.min(MAX_IN_FLIGHT)),
@@ -78,7 +78,7 @@ impl Calls {
     }
 }
 
-impl Shared {
+impl CallsState {
     async fn exchange(&self, key: String, call: Call) -> Result<(u16, Vec<u8>), Failure> {
         let _permit = self.in_flight.acquire().await?;
         let mut request = hyper::Request::builder()

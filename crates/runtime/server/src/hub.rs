@@ -8,24 +8,24 @@ use anyhow::Result;
 use mio::{Events, Poll};
 
 use crate::admin::Admin;
+use crate::batch_interval::BatchInterval;
 use crate::clock::Clock;
 use crate::net::Source;
 use crate::os;
-use crate::pace::Pace;
 use crate::peers::Peers;
-use crate::place::Place;
+use crate::setup::NodeSetup;
 
 /// What a forwarded packet counts for, in judging whether the hub is busy.
 const PACKET_BYTES: usize = 100;
 
-pub fn run(place: &Place) -> Result<Infallible> {
+pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     os::raise_file_limit();
     os::avoid_huge_pages();
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
-    let mut peers = Peers::start(place, poll.registry())?;
-    let mut admin = Admin::listen(place, poll.registry())?;
-    let (mut clock, mut pace) = (Clock::new(), Pace::new(Some(place.cluster.hub_batch_ms())));
-    tracing::info!(node = %place.node().name, role = %place.node().role, address = %place.ip, "started");
+    let mut peers = Peers::start(setup, poll.registry())?;
+    let mut admin = Admin::listen(setup, poll.registry())?;
+    let (mut clock, mut batch_interval) = (Clock::new(), BatchInterval::new(Some(setup.cluster.hub_batch_ms())));
+    tracing::info!(node = %setup.node().name, role = %setup.node().role, address = %setup.ip, "started");
     loop {
         let (began, before) = (clock.now(), peers.counts().packets_forwarded);
         peers.receive(began, poll.registry(), &mut |_, _| {});
@@ -33,8 +33,9 @@ pub fn run(place: &Place) -> Result<Infallible> {
         admin.serve(began, poll.registry(), None, &peers, 0, None);
 
         let mut now = clock.now();
-        let earliest = began + pace.period(now, (peers.counts().packets_forwarded - before) as usize * PACKET_BYTES);
-        let due = peers.next_turn().min(admin.server.next_turn());
+        let earliest =
+            began + batch_interval.period(now, (peers.counts().packets_forwarded - before) as usize * PACKET_BYTES);
+        let due = peers.next_iteration().min(admin.server.next_iteration());
         if now < earliest && due > 0 {
             std::thread::sleep(Duration::from_micros(earliest - now));
             now = clock.now();
@@ -45,8 +46,8 @@ pub fn run(place: &Place) -> Result<Infallible> {
         }
         for event in &events {
             match Source::of(event.token()) {
-                (Source::Peers, number) => peers.note(number, event),
-                (Source::Admin, number) => admin.server.note(number, event),
+                (Source::Peers, number) => peers.handle_event(number, event),
+                (Source::Admin, number) => admin.server.handle_event(number, event),
                 _ => {}
             }
         }

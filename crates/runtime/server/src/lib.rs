@@ -7,22 +7,22 @@
 //! There is no orderly shutdown. A node must survive being killed at any moment, so that is also how it stops.
 
 mod admin;
+mod affinity;
 mod args;
+mod batch_interval;
 mod calls;
 mod clock;
-mod cores;
 mod disk;
 mod driver;
 mod gateway;
-mod headroom;
 mod http;
 mod hub;
 mod mailbox;
 mod net;
 mod os;
-mod pace;
 mod peers;
-mod place;
+mod prefault;
+mod setup;
 
 use std::process::ExitCode;
 
@@ -30,7 +30,7 @@ use becalm_node::Program;
 
 use crate::args::Args;
 use crate::driver::Driver;
-use crate::place::Place;
+use crate::setup::NodeSetup;
 
 #[cfg(feature = "fuzz")]
 pub mod fuzz {
@@ -54,9 +54,9 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
     };
     start_logging();
     os::exit_on_signals();
-    let Err(error) = Place::find(program, &args).and_then(|place| match place.node().is_hub() {
-        true => hub::run(&place),
-        false => Driver::start(&place, &args, openapi.get(place.served).copied())?.run(),
+    let Err(error) = NodeSetup::find(program, &args).and_then(|setup| match setup.node().is_hub() {
+        true => hub::run(&setup),
+        false => Driver::start(&setup, &args, openapi.get(setup.served).copied())?.run(),
     });
     tracing::error!(node = %args.name, "{error:#}");
     ExitCode::FAILURE

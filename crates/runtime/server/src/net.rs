@@ -77,7 +77,7 @@ impl Socket {
         Ok(Socket { stream, readable: false, hung_up: false, writable: true, unsent: Vec::new(), sent: 0 })
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn handle_event(&mut self, event: &Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
         self.writable |= event.is_writable() || event.is_error();

@@ -32,24 +32,24 @@ const BY_HAND: [(&str, &[&str]); 20] = [
     ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
     ("node/src/crdt/stored_value.rs", &["split"]),
     ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened"]),
-    ("server/src/disk/anchor.rs", &["SLOT", "decode", "checksum"]),
+    ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
     ("server/src/disk/log.rs", &["record", "checksum"]),
     ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
     ("server/src/peers/frame.rs", &["put"]),
     ("server/src/peers/handshake.rs", &["new", "receive"]),
-    ("server/src/peers/parcel.rs", &["Kind", "put"]),
+    ("server/src/peers/envelope.rs", &["Kind", "put"]),
 ];
 
 #[test]
 fn the_format_has_its_number() {
     let all = definitions();
     let format: u32 =
-        named(&all, "server/src/place.rs", "FORMAT")[0].words.iter().rev().nth(1).unwrap().parse().unwrap();
+        named(&all, "server/src/setup.rs", "FORMAT")[0].words.iter().rev().nth(1).unwrap().parse().unwrap();
     let digest = digest(&all);
     assert!(
         (format, digest.as_str()) == RECORDED,
         "What nodes store or send is not as recorded for format {}.\n\
-         1. If any byte now differs in form or meaning, raise FORMAT in crates/runtime/server/src/place.rs, so that\n   \
+         1. If any byte now differs in form or meaning, raise FORMAT in crates/runtime/server/src/setup.rs, so that\n   \
             nodes refuse old data and old peers instead of misreading them. It is now {format}.\n   \
             A mere renaming needs no raise.\n\
          2. In {}, set RECORDED to (that number, \"{digest}\").",

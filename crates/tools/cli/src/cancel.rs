@@ -1,7 +1,7 @@
 //! `becalm cancel`: ends workflows that are waiting and have made no external call, or that have errored after one.
 
 use crate::cluster::Existing;
-use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::admin::{Admin, TIMEOUT};
 
 #[derive(clap::Args)]
 #[command(
@@ -23,7 +23,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let node = &cluster.nodes[cluster.node_id(&args.node)? as usize];
-    Admin::new(&cluster, PATIENCE)?.cancel(node, &args.workflows)?;
+    Admin::new(&cluster, TIMEOUT)?.cancel(node, &args.workflows)?;
     println!("All have ended. Any that went on by itself just before has its usual answer.");
     Ok(())
 }

@@ -28,7 +28,7 @@ pub struct Args {
     /// Each node's memory budget, such as 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
-    /// How long a busy node gathers input before it acts. Try 3 where packets are dear [default: 1]
+    /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u8>,
     /// How long packets gather on their way to and through hubs, when these are busy [default: 4]

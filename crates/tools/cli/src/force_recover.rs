@@ -1,7 +1,7 @@
 //! `becalm force-recover`: makes a shard go on from one replica, after a majority has lost its disks or anchors.
 
 use crate::cluster::Existing;
-use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::force_recovery;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let (admin, id) = (Admin::new(&cluster, PATIENCE)?, cluster.node_id(&args.node)?);
+    let (admin, id) = (Admin::new(&cluster, TIMEOUT)?, cluster.node_id(&args.node)?);
     force_recovery(&admin, id, Duration::from_secs(args.wait.into()))?;
     println!("The shard goes on from {}. `becalm status --wait` shows when the others have caught up.", args.node);
     Ok(())

@@ -1,7 +1,7 @@
 //! `becalm init`: founds the shards whose replicas are all blank, which in a new cluster is all of them.
 
 use crate::cluster::Existing;
-use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::Init;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let admin = Admin::new(&cluster, PATIENCE)?;
+    let admin = Admin::new(&cluster, TIMEOUT)?;
     let mut init = Init::new(&admin);
     let outcome = init.run(Duration::from_secs(args.wait.into()));
     init.founders().for_each(|name| println!("{name} was told to found its shard, which starts empty"));

@@ -1,7 +1,7 @@
 //! `becalm resolve`: gives a stuck call the response that its service would have given.
 
 use crate::cluster::Existing;
-use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::admin::{Admin, TIMEOUT};
 
 #[derive(clap::Args)]
 #[command(after_help = "Ask the service what really became of the key first: this cannot be undone.")]
@@ -20,7 +20,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
-    let node = Admin::new(&cluster, PATIENCE)?.resolve(&args.key, args.status, &args.body)?;
+    let node = Admin::new(&cluster, TIMEOUT)?.resolve(&args.key, args.status, &args.body)?;
     println!(
         "{} has taken the answer. If it fails before logging it, `becalm status` shows the call again.",
         node.name

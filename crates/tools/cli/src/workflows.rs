@@ -3,7 +3,7 @@
 use crate::cluster::Existing;
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
-use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::key;
 use serde_json::{Value, json};
 use std::io::Write;
@@ -27,7 +27,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
-    let (admin, mut out) = (Admin::new(&cluster, PATIENCE)?, std::io::stdout().lock());
+    let (admin, mut out) = (Admin::new(&cluster, TIMEOUT)?, std::io::stdout().lock());
     let leaders = admin.leaders();
     if !args.json {
         writeln!(out, "{}", COLUMNS.join("\t"))?;

@@ -17,8 +17,8 @@ const FILE: &str = "becalm.toml";
 pub struct Demo {
     pub generate: Vec<String>,
     pub settings: BTreeMap<String, toml::Value>,
-    #[serde(rename = "companion")]
-    pub companions: Vec<Companion>,
+    #[serde(rename = "stub_service")]
+    pub stubs: Vec<StubService>,
     #[serde(rename = "seed")]
     pub seeds: Vec<Request>,
     #[serde(rename = "try")]
@@ -28,7 +28,7 @@ pub struct Demo {
 /// In its command and settings, `{address}` is the host and port on which it must listen.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Companion {
+pub struct StubService {
     pub name: String,
     pub stands_in_for: String,
     /// Run in the program's folder.

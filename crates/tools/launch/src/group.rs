@@ -36,7 +36,7 @@ impl Group {
     }
 
     /// Starts a process whose output is appended to `logs/NAME.log` under `dir`.
-    pub fn watch(&self, name: &str, command: &mut Command, dir: &Path) -> Result<Process> {
+    pub fn supervise(&self, name: &str, command: &mut Command, dir: &Path) -> Result<Process> {
         let log = dir.join("logs").join(format!("{name}.log"));
         let file = files::open(&log, OpenOptions::new().append(true))?;
         let child = self.spawn(command.stdout(file.try_clone()?).stderr(file))?;

@@ -3,7 +3,6 @@
 //! Everything about one cluster is in one folder, which `docs/up.md` describes.
 
 mod cache;
-mod companion;
 mod demo;
 mod files;
 mod group;
@@ -12,6 +11,7 @@ mod machine;
 mod nodes;
 mod sample;
 mod settings;
+mod stub;
 mod up;
 
 use std::path::{Path, PathBuf};

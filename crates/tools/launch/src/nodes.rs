@@ -53,7 +53,7 @@ pub fn start(
         // The shell holds the node back until it is listed, and then becomes it.
         let mut gate = Command::new("/bin/sh");
         gate.args(["-c", r#"read _ && exec "$@" </dev/null"#, "sh"]).args(&argv).stdin(Stdio::piped());
-        let (process, machine) = (group.watch(&node.name, &mut gate, dir)?, cluster.machine_of(node));
+        let (process, machine) = (group.supervise(&node.name, &mut gate, dir)?, cluster.machine_of(node));
         let (pid, log, admin) =
             (process.child.id(), process.log.clone(), format!("http://{}", machine.endpoint(node.admin_port)));
         let (name, role, address) = (&node.name, &node.role, &machine.address);

@@ -1,4 +1,4 @@
-//! The values of a program's settings. The first to give one wins: the command line, then a companion, then `becalm.toml`.
+//! The values of a program's settings. The first to give one wins: the command line, then a stub service, then `becalm.toml`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

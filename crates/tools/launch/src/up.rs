@@ -10,21 +10,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, Node, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
-use becalm_operate::admin::{Admin, PATIENCE};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::Init;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::companion::Placed;
 use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::layout::{self, Addresses, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE};
 use crate::settings::{Settings, new_cluster_name, secret_file};
+use crate::stub::Placed;
 use crate::{files, sample};
 
 const POLL: Duration = Duration::from_millis(50);
 /// Between asking the processes to stop and killing them.
-const GRACE: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A start that takes longer than this may be waiting for an operator, so `up` says where to look.
 const SLOW_START: Duration = Duration::from_secs(10);
 /// Written when the folder's first start is complete. Only until then does `up` prepare, found and seed: afterwards, a
@@ -54,15 +54,15 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let (demo, mut settings) = (Demo::load(&options.folder)?, Settings::given(&options.settings));
     let mut addresses = Addresses::of(&cluster.name);
     options.listen.map(|address| addresses.exactly(address)).transpose()?;
-    let companions = demo.companions.iter().filter_map(|it| Placed::of(it, &mut settings, &mut addresses).transpose());
-    let companions = companions.collect::<Result<Vec<_>>>()?;
+    let stubs = demo.stubs.iter().filter_map(|it| Placed::of(it, &mut settings, &mut addresses).transpose());
+    let stubs = stubs.collect::<Result<Vec<_>>>()?;
     settings.complete(program, &demo, dir)?;
 
     eprintln!("Building {}", source.name);
     let binaries = crate::build(source, earlier, dir)?;
     addresses.release();
     let group = Group::new()?;
-    let companions = companions.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
+    let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
     cluster.settings = settings.store(program, dir)?;
     layout::place(&mut cluster, &sizes, options.listen, &mut addresses)?;
     let keepers = cluster.nodes.iter().filter(|node| node.keeps_data()).count();
@@ -76,7 +76,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         Storage::under(dir, &node.name).prepare()?;
     }
     let nodes = nodes::start(&group, &cluster, program, &binaries, dir)?;
-    let mut running = Running { group, cluster, settings, nodes, companions, stop };
+    let mut running = Running { group, cluster, settings, nodes, stubs, stop };
     let seeds = if is_new && options.settings.is_empty() { demo.seeds.as_slice() } else { &[] };
     let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway");
     if (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)? {
@@ -121,7 +121,7 @@ struct Running {
     settings: Settings,
     /// In the cluster's order.
     nodes: Vec<Process>,
-    companions: Vec<Process>,
+    stubs: Vec<Process>,
     stop: Arc<AtomicBool>,
 }
 
@@ -129,7 +129,7 @@ impl Running {
     /// Waits a little and reports any deaths. False once a signal has said to stop.
     fn pause(&mut self) -> bool {
         std::thread::sleep(POLL);
-        for obituary in self.nodes.iter_mut().chain(&mut self.companions).filter_map(Process::obituary) {
+        for obituary in self.nodes.iter_mut().chain(&mut self.stubs).filter_map(Process::obituary) {
             eprintln!("{obituary}");
         }
         !self.stop.load(Ordering::Relaxed)
@@ -154,7 +154,7 @@ impl Running {
     fn found_shards(&mut self, dir: &Path) -> Result<bool> {
         // Loading the file resolves the path of its secrets.
         let cluster = Cluster::load(&dir.join(CLUSTER_FILE))?;
-        let admin = Admin::new(&cluster, PATIENCE)?;
+        let admin = Admin::new(&cluster, TIMEOUT)?;
         let mut init = Init::new(&admin);
         self.wait(dir, |running| {
             let awaited = init.step()?;
@@ -213,8 +213,8 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         self.group.terminate();
-        let deadline = Instant::now() + GRACE;
-        for Process { child, .. } in self.nodes.iter_mut().chain(&mut self.companions) {
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for Process { child, .. } in self.nodes.iter_mut().chain(&mut self.stubs) {
             while matches!(child.try_wait(), Ok(None)) && Instant::now() < deadline {
                 std::thread::sleep(POLL / 10);
             }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 const MOST_AT_ONCE: usize = 400;
 
 /// How long a command waits for each answer.
-pub const PATIENCE: Duration = Duration::from_secs(5);
+pub const TIMEOUT: Duration = Duration::from_secs(5);
 /// Another operator's command, a restart or its age can change a node's challenge before it is met. A refusal is not
 /// signed, and may hide that the command was carried out, so every command must be harmless to repeat.
 const ATTEMPTS: usize = 3;

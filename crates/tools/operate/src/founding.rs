@@ -51,9 +51,9 @@ impl<'a> Init<'a> {
         Init { admin, told: BTreeSet::new() }
     }
 
-    /// Takes steps until every shard serves, or `patience` has passed.
-    pub fn run(&mut self, patience: Duration) -> Result<()> {
-        repeat(patience, || self.step())
+    /// Takes steps until every shard serves, or `timeout` has passed.
+    pub fn run(&mut self, timeout: Duration) -> Result<()> {
+        repeat(timeout, || self.step())
     }
 
     /// Looks once, and founds the shards that are blank. Returns what it waits for, or `None` if every shard serves.
@@ -93,9 +93,9 @@ impl<'a> Init<'a> {
 }
 
 /// Makes a stalled shard go on from what the replica `id` has, which must be the one that has the most.
-pub fn force_recovery(admin: &Admin, id: NodeId, patience: Duration) -> Result<()> {
+pub fn force_recovery(admin: &Admin, id: NodeId, timeout: Duration) -> Result<()> {
     let (name, mut has_told) = (&admin.cluster.nodes[id as usize].name, false);
-    repeat(patience, || {
+    repeat(timeout, || {
         let survey = Survey::take(admin);
         let shard = survey.answers[id as usize].as_ref().map_or(&[][..], |status| &status.shard);
         // Its peers stop waiting only once the founder has synced the command, so a kill can no longer undo that.
@@ -126,8 +126,8 @@ pub fn force_recovery(admin: &Admin, id: NodeId, patience: Duration) -> Result<(
 }
 
 /// Calls `step` until it no longer names something that it waits for.
-fn repeat(patience: Duration, mut step: impl FnMut() -> Result<Option<String>>) -> Result<()> {
-    let deadline = Instant::now() + patience;
+fn repeat(timeout: Duration, mut step: impl FnMut() -> Result<Option<String>>) -> Result<()> {
+    let deadline = Instant::now() + timeout;
     while let Some(awaited) = step()? {
         ensure!(Instant::now() < deadline, "gave up waiting for {awaited}. It is safe to run this again");
         std::thread::sleep(BETWEEN_LOOKS);

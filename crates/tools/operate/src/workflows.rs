@@ -1,4 +1,4 @@
-//! The workflows that are under way at shards' leaders, and the two ways in which an operator can end a wait.
+//! The workflows that are in flight at shards' leaders, and the two ways in which an operator can end a wait.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -15,7 +15,7 @@ use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents};
 use super::log::{Log, Patch, Segment};
 
-const SLOT: usize = 128 << 10;
+const COPY_BYTES: usize = 128 << 10;
 /// A checksum, and then seven numbers.
 const HEADER: usize = 8 * 8;
 
@@ -37,12 +37,12 @@ impl AnchorFile {
     /// Opens a file that must exist. It holds no anchor if it is blank, damaged or another node's.
     pub fn open(path: &Path, owner: u64) -> io::Result<(AnchorFile, Option<Found>)> {
         let mut bytes = fs::read(path)?;
-        bytes.truncate(2 * SLOT);
-        let found = bytes.chunks(SLOT).filter_map(|slot| decode(slot, owner)).max_by_key(|found| found.writes);
+        bytes.truncate(2 * COPY_BYTES);
+        let found = bytes.chunks(COPY_BYTES).filter_map(|copy| decode(copy, owner)).max_by_key(|found| found.writes);
         // Writing it all back leaves no holes, whose filling would need a sync of this file's own.
         let mut file = BlockFile::open(path)?;
         make_private(path)?;
-        file.write(0, &[if found.is_some() { &bytes } else { &[] }], 2 * SLOT as u64)?;
+        file.write(0, &[if found.is_some() { &bytes } else { &[] }], 2 * COPY_BYTES as u64)?;
         file.sync()?;
         sync_parents(path)?;
         Ok((AnchorFile { file, owner, writes: found.as_ref().map_or(0, |found| found.writes) }, found))
@@ -52,7 +52,7 @@ impl AnchorFile {
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
         let patch = log.write()?;
         // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.
-        if self.file.is_synced_by(log.file()) && (1..=SLOT - HEADER).contains(&patch.bytes.len()) {
+        if self.file.is_synced_by(log.file()) && (1..=COPY_BYTES - HEADER).contains(&patch.bytes.len()) {
             self.write(anchor, &patch)?;
             log.file().sync()
         } else {
@@ -68,15 +68,15 @@ impl AnchorFile {
             [writes, anchor.incarnation, anchor.position, segment.first, segment.salt, *offset, bytes.len() as u64];
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
-        self.file.write(writes % 2 * SLOT as u64, &[&checksum, numbers.as_flattened(), bytes], 0)?;
+        self.file.write(writes % 2 * COPY_BYTES as u64, &[&checksum, numbers.as_flattened(), bytes], 0)?;
         // Only now, since another attempt must not turn to the slot that is still good.
         self.writes = writes;
         Ok(())
     }
 }
 
-fn decode(slot: &[u8], owner: u64) -> Option<Found> {
-    let (header, rest) = slot.split_at_checked(HEADER)?;
+fn decode(copy: &[u8], owner: u64) -> Option<Found> {
+    let (header, rest) = copy.split_at_checked(HEADER)?;
     let (expected, numbers) = header.as_chunks::<8>().0.split_first()?;
     let [writes, incarnation, position, first, salt, offset, length] =
         <[_; 7]>::try_from(numbers).ok()?.map(u64::from_le_bytes);
@@ -95,13 +95,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_anchor_is_found_after_a_commit_that_only_just_fits_its_slot_or_does_not() {
+    fn the_anchor_is_found_after_a_commit_that_only_just_fits_its_half_of_the_file_or_does_not() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("anchor"), "").unwrap();
         let open = || AnchorFile::open(&folder.path().join("anchor"), 1).unwrap();
         let mut log = Log::recover(&folder.path().join("log"), 0, 64 << 20).unwrap();
         // The first commit begins the segment. The log adds a few bytes to each batch, so the rest start well short.
-        for (size, position) in [1].into_iter().chain(SLOT - HEADER - 32..=SLOT).zip(1..) {
+        for (size, position) in [1].into_iter().chain(COPY_BYTES - HEADER - 32..=COPY_BYTES).zip(1..) {
             log.append(position, &vec![1; size]).unwrap();
             open().0.commit(&mut log, Anchor { incarnation: 1, position }).unwrap();
             assert_eq!(open().1.map(|found| found.anchor.position), Some(position), "after {size} bytes");

@@ -12,11 +12,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::errors::{damage, is_damage};
 use super::files::{create_folder, make_private, read_durably, sync, sync_parents, unless_missing};
-use crate::place::Charter;
+use crate::setup::ClusterIdentity;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
-    pub charter: Charter,
+    #[serde(rename = "charter")]
+    pub cluster_identity: ClusterIdentity,
     pub node: String,
     pub id: NodeId,
 }
@@ -61,7 +62,7 @@ impl Folder {
             owner => Some(owner.with_context(|| format!("cannot tell whose the data folder {name} is"))?),
         };
         if let Some(owner) = owner {
-            if let Some(objection) = identity.charter.objection_to(&owner.charter) {
+            if let Some(objection) = identity.cluster_identity.objection_to(&owner.cluster_identity) {
                 bail!("the data folder {name} {objection}");
             } else if owner != *identity {
                 let Identity { node, id, .. } = identity;
@@ -97,14 +98,14 @@ impl Folder {
     }
 
     /// Without its identity, what the folder holds is set aside at the next start.
-    pub fn disown(&self) -> io::Result<()> {
+    pub fn quarantine(&self) -> io::Result<()> {
         unless_missing(fs::remove_file(self.path.join("identity")))?;
         sync(&self.path)
     }
 
     /// The identity goes first and comes back last, so a crash in between only repeats this.
     fn empty(&self, reason: &io::Error) -> io::Result<()> {
-        self.disown()?;
+        self.quarantine()?;
         if self.path.join("log").try_exists()? || self.path.join("store").try_exists()? {
             let aside = self.path.join("damaged");
             tracing::error!(%reason, aside = %aside.display(), "setting damaged data aside, and starting empty");

@@ -14,7 +14,7 @@ pub struct Metrics {
     pub scrubbed_bytes: AtomicU64,
     pub scrub_passes: AtomicU64,
     pub scrub_errors: AtomicU64,
-    pub waits_for_room: AtomicU64,
+    pub waits_for_space: AtomicU64,
     pub free_bytes: AtomicU64,
     pub margin_bytes: AtomicU64,
     /// 1 while the data folder holds data that was set aside. Damage restarts the node, so a counter would not show it.
@@ -31,7 +31,7 @@ impl Metrics {
             ("scrubbed_bytes", &self.scrubbed_bytes),
             ("scrub_passes", &self.scrub_passes),
             ("scrub_errors", &self.scrub_errors),
-            ("disk_waits_for_room", &self.waits_for_room),
+            ("disk_waits_for_space", &self.waits_for_space),
         ];
         let gauges = [
             ("disk_free_bytes", &self.free_bytes),

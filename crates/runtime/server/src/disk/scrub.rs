@@ -9,14 +9,14 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::blocks::BLOCK;
 use super::errors::{is_damage, of_reading};
-use super::{News, Shared, contents};
+use super::{DiskEvent, DiskState, contents};
 use crate::os;
 
 const STEP_BYTES: usize = 256 << 10;
 /// Between passes, so that a small store is not read all the time.
 const STEPS_OF_REST: u32 = 40;
 
-impl Shared {
+impl DiskState {
     /// Until it finds damage, or `closed` is.
     pub fn scrub(&self, closed: &Receiver<()>) {
         let pause = |steps| closed.recv_timeout(self.options.scrub_every * steps) == Err(RecvTimeoutError::Timeout);
@@ -29,7 +29,7 @@ impl Shared {
             let checks = tables.map(|table| self.scrub_table(&table, &pause));
             for error in checks.chain(std::iter::once_with(|| self.tree.check_manifest())).filter_map(Result::err) {
                 if is_damage(&error) {
-                    return self.post(News::Damaged(format!("found by scrubbing: {error}")));
+                    return self.post(DiskEvent::Damaged(format!("found by scrubbing: {error}")));
                 }
                 tracing::warn!(%error, "cannot scrub a file of the store");
                 self.metrics.scrub_errors.fetch_add(1, Relaxed);

@@ -10,20 +10,20 @@ use std::time::Instant;
 use becalm_cluster::{Cluster, Node};
 
 use super::errors::is_full;
-use super::{News, Options, Shared};
+use super::{DiskEvent, DiskState, Options};
 use crate::os;
 
 /// How many threads are waiting for room.
 #[derive(Default)]
 pub struct Waiting(AtomicUsize);
 
-impl Shared {
+impl DiskState {
     /// Tries `write` until it no longer finds the disk full. A failed attempt must leave things fit for the next.
-    pub fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    pub fn retry_while_full<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let (mut began, mut outcome) = (Instant::now(), write());
         if outcome.as_ref().is_err_and(is_full) {
-            tracing::warn!(thread = std::thread::current().name(), "the disk is full; waiting for room");
-            self.metrics.waits_for_room.fetch_add(1, Relaxed);
+            tracing::warn!(thread = std::thread::current().name(), "the disk is full; waiting for space");
+            self.metrics.waits_for_space.fetch_add(1, Relaxed);
             self.waiting.0.fetch_add(1, Relaxed);
             while outcome.as_ref().is_err_and(is_full) {
                 // A long attempt takes what room there is while it lasts, so it must not be made all the time.
@@ -36,16 +36,16 @@ impl Shared {
     }
 
     /// Until `closed` is.
-    pub fn watch_space(&self, closed: &Receiver<()>) {
+    pub fn monitor_space(&self, closed: &Receiver<()>) {
         let mut low = false;
         loop {
             // A quota, or a lack of inodes, shows only in a write that fails.
             let is_low = self.is_short(low) || self.waiting.0.load(Relaxed) > 0;
             if std::mem::replace(&mut low, is_low) != is_low {
                 let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
-                let what = if low { "is nearly full; new writes are refused" } else { "has room again" };
+                let what = if low { "is nearly full; new writes are refused" } else { "has space again" };
                 tracing::warn!(free, margin, "the disk {what}");
-                self.post(News::Space { low });
+                self.post(DiskEvent::Space { low });
             }
             self.metrics.damaged.store(self.folder.has_set_data_aside().into(), Relaxed);
             if closed.recv_timeout(self.options.look_every) != Err(RecvTimeoutError::Timeout) {
@@ -75,7 +75,7 @@ pub fn nodes_on_disk(cluster: &Cluster, own: &Node) -> u64 {
 fn margin(options: &Options, largest_compaction: u64, capacity: u64) -> u64 {
     // One is being written and the next is gathering, each of up to an eighth of the budget.
     let checkpoints = options.memory as u64 / 4;
-    // For the records of the work that is under way.
+    // For the records of the work that is in flight.
     let log = 2 * options.segment_bytes;
     // A disk that is too small for the worst case must still be of use.
     ((checkpoints + log + largest_compaction) * options.nodes_on_disk).min(capacity / 2)

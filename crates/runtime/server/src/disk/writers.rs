@@ -9,7 +9,7 @@ use becalm_node::{Anchor, Checkpoint, Position};
 
 use super::anchor::AnchorFile;
 use super::log::Log;
-use super::{News, Shared};
+use super::{DiskEvent, DiskState};
 
 /// A checkpoint takes a third as long as it took to gather, up to this.
 const LONGEST_CHECKPOINT: Duration = Duration::from_secs(3);
@@ -40,29 +40,29 @@ impl Changes for Checkpoint {
     }
 }
 
-impl Shared {
-    /// Commits whatever has come while the last sync was under way as one group.
+impl DiskState {
+    /// Commits whatever has come while the last sync was in flight as one group.
     pub fn write_log(&self, mut log: Log, mut anchors: AnchorFile, jobs: &Receiver<LogJob>) -> io::Result<()> {
         while let Ok(first) = jobs.recv() {
             let mut latest = None;
             for job in std::iter::once(first).chain(jobs.try_iter()) {
                 match job {
                     LogJob::Append(anchor, batch) => {
-                        self.with_room(|| log.append(anchor.position, &batch))?;
+                        self.retry_while_full(|| log.append(anchor.position, &batch))?;
                         latest = Some(anchor);
                     }
-                    LogJob::Release(position) => self.with_room(|| log.release(position))?,
+                    LogJob::Release(position) => self.retry_while_full(|| log.release(position))?,
                 }
             }
             if let Some(anchor) = latest {
-                self.with_room(|| anchors.commit(&mut log, anchor))?;
-                self.post(News::Synced(anchor.position));
+                self.retry_while_full(|| anchors.commit(&mut log, anchor))?;
+                self.post(DiskEvent::Synced(anchor.position));
             }
         }
         Ok(())
     }
 
-    pub fn write_checkpoints(&self, checkpoints: Receiver<Box<dyn Changes>>, nudge: &SyncSender<()>) -> io::Result<()> {
+    pub fn write_checkpoints(&self, checkpoints: Receiver<Box<dyn Changes>>, wake: &SyncSender<()>) -> io::Result<()> {
         let mut last = Instant::now();
         for checkpoint in checkpoints {
             let span = (std::mem::replace(&mut last, Instant::now()).elapsed() / 3).min(LONGEST_CHECKPOINT);
@@ -70,19 +70,19 @@ impl Shared {
             while self.tree.compaction_is_behind() {
                 std::thread::sleep(Duration::from_millis(20));
             }
-            self.with_room(|| self.tree.put(checkpoint.position(), checkpoint.entries(), rate))?;
+            self.retry_while_full(|| self.tree.put(checkpoint.position(), checkpoint.entries(), rate))?;
             self.metrics.checkpoints.fetch_add(1, Relaxed);
-            self.post(News::Checkpointed(self.tree.position()));
+            self.post(DiskEvent::Checkpointed(self.tree.position()));
             // If the channel is full, compaction is due anyway.
-            let _ = nudge.try_send(());
+            let _ = wake.try_send(());
         }
         Ok(())
     }
 
     /// At the start, and after each checkpoint.
-    pub fn compact(&self, nudges: &Receiver<()>) -> io::Result<()> {
-        for () in std::iter::once(()).chain(nudges) {
-            while self.with_room(|| self.tree.compact_once())? {}
+    pub fn compact(&self, wakeups: &Receiver<()>) -> io::Result<()> {
+        for () in std::iter::once(()).chain(wakeups) {
+            while self.retry_while_full(|| self.tree.compact_once())? {}
             self.metrics.compaction_rounds.fetch_add(1, Relaxed);
         }
         Ok(())

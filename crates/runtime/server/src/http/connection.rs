@@ -5,13 +5,13 @@ use std::net::Shutdown;
 
 use becalm_node::{MILLISECOND, SECOND, Time};
 
-use super::parse::{Manner, Parsed, Parser};
+use super::parse::{Parsed, Parser, ResponseMode};
 use super::{Caller, Handler, Response};
 use crate::net::Socket;
 
 const IDLE_LIMIT: Time = 300 * SECOND;
 /// A client that has just connected, or just been answered, is about to speak.
-const GRACE: Time = 100 * MILLISECOND;
+const IDLE_AFTER: Time = 100 * MILLISECOND;
 /// For a whole request to arrive, or a whole response to be taken.
 const TRANSFER_LIMIT: Time = 10 * SECOND;
 
@@ -35,8 +35,8 @@ impl Buffers {
 enum State {
     Idle,
     Receiving,
-    Handling(Manner),
-    Sending(Manner),
+    Handling(ResponseMode),
+    Sending(ResponseMode),
     /// All is said. Closing now, with input unread, could destroy the response on its way, so the client goes first.
     Lingering,
 }
@@ -64,7 +64,7 @@ pub struct Connection {
     /// Whether it is on the server's list of ready connections.
     pub listed: bool,
     /// There was no room for it: its first request is refused, and is its last.
-    pub surplus: bool,
+    pub over_limit: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     /// Since when `held` has been above zero.
@@ -83,7 +83,7 @@ impl Connection {
             socket,
             caller,
             listed: false,
-            surplus: caller.late,
+            over_limit: caller.late,
             held: 0,
             held_since: now,
             answered: false,
@@ -99,19 +99,19 @@ impl Connection {
         match self.state {
             State::Idle | State::Receiving => self.receive(now, limit, buffers, handler),
             State::Handling(_) => Ok(()),
-            State::Sending(manner) => self.send(now, manner),
+            State::Sending(mode) => self.send(now, mode),
             State::Lingering => self.socket.read(&mut buffers.input).map(drop),
         }
     }
 
     pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: &Response) -> io::Result<()> {
-        let State::Handling(manner) = self.state else { return Ok(()) };
+        let State::Handling(mode) = self.state else { return Ok(()) };
         self.answered = true;
         output.clear();
-        response.write(manner, output);
+        response.write(mode, output);
         self.socket.write(output)?;
-        self.enter(now, State::Sending(manner));
-        self.send(now, manner)
+        self.enter(now, State::Sending(mode));
+        self.send(now, mode)
     }
 
     pub fn handling_since(&self) -> Option<Time> {
@@ -144,7 +144,7 @@ impl Connection {
         let idle = match self.state {
             State::Handling(_) => false,
             State::Lingering => true,
-            State::Idle | State::Receiving | State::Sending(_) => !self.listed && now > self.since + GRACE,
+            State::Idle | State::Receiving | State::Sending(_) => !self.listed && now > self.since + IDLE_AFTER,
         };
         idle.then_some(self.since)
     }
@@ -183,27 +183,29 @@ impl Connection {
         let parsed = self.parser.parse(&mut rest, |request| handler(self.caller, request));
         self.input = rest.to_vec();
 
-        let (manner, response) = match parsed {
-            Parsed::Request(manner, response) => (Manner { close: manner.close || self.surplus, ..manner }, response),
-            Parsed::Malformed(response) => (Manner::LAST, Some(response)),
-            Parsed::Unfinished { awaits_leave } => {
+        let (mode, response) = match parsed {
+            Parsed::Request(mode, response) => {
+                (ResponseMode { close: mode.close || self.over_limit, ..mode }, response)
+            }
+            Parsed::Malformed(response) => (ResponseMode::LAST, Some(response)),
+            Parsed::Unfinished { expects_continue } => {
                 self.enter(now, State::Receiving);
-                return if awaits_leave { self.socket.write(b"HTTP/1.1 100 Continue\r\n\r\n") } else { Ok(()) };
+                return if expects_continue { self.socket.write(b"HTTP/1.1 100 Continue\r\n\r\n") } else { Ok(()) };
             }
         };
-        self.enter(now, State::Handling(manner));
+        self.enter(now, State::Handling(mode));
         response.map_or(Ok(()), |response| self.respond(now, &mut buffers.output, &response))
     }
 
-    fn send(&mut self, now: Time, manner: Manner) -> io::Result<()> {
+    fn send(&mut self, now: Time, mode: ResponseMode) -> io::Result<()> {
         if !self.socket.flush()? {
             return Ok(());
         }
-        if manner.close {
+        if mode.close {
             self.input = Vec::new();
             self.socket.stream.shutdown(Shutdown::Write)?;
         }
-        self.enter(now, if manner.close { State::Lingering } else { State::Idle });
+        self.enter(now, if mode.close { State::Lingering } else { State::Idle });
         Ok(())
     }
 

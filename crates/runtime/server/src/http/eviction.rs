@@ -4,7 +4,7 @@
 //!
 //! - Memory is taken from whoever has the largest product of bytes and time held. Size alone would cut one honest
 //!   upload among many small stalled ones, and age alone would cut a slow client that costs next to nothing.
-//! - A slot is taken from the most numerous [`Activity`], oldest first, as fair queueing drops from the longest queue.
+//! - A connection is evicted from the most numerous [`Activity`], oldest first, as fair queueing drops from the longest queue.
 //!   A flood must be most of the connections to be a flood, so it displaces only its own kind.
 
 use becalm_node::{MILLISECOND, Time};
@@ -18,30 +18,30 @@ pub const SEARCH_EVERY: Time = 10 * MILLISECOND;
 #[derive(Default)]
 pub struct Eviction {
     for_memory: Vec<Candidate>,
-    for_slots: Vec<Candidate>,
+    for_connections: Vec<Candidate>,
     /// When `for_memory` is out of date.
     next_memory_search: Time,
     /// Before this, a search for idle connections is not repeated.
-    pub next_slot_search: Time,
+    pub next_idle_search: Time,
 }
 
 /// A connection that was among the worst at the last search. It is spared if it has moved on `since`.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     blame: u64,
-    slot: usize,
+    connection_id: usize,
     since: Time,
 }
 
 impl Eviction {
-    /// The slot of the connection to close for its memory; `None` only if none holds any.
-    pub fn hoarder(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
+    /// The id of the connection to close for its memory; `None` only if none holds any.
+    pub fn candidate_for_memory(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
         let remembered = take_worst(&mut self.for_memory, connections, Connection::holding_since);
         remembered.filter(|_| now < self.next_memory_search).or_else(|| {
-            let blame = |(slot, connection): (usize, &Connection)| {
+            let blame = |(connection_id, connection): (usize, &Connection)| {
                 let since = connection.holding_since()?;
                 let time = now.saturating_sub(since) + MILLISECOND;
-                Some(Candidate { blame: time.saturating_mul(connection.held as u64), slot, since })
+                Some(Candidate { blame: time.saturating_mul(connection.held as u64), connection_id, since })
             };
             self.for_memory = shortlist(connections.iter().filter_map(blame).collect());
             self.next_memory_search = now + SEARCH_EVERY;
@@ -49,39 +49,39 @@ impl Eviction {
         })
     }
 
-    /// The slot of the connection to close for a newcomer, if any is idle.
-    pub fn idler(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
+    /// The id of the connection to close for a newcomer, if any is idle.
+    pub fn idle_candidate(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
         let idle_since = |connection: &Connection| connection.idle_since(now);
-        take_worst(&mut self.for_slots, connections, idle_since).or_else(|| {
-            if now < self.next_slot_search {
+        take_worst(&mut self.for_connections, connections, idle_since).or_else(|| {
+            if now < self.next_idle_search {
                 return None;
             }
-            self.for_slots = shortlist(rank_idlers(now, connections));
-            self.next_slot_search = now + SEARCH_EVERY;
-            take_worst(&mut self.for_slots, connections, idle_since)
+            self.for_connections = shortlist(rank_idle(now, connections));
+            self.next_idle_search = now + SEARCH_EVERY;
+            take_worst(&mut self.for_connections, connections, idle_since)
         })
     }
 
     /// Who was the worst in one shortage says nothing of the next.
     pub fn forget(&mut self) {
-        (self.for_memory, self.for_slots) = (Vec::new(), Vec::new());
+        (self.for_memory, self.for_connections) = (Vec::new(), Vec::new());
     }
 }
 
 /// Each is blamed for how many of its activity would be left when its turn came.
-fn rank_idlers(now: Time, connections: &Slab<Connection>) -> Vec<Candidate> {
-    let (mut crowds, mut idlers) = ([0; Activity::COUNT], Vec::new());
-    for (slot, connection) in connections {
+fn rank_idle(now: Time, connections: &Slab<Connection>) -> Vec<Candidate> {
+    let (mut crowds, mut idle) = ([0; Activity::COUNT], Vec::new());
+    for (connection_id, connection) in connections {
         let activity = connection.activity() as usize;
         crowds[activity] += 1;
-        idlers.extend(connection.idle_since(now).map(|since| (since, slot, activity)));
+        idle.extend(connection.idle_since(now).map(|since| (since, connection_id, activity)));
     }
-    idlers.sort_unstable();
-    let blame = |(since, slot, activity): (Time, usize, usize)| {
+    idle.sort_unstable();
+    let blame = |(since, connection_id, activity): (Time, usize, usize)| {
         crowds[activity] -= 1;
-        Candidate { blame: crowds[activity] + 1, slot, since }
+        Candidate { blame: crowds[activity] + 1, connection_id, since }
     };
-    idlers.into_iter().map(blame).collect()
+    idle.into_iter().map(blame).collect()
 }
 
 /// The worst last. Those with under half its blame wait for a later search, by when there may be worse ones.
@@ -97,6 +97,6 @@ fn take_worst(
     connections: &Slab<Connection>,
     since: impl Fn(&Connection) -> Option<Time>,
 ) -> Option<usize> {
-    let unchanged = |it: &Candidate| connections.get(it.slot).and_then(&since) == Some(it.since);
-    std::iter::from_fn(|| candidates.pop()).find(unchanged).map(|candidate| candidate.slot)
+    let unchanged = |it: &Candidate| connections.get(it.connection_id).and_then(&since) == Some(it.since);
+    std::iter::from_fn(|| candidates.pop()).find(unchanged).map(|candidate| candidate.connection_id)
 }

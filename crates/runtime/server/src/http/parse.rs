@@ -14,22 +14,22 @@ const MAX_HEADERS: usize = 100;
 
 /// How a request wants to be answered.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Manner {
+pub struct ResponseMode {
     pub close: bool,
     /// HTTP/1.0, which must be told that the connection stays open.
     pub old: bool,
     pub head_only: bool,
 }
 
-impl Manner {
-    pub const LAST: Manner = Manner { close: true, old: false, head_only: false };
+impl ResponseMode {
+    pub const LAST: ResponseMode = ResponseMode { close: true, old: false, head_only: false };
 }
 
 pub enum Parsed<T> {
-    Request(Manner, T),
-    /// If `awaits_leave`, the client is waiting for `100 Continue`.
+    Request(ResponseMode, T),
+    /// If `expects_continue`, the client is waiting for `100 Continue`.
     Unfinished {
-        awaits_leave: bool,
+        expects_continue: bool,
     },
     Malformed(Response<'static>),
 }
@@ -46,7 +46,7 @@ struct Partial {
     method: String,
     target: String,
     authorization: Option<Vec<u8>>,
-    manner: Manner,
+    mode: ResponseMode,
     /// `None` once it is too large. The rest is then read and dropped, which keeps the connection usable.
     body: Option<Vec<u8>>,
     next: Next,
@@ -64,9 +64,9 @@ enum Next {
 
 struct Head<'a> {
     request: Request<'a>,
-    manner: Manner,
+    mode: ResponseMode,
     next: Next,
-    awaits_leave: bool,
+    expects_continue: bool,
 }
 
 type Malformed = Response<'static>;
@@ -93,29 +93,29 @@ impl Parser {
     }
 
     fn try_parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request) -> T) -> Result<Parsed<T>, Malformed> {
-        let (mut partial, awaits_leave) = match self.partial.take() {
+        let (mut partial, expects_continue) = match self.partial.take() {
             Some(partial) => (partial, false),
             None => {
                 let Some(head) = take_head(input, self.own_name.as_deref())? else {
-                    return Ok(Parsed::Unfinished { awaits_leave: false });
+                    return Ok(Parsed::Unfinished { expects_continue: false });
                 };
                 // Nearly always the body is already here, and nothing is copied.
                 if let Next::Bytes(length) = head.next
                     && length <= input.len().min(MAX_BODY) as u64
                 {
                     let body = input.split_off(..length as usize);
-                    return Ok(Parsed::Request(head.manner, handle(Request { body, ..head.request })));
+                    return Ok(Parsed::Request(head.mode, handle(Request { body, ..head.request })));
                 }
-                (Box::new(Partial::new(&head)), head.awaits_leave)
+                (Box::new(Partial::new(&head)), head.expects_continue)
             }
         };
         if !partial.take_body(input)? {
             self.partial = Some(partial);
-            return Ok(Parsed::Unfinished { awaits_leave });
+            return Ok(Parsed::Unfinished { expects_continue });
         }
-        let Partial { method, target, authorization, manner, body, .. } = &*partial;
+        let Partial { method, target, authorization, mode, body, .. } = &*partial;
         let request = Request { method, target, authorization: authorization.as_deref(), body: body.as_deref() };
-        Ok(Parsed::Request(*manner, handle(request)))
+        Ok(Parsed::Request(*mode, handle(request)))
     }
 }
 
@@ -152,7 +152,7 @@ fn bare_line_feed() -> Malformed {
 fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed> {
     let (method, old) = (head.method.unwrap_or_default(), head.version == Some(0));
     let (mut authorization, mut host, mut framing) = (None, None, None);
-    let (mut close, mut keep_alive, mut awaits_leave) = (false, false, false);
+    let (mut close, mut keep_alive, mut expects_continue) = (false, false, false);
     for &httparse::Header { name, value } in head.headers.iter() {
         let is = |known: &str| name.eq_ignore_ascii_case(known);
         if is("content-length") {
@@ -173,14 +173,14 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
             close |= has(b"close");
             keep_alive |= has(b"keep-alive");
         } else if is("expect") {
-            awaits_leave = !old && value.eq_ignore_ascii_case(b"100-continue");
+            expects_continue = !old && value.eq_ignore_ascii_case(b"100-continue");
         }
     }
     Ok(Head {
         request: Request { method, target: origin_form(head.path.unwrap_or_default())?, authorization, body: None },
-        manner: Manner { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
+        mode: ResponseMode { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
         next: framing.unwrap_or(Next::Bytes(0)),
-        awaits_leave,
+        expects_continue,
     })
 }
 
@@ -211,7 +211,7 @@ impl Partial {
             method: head.request.method.into(),
             target: head.request.target.into(),
             authorization: head.request.authorization.map(Vec::from),
-            manner: head.manner,
+            mode: head.mode,
             body: (!matches!(head.next, Next::Bytes(length) if length > MAX_BODY as u64)).then(Vec::new),
             next: head.next,
         }

@@ -12,19 +12,19 @@ use std::collections::VecDeque;
 use becalm_node::{MILLISECOND, SECOND, Time};
 
 /// Between two looks at the answers that have come.
-pub const PER_TURN: usize = 256;
-/// At most this many requests are unanswered and younger than [`YOUNG`]. Older ones wait for something other than
+pub const PER_ITERATION: usize = 256;
+/// At most this many requests are unanswered and younger than [`IN_FLIGHT_WINDOW`]. Older ones wait for something other than
 /// a core, such as an external call or a shard that is down, and must not hold up the rest.
 const WINDOW: usize = 1024;
-const YOUNG: Time = 25 * MILLISECOND;
+const IN_FLIGHT_WINDOW: Time = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
-const STANDING: Time = 500 * MILLISECOND;
+const OVERLOAD_AFTER: Time = 500 * MILLISECOND;
 /// And a short queue is better than a second's wait, however long it stands.
 const LONG_QUEUE: Time = 50 * MILLISECOND;
 /// An overload is over when nobody has had to be refused for this long.
 const CALM: Time = 200 * MILLISECOND;
 /// How long a request may wait during an overload, and at any time.
-const PATIENCE: Time = 10 * MILLISECOND;
+const OVERLOAD_TIMEOUT: Time = 10 * MILLISECOND;
 const LONGEST_WAIT: Time = SECOND;
 /// Early refusals stop when they have failed to clear the queue for this long.
 const FUTILE: Time = 2 * SECOND;
@@ -32,14 +32,14 @@ const LONGEST_RETRY_AFTER: Time = 60 * SECOND;
 
 #[derive(Default)]
 pub struct Queue {
-    per_turn: usize,
+    per_iteration: usize,
     /// Connections, and since when.
     waiting: VecDeque<(Time, usize)>,
-    /// For each recent turn: how many of its requests are unanswered.
-    turns: VecDeque<(Time, usize)>,
-    young: usize,
-    last_turn: Time,
-    /// Since when every turn has left someone waiting for longer than [`PATIENCE`].
+    /// For each recent iteration: how many of its requests are unanswered.
+    iterations: VecDeque<(Time, usize)>,
+    in_flight: usize,
+    last_iteration: Time,
+    /// Since when every iteration has left someone waiting for longer than [`OVERLOAD_TIMEOUT`].
     behind_since: Option<Time>,
     peak_wait: Time,
     overload: Option<Overload>,
@@ -52,76 +52,81 @@ struct Overload {
 }
 
 impl Queue {
-    pub fn new(per_turn: usize) -> Queue {
-        Queue { per_turn, ..Queue::default() }
+    pub fn new(per_iteration: usize) -> Queue {
+        Queue { per_iteration, ..Queue::default() }
     }
 
     pub fn push(&mut self, now: Time, connection: usize) {
         self.waiting.push_back((now, connection));
     }
 
-    /// The connections for this turn: since when each has waited, its slot, and whether it is too late to be served.
+    /// The connections for this iteration: since when each has waited, its id, and whether it is too late to be served.
     pub fn take(&mut self, now: Time) -> Vec<(Time, usize, bool)> {
-        while let Some(&(_, unanswered)) = self.turns.front().filter(|&&(time, _)| now > time + YOUNG) {
-            self.turns.pop_front();
-            self.young -= unanswered;
+        while let Some(&(_, unanswered)) = self.iterations.front().filter(|&&(time, _)| now > time + IN_FLIGHT_WINDOW) {
+            self.iterations.pop_front();
+            self.in_flight -= unanswered;
         }
-        self.last_turn = now;
+        self.last_iteration = now;
         let behind_for = self.behind_since.map_or(0, |since| now - since);
         let wait = self.waiting.front().map_or(0, |&(since, _)| now - since);
         self.peak_wait = if behind_for == 0 { wait } else { self.peak_wait.max(wait) };
         // A queue that is down to half of its peak gets twice as long.
-        let stands = wait > LONG_QUEUE && behind_for * wait > STANDING * self.peak_wait;
-        let begins = stands.then_some(Overload { since: now, last_refusal: now });
+        let is_overloaded = wait > LONG_QUEUE && behind_for * wait > OVERLOAD_AFTER * self.peak_wait;
+        let begins = is_overloaded.then_some(Overload { since: now, last_refusal: now });
         self.overload = self.overload.filter(|overload| now < overload.last_refusal + CALM).or(begins);
 
-        let room = WINDOW.saturating_sub(self.young).min(self.per_turn).min(self.waiting.len());
-        let first = if self.overload.is_some() { self.waiting.len() - room } else { 0 };
-        let mut turn: Vec<_> =
-            self.waiting.drain(first..first + room).map(|(since, slot)| (since, slot, false)).collect();
+        let capacity = WINDOW.saturating_sub(self.in_flight).min(self.per_iteration).min(self.waiting.len());
+        let first = if self.overload.is_some() { self.waiting.len() - capacity } else { 0 };
+        let mut batch: Vec<_> = self
+            .waiting
+            .drain(first..first + capacity)
+            .map(|(since, connection_id)| (since, connection_id, false))
+            .collect();
 
         let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
-        let (late, mut refused) = (waited(PATIENCE), waited(LONGEST_WAIT));
+        let (late, mut refused) = (waited(OVERLOAD_TIMEOUT), waited(LONGEST_WAIT));
         if let Some(overload) = self.overload.as_mut().filter(|_| late > 0) {
             // A refusal costs a third of an answer, so one for each leaves three quarters of the time for serving.
-            let ration = if behind_for > FUTILE { 0 } else { room };
+            let ration = if behind_for > FUTILE { 0 } else { capacity };
             refused = refused.max(late.min(ration));
             overload.last_refusal = now;
         }
         self.behind_since = (late > refused).then(|| self.behind_since.unwrap_or(now));
-        turn.extend(self.waiting.drain(..refused).map(|(since, slot)| (since, slot, true)));
-        turn
+        batch.extend(self.waiting.drain(..refused).map(|(since, connection_id)| (since, connection_id, true)));
+        batch
     }
 
     /// Over how many seconds those refused now should come back: ten times as long as the overload has lasted, so that
     /// what was put off adds little to the traffic after it.
     pub fn retry_within(&self, now: Time) -> u64 {
-        self.overload.map_or(0, |overload| 10 * (now - overload.since + STANDING)).clamp(SECOND, LONGEST_RETRY_AFTER)
+        self.overload
+            .map_or(0, |overload| 10 * (now - overload.since + OVERLOAD_AFTER))
+            .clamp(SECOND, LONGEST_RETRY_AFTER)
             / SECOND
     }
 
-    /// This many of the turn's requests were not answered at once.
+    /// This many of the iteration's requests were not answered at once.
     pub fn admitted(&mut self, now: Time, count: usize) {
-        match self.turns.back_mut() {
+        match self.iterations.back_mut() {
             Some((time, unanswered)) if *time == now => *unanswered += count,
-            _ if count > 0 => self.turns.push_back((now, count)),
+            _ if count > 0 => self.iterations.push_back((now, count)),
             _ => {}
         }
-        self.young += count;
+        self.in_flight += count;
     }
 
     pub fn answered(&mut self, admitted: Time) {
-        if let Ok(index) = self.turns.binary_search_by_key(&admitted, |&(time, _)| time) {
-            self.turns[index].1 -= 1;
-            self.young -= 1;
+        if let Ok(index) = self.iterations.binary_search_by_key(&admitted, |&(time, _)| time) {
+            self.iterations[index].1 -= 1;
+            self.in_flight -= 1;
         }
     }
 
-    pub fn next_turn(&self) -> Time {
-        match (self.waiting.is_empty(), self.young < WINDOW) {
+    pub fn next_iteration(&self) -> Time {
+        match (self.waiting.is_empty(), self.in_flight < WINDOW) {
             (true, _) => Time::MAX,
             (false, true) => 0,
-            (false, false) => self.last_turn + MILLISECOND,
+            (false, false) => self.last_iteration + MILLISECOND,
         }
     }
 }
@@ -140,7 +145,7 @@ mod tests {
     /// Offers `rate` requests each millisecond for 4 s, to a service that answers in order, as many as `capacity` says
     /// for that time. Returns the served and the refused; their number and wait are those of the last second.
     fn offer(rate: usize, capacity: impl Fn(Time) -> usize) -> [Fates; 2] {
-        let (mut queue, mut inside, mut fates) = (Queue::new(PER_TURN), VecDeque::new(), <[Fates; 2]>::default());
+        let (mut queue, mut inside, mut fates) = (Queue::new(PER_ITERATION), VecDeque::new(), <[Fates; 2]>::default());
         for now in (0..4 * SECOND).step_by(MILLISECOND as usize) {
             inside.drain(..capacity(now).min(inside.len())).for_each(|admitted| queue.answered(admitted));
             (0..rate).for_each(|_| queue.push(now, 0));
@@ -177,7 +182,7 @@ mod tests {
         for rate in [110, 150] {
             let [served, refused] = offer(rate, |_| 100);
             assert_eq!((served.count, served.longest_wait), (100_000, 0));
-            assert_eq!((refused.count, refused.longest_wait), ((rate - 100) * 1000, PATIENCE + MILLISECOND));
+            assert_eq!((refused.count, refused.longest_wait), ((rate - 100) * 1000, OVERLOAD_TIMEOUT + MILLISECOND));
             assert!(refused.first.unwrap() < SECOND * 3 / 4);
         }
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use hyper::StatusCode;
 
-use super::parse::Manner;
+use super::parse::ResponseMode;
 
 #[derive(Debug)]
 pub struct Response<'a> {
@@ -43,7 +43,7 @@ impl<'a> Response<'a> {
         if ready { Response::json(200, &b"{}"[..]) } else { Response::problem(503, "refused", "Not ready yet.") }
     }
 
-    pub(super) fn write(&self, manner: Manner, out: &mut Vec<u8>) {
+    pub(super) fn write(&self, mode: ResponseMode, out: &mut Vec<u8>) {
         let mut put = |parts: &[&str]| parts.iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
         let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"]);
@@ -63,13 +63,13 @@ impl<'a> Response<'a> {
         if let Some((name, value)) = &self.header {
             put(&[name, ": ", value, "\r\n"]);
         }
-        if manner.close {
+        if mode.close {
             put(&["Connection: close\r\n"]);
-        } else if manner.old {
+        } else if mode.old {
             put(&["Connection: keep-alive\r\n"]);
         }
         put(&["\r\n"]);
-        if has_body && !manner.head_only {
+        if has_body && !mode.head_only {
             out.extend_from_slice(&self.body);
         }
     }

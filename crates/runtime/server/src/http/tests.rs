@@ -130,7 +130,7 @@ impl Rig {
                 return;
             }
             self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-            events.iter().for_each(|event| self.server.note(Source::of(event.token()).1, event));
+            events.iter().for_each(|event| self.server.handle_event(Source::of(event.token()).1, event));
             self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
                 if caller.late {
                     return Some(Response::readiness(false));
@@ -230,7 +230,7 @@ fn a_handler_is_told_how_long_a_request_was_queued() {
 #[test]
 fn unfinished_requests_cannot_fill_memory() {
     let mut rig = Rig::new(100, 10_000);
-    let _hoarders = [(); 30].map(|()| rig.client(&format!("GET /{}", "x".repeat(995))));
+    let _memory_hogs = [(); 30].map(|()| rig.client(&format!("GET /{}", "x".repeat(995))));
     rig.run_until(|rig| rig.server.accepted == 30 && rig.server.connections.len() == 10);
     assert_eq!(rig.server.buffered_bytes, 10_000);
     let honest = rig.client("GET /honest HTTP/1.1\r\n\r\n");
@@ -306,7 +306,7 @@ fn a_response_that_can_never_fit_costs_nobody_else_a_connection() {
     assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
 }
 
-/// The node goes on with a request whose connection has been closed, and by its end another client may have the slot.
+/// The node goes on with a request whose connection has been closed, and by its end another client may have its id.
 #[test]
 fn a_response_reaches_only_the_client_that_asked() {
     const LATER: &str = "GET /later HTTP/1.1\r\n\r\n";
@@ -315,7 +315,7 @@ fn a_response_reaches_only_the_client_that_asked() {
     assert_eq!(rig.read(&cut, CLOSED), "", "its pipeline is over the limit");
     let next = rig.client(LATER);
     rig.run_until(|rig| rig.later.len() == 2);
-    assert_eq!(rig.later[0] as u32, rig.later[1] as u32, "the two have had the same slot");
+    assert_eq!(rig.later[0] as u32, rig.later[1] as u32, "the two have had the same connection id");
 
     rig.server.respond(0, rig.later[0], &Response::json(200, &b"[1]"[..]));
     rig.server.respond(0, rig.later[1], &Response::json(200, &b"[2]"[..]));

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// All that the length can say. Nodes keep packets small, but one key or one snapshot's base goes whole, and a packet
 /// that could never be sent would keep a replica from ever catching up. Only bytes that have come take memory.
-pub const MAX_PACKET: usize = u32::MAX as usize - super::parcel::OVERHEAD;
+pub const MAX_PACKET: usize = u32::MAX as usize - super::envelope::OVERHEAD;
 const HEADER: usize = 12;
 
 pub fn put(out: &mut Vec<u8>, packet: &[u8]) {

@@ -7,12 +7,12 @@ use mio::{Events, Poll};
 
 use super::router::LONGEST_BY_HUB;
 use super::*;
-use crate::place::Charter;
+use crate::setup::ClusterIdentity;
 
-/// `A` has the home `A1` and the spare `A2`, and so on. `B` and `MATE` form a shard.
+/// `A` has the home `A1` and the spare `A2`, and so on. `B` and `SAME_SHARD` form a shard.
 const A: NodeId = 0;
 const B: NodeId = 1;
-const MATE: NodeId = 2;
+const SAME_SHARD: NodeId = 2;
 const A1: NodeId = 3;
 const A2: NodeId = 4;
 const B1: NodeId = 5;
@@ -26,7 +26,7 @@ const QUESTION: &[u8] = b"?";
 struct Net {
     now: Time,
     hosts: Vec<(Peers, Poll)>,
-    /// These take no turns, and keep their sockets.
+    /// These run no iterations, and keep their sockets.
     paused: Vec<NodeId>,
     /// What the first would write to the second is lost.
     muted: Vec<(NodeId, NodeId)>,
@@ -34,23 +34,23 @@ struct Net {
     received: Vec<(NodeId, NodeId, usize)>,
 }
 
-fn roster(id: NodeId, endpoints: &[String]) -> Roster {
+fn directory(id: NodeId, endpoints: &[String]) -> PeerDirectory {
     let nodes = endpoints.iter().enumerate().map(|(id, endpoint)| (format!("n{id}"), endpoint.clone()));
-    Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), Charter::default(), super::tests::key(), None)
+    PeerDirectory::of(nodes, id, ([127, 0, 0, 1], 0).into(), ClusterIdentity::default(), super::tests::key(), None)
 }
 
 impl Net {
     fn new() -> Net {
         let hubs = vec![Some([A1, A2]), Some([B1, B2]), Some([B1, B2]), None, None, None, None];
         let host = |id: NodeId| {
-            let shard = if id == B || id == MATE { vec![B, MATE] } else { vec![] };
+            let shard = if id == B || id == SAME_SHARD { vec![B, SAME_SHARD] } else { vec![] };
             let map = Map { hubs: hubs.clone(), shard, ..Map::default() };
-            let (roster, poll) = (roster(id, &vec![String::new(); NODES as usize]), Poll::new().unwrap());
-            (Peers::listen(roster, map, BATCH, poll.registry()).unwrap(), poll)
+            let (directory, poll) = (directory(id, &vec![String::new(); NODES as usize]), Poll::new().unwrap());
+            (Peers::listen(directory, map, BATCH, poll.registry()).unwrap(), poll)
         };
         let mut hosts: Vec<_> = (0..NODES).map(host).collect();
         let endpoints: Vec<_> = hosts.iter().map(|host| host.0.listener.local_addr().unwrap().to_string()).collect();
-        hosts.iter_mut().zip(0..).for_each(|(host, id)| host.0.roster = roster(id, &endpoints));
+        hosts.iter_mut().zip(0..).for_each(|(host, id)| host.0.directory = directory(id, &endpoints));
         let mut net = Net { now: SECOND, hosts, paused: vec![], muted: vec![], received: vec![] };
         assert_eq!(net.until_answered(), STEP);
         net
@@ -61,10 +61,10 @@ impl Net {
     }
 
     /// Whether it had anything to do.
-    fn turn(&mut self, id: NodeId) -> bool {
+    fn iteration(&mut self, id: NodeId) -> bool {
         let ((peers, poll), mut events) = (&mut self.hosts[id as usize], Events::with_capacity(64));
         poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
-        events.iter().for_each(|event| peers.note(Source::of(event.token()).1, event));
+        events.iter().for_each(|event| peers.handle_event(Source::of(event.token()).1, event));
         let (busy, writes, mut askers) = (!peers.ready.is_empty() || peers.may_accept, peers.counts().writes, vec![]);
         peers.receive(self.now, poll.registry(), &mut |from, packet| match packet {
             QUESTION => askers.push(from),
@@ -83,7 +83,7 @@ impl Net {
         let running: Vec<_> = (0..NODES).filter(|id| !self.paused.contains(id)).collect();
         let mut quiet_rounds = 0;
         while quiet_rounds < 3 {
-            let busy = running.iter().filter(|&&id| self.turn(id)).count() > 0;
+            let busy = running.iter().filter(|&&id| self.iteration(id)).count() > 0;
             quiet_rounds = if busy { 0 } else { quiet_rounds + 1 };
             std::thread::sleep(Duration::from_micros(50 * quiet_rounds));
         }
@@ -115,7 +115,7 @@ impl Net {
         (0..NODES).filter(|&peer| self.peers(id).peers[peer as usize].link().is_some()).collect()
     }
 
-    /// Ends all faults, and checks that everything goes by the two homes again, and that detours leave no link.
+    /// Ends all faults, and checks that everything goes by the two homes again, and that direct fallbacks leave no link.
     fn heal(&mut self) {
         (self.paused, self.muted) = (vec![], vec![]);
         self.ask_for(2 * SECOND);
@@ -133,16 +133,16 @@ fn packets_go_by_the_hubs_unless_they_stay_in_a_shard_or_are_long() {
     let mut net = Net::new();
     assert_eq!((net.linked(A), net.linked(B), net.linked(A1)), ([A1].into(), [B1].into(), [A, B1].into()));
     net.received.clear();
-    net.send(B, MATE, &[0; 3]);
+    net.send(B, SAME_SHARD, &[0; 3]);
     net.send(A, B, &vec![0; LONGEST_BY_HUB + 1]);
     while net.received.len() < 2 {
         net.step(0);
     }
     net.received.sort();
-    assert_eq!(net.received, [(A, B, LONGEST_BY_HUB + 1), (B, MATE, 3)]);
+    assert_eq!(net.received, [(A, B, LONGEST_BY_HUB + 1), (B, SAME_SHARD, 3)]);
     assert_eq!(net.total(|counts| counts.packets_forwarded), 4);
     assert_eq!(net.ask_for(STEP), 1);
-    assert_eq!(net.total(|counts| counts.packets_detoured), 0);
+    assert_eq!(net.total(|counts| counts.packets_direct_fallback), 0);
 }
 
 #[test]
@@ -151,7 +151,7 @@ fn a_busy_leaf_writes_to_its_hub_once_in_a_batch() {
     let before = net.peers(A).counts().writes;
     net.received.clear();
     for _ in 0..20 * BATCH / MILLISECOND {
-        [B, MATE].into_iter().for_each(|to| net.send(A, to, &[]));
+        [B, SAME_SHARD].into_iter().for_each(|to| net.send(A, to, &[]));
         net.step(MILLISECOND);
     }
     assert!(net.peers(A).counts().writes - before <= 20 + HUB_BURST);
@@ -165,7 +165,7 @@ fn an_idle_cluster_is_silent() {
     let writes = net.total(|counts| counts.writes);
     (0..20).for_each(|_| net.step(SECOND));
     assert_eq!(net.total(|counts| counts.writes), writes);
-    assert!(net.hosts.iter().all(|host| host.0.next_turn() == Time::MAX));
+    assert!(net.hosts.iter().all(|host| host.0.next_iteration() == Time::MAX));
 }
 
 #[test]
@@ -183,8 +183,8 @@ fn a_paused_hub_is_replaced_by_the_spare() {
 #[test]
 fn a_hub_whose_links_close_is_replaced_at_once() {
     let mut net = Net::new();
-    let slots: Vec<_> = net.peers(A1).links.iter().map(|(slot, _)| slot).collect();
-    slots.into_iter().for_each(|slot| net.peers(A1).close(slot));
+    let link_ids: Vec<_> = net.peers(A1).links.iter().map(|(link_id, _)| link_id).collect();
+    link_ids.into_iter().for_each(|link_id| net.peers(A1).close(link_id));
     net.paused.push(A1);
     net.step(STEP);
     assert_eq!(net.until_answered(), STEP);
@@ -192,7 +192,7 @@ fn a_hub_whose_links_close_is_replaced_at_once() {
 }
 
 #[test]
-fn any_broken_way_is_got_around_within_a_gateways_patience() {
+fn any_broken_path_is_bypassed_within_a_gateways_timeout() {
     let both_ways = |pairs: &[(NodeId, NodeId)]| pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect();
     let across = [(A1, B1), (A1, B2), (A2, B1), (A2, B2)];
     for (paused, muted) in [
@@ -218,12 +218,12 @@ fn any_broken_way_is_got_around_within_a_gateways_patience() {
 }
 
 #[test]
-fn a_silent_peer_costs_few_dials_and_no_detour() {
+fn a_silent_peer_costs_few_dials_and_no_direct_fallback() {
     let mut net = Net::new();
     net.paused.push(B);
     net.ask_for(10 * SECOND);
     let counts = net.peers(A).counts();
-    assert!(counts.dials < 15 && counts.packets_detoured == 0, "{} dials", counts.dials);
+    assert!(counts.dials < 15 && counts.packets_direct_fallback == 0, "{} dials", counts.dials);
     net.heal();
 }
 
@@ -245,7 +245,7 @@ fn a_hub_holds_little_for_a_leaf_that_reads_nothing() {
     for _ in 0..200 {
         net.send(A, B, &vec![0; LONGEST_BY_HUB]);
         net.now += BATCH / 4;
-        [A, A1, B1].into_iter().for_each(|id| _ = net.turn(id));
+        [A, A1, B1].into_iter().for_each(|id| _ = net.iteration(id));
         assert!(net.peers(B1).router.contacts[B as usize].queue.bytes() < 3 << 20);
     }
 }
@@ -253,7 +253,8 @@ fn a_hub_holds_little_for_a_leaf_that_reads_nothing() {
 #[test]
 fn only_a_hub_may_speak_for_another() {
     let mut net = Net::new();
-    let (now, forged) = (net.now, parcel::Parcel { kind: parcel::Kind::Packet, hops: 0, from: MATE, to: B, body: &[] });
+    let (now, forged) =
+        (net.now, envelope::Envelope { kind: envelope::Kind::Packet, hops: 0, from: SAME_SHARD, to: B, body: &[] });
     net.received.clear();
     net.peers(A).router.contacts[A1 as usize].queue.push(now, &forged);
     net.send(A, B, &[]);

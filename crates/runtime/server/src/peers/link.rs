@@ -9,11 +9,11 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use socket2::{Domain, SockRef, Type};
 
+use super::directory::{Hello, PeerDirectory};
 use super::frame::{self, MAX_PACKET};
 use super::handshake::{Handshake, Step};
-use super::roster::{Hello, Roster};
 use super::tls::Session;
-use super::{parcel, refusal};
+use super::{envelope, refusal};
 use crate::net::Socket;
 
 const MAX_HELLO: usize = 4096;
@@ -50,12 +50,18 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn dial(now: Time, to: NodeId, roster: &mut Roster, registry: &Registry, token: Token) -> io::Result<Link> {
-        let remote = roster.locate(to)?;
+    pub fn dial(
+        now: Time,
+        to: NodeId,
+        directory: &mut PeerDirectory,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Link> {
+        let remote = directory.locate(to)?;
         let socket = socket2::Socket::new(Domain::for_address(remote), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         // From the node's own address, so that one firewall rule cuts it off in both directions.
-        socket.bind(&SocketAddr::new(roster.address.ip(), 0).into())?;
+        socket.bind(&SocketAddr::new(directory.address.ip(), 0).into())?;
         match socket.connect(&remote.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
             _ => Link::new(now, Socket::new(TcpStream::from_std(socket.into()), registry, token)?, remote, Some(to)),
@@ -88,13 +94,13 @@ impl Link {
     }
 
     /// Both sides say hello without waiting for the other, so both can report a mismatch.
-    pub fn greet(&mut self, now: Time, roster: &Roster) -> io::Result<()> {
-        let dialed = self.dialed.map(|id| roster.members[id as usize].name.as_str());
-        self.session = roster.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?;
+    pub fn greet(&mut self, now: Time, directory: &PeerDirectory) -> io::Result<()> {
+        let dialed = self.dialed.map(|id| directory.members[id as usize].name.as_str());
+        self.session = directory.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?;
         // Who was called has no measure of the round trip, and allows for a long one.
         let round_trip = if self.dialed.is_some() { now - self.began } else { SECOND };
         (self.stage, self.deadline) = (Stage::Greeting, now + GREETING_LIMIT + 4 * round_trip);
-        let handshake = Handshake::new(roster, self.dialed, self.socket.stream.local_addr()?, self.remote);
+        let handshake = Handshake::new(directory, self.dialed, self.socket.stream.local_addr()?, self.remote);
         self.write_frame(handshake.hello())?;
         self.handshake = Some(Box::new(handshake));
         Ok(())
@@ -118,7 +124,7 @@ impl Link {
         &mut self,
         now: Time,
         buffer: &mut [u8],
-        roster: &Roster,
+        directory: &PeerDirectory,
         deliver: &mut dyn FnMut(NodeId, &[u8]) -> io::Result<()>,
     ) -> io::Result<Option<Hello>> {
         let mut fresh = self.socket.read(buffer)?;
@@ -137,13 +143,13 @@ impl Link {
         while let Some(handshake) = &mut self.handshake
             && let Some(frame) = frame::take(&mut rest, MAX_HELLO)?
         {
-            match handshake.receive(frame, roster)? {
+            match handshake.receive(frame, directory)? {
                 Step::Send(proof) => self.write_frame(&proof)?,
                 Step::Open(theirs) => hello = Some(self.open(now, theirs)?),
             }
         }
         if let Stage::Open(from) = self.stage {
-            while let Some(frame) = frame::take(&mut rest, MAX_PACKET + parcel::OVERHEAD)? {
+            while let Some(frame) = frame::take(&mut rest, MAX_PACKET + envelope::OVERHEAD)? {
                 deliver(from, frame)?;
             }
         }

@@ -4,23 +4,23 @@
 //! connection is made when there is something to send, and is used in both directions, so that replies carry TCP's
 //! acknowledgements. The `router` says which connection a packet takes; this module keeps the connections.
 
-mod allowance;
-mod brake;
 mod counts;
+mod directory;
+mod envelope;
+mod failure_detector;
 pub mod frame;
 mod handshake;
 #[cfg(test)]
 mod hub_tests;
 mod link;
-mod parcel;
 mod queue;
 mod redial;
-mod roster;
 mod router;
+mod send_backoff;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod watch;
+mod token_bucket;
 
 use std::io::{self, ErrorKind};
 
@@ -31,23 +31,23 @@ use mio::net::TcpListener;
 use slab::Slab;
 
 use crate::net::{self, LISTENER, Socket, Source};
-use crate::place::Place;
-use allowance::Allowance;
-use brake::Brake;
+use crate::setup::NodeSetup;
 use counts::Counts;
+use directory::{Hello, PeerDirectory};
 use link::{Link, Stage};
 use redial::Redial;
-use roster::{Hello, Roster};
-use router::{Map, Router, Tie};
+use router::{Map, PeerKind, Router};
+use send_backoff::SendBackoff;
+use token_bucket::TokenBucket;
 
-/// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are dear.
+/// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are expensive.
 const DIAL_BURST: u64 = 64;
 const DIAL_GAP: Time = 3 * MILLISECOND;
 /// A leaf that has been quiet writes to its hub this many times without waiting for company.
 const HUB_BURST: u64 = 4;
 /// A link between two leaves of different shards is closed when it has carried nothing for one whole such period.
 const SWEEP_EVERY: Time = 5 * SECOND;
-/// The most that is read from a link in one turn, and about the most that is written in one call.
+/// The most that is read from a link in one iteration, and about the most that is written in one call.
 const BUFFER_BYTES: usize = 256 << 10;
 /// Each reason for refusing a peer is logged this often. One limit for all would let one stranger hide another.
 const WARN_EVERY: Time = 30 * SECOND;
@@ -57,7 +57,7 @@ pub type Deliver<'a> = dyn FnMut(NodeId, &[u8]) + 'a;
 
 pub struct Peers {
     router: Router,
-    roster: Roster,
+    directory: PeerDirectory,
     listener: TcpListener,
     may_accept: bool,
     peers: Vec<Peer>,
@@ -70,9 +70,9 @@ pub struct Peers {
     next_attempt: Time,
     /// How many peers the last flush found to need a link.
     unreached: usize,
-    dials: Allowance,
+    dials: TokenBucket,
     next_sweep: Time,
-    /// The refusals that have been logged lately, each with its time.
+    /// The refusals that have been logged recently, each with its time.
     warnings: Vec<(Time, String)>,
     input: Vec<u8>,
     output: Vec<u8>,
@@ -82,19 +82,19 @@ struct Peer {
     /// Open links: that dialed by the lower id, and that by the higher. If both exist, both sides send on the first.
     links: [Option<usize>; 2],
     process: u64,
-    pacing: Pacing,
+    write_limit: WriteLimit,
     redial: Redial,
     /// Whether a link has carried anything since the last sweep.
     in_use: bool,
 }
 
 /// What holds back writes to a peer.
-enum Pacing {
+enum WriteLimit {
     /// From a leaf to a leaf.
-    Brake(Brake),
-    /// From a leaf to a hub. A brake would delay what is for a hundred others.
-    Batch(Allowance),
-    /// From a hub, whose turns are as long as a batch.
+    SendBackoff(SendBackoff),
+    /// From a leaf to a hub. Backing off would delay what is for a hundred others.
+    Batch(TokenBucket),
+    /// From a hub, whose iterations are as long as a batch.
     Free,
 }
 
@@ -104,37 +104,37 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 }
 
 impl Peers {
-    pub fn start(place: &Place, registry: &Registry) -> anyhow::Result<Peers> {
+    pub fn start(setup: &NodeSetup, registry: &Registry) -> anyhow::Result<Peers> {
         let direct =
-            place.cluster.nodes.iter().zip(0..).filter(|(node, _)| !place.cluster.uses_hubs(place.node(), node));
+            setup.cluster.nodes.iter().zip(0..).filter(|(node, _)| !setup.cluster.uses_hubs(setup.node(), node));
         let direct = direct.map(|(_, id)| id).collect();
-        let map = Map { hubs: place.cluster.hubs(), shard: place.shard().to_vec(), direct };
-        Peers::listen(Roster::new(place)?, map, Time::from(place.cluster.hub_batch_ms()) * MILLISECOND, registry)
+        let map = Map { hubs: setup.cluster.hubs(), shard: setup.shard().to_vec(), direct };
+        Peers::listen(PeerDirectory::new(setup)?, map, Time::from(setup.cluster.hub_batch_ms()) * MILLISECOND, registry)
     }
 
-    fn listen(roster: Roster, map: Map, hub_batch: Time, registry: &Registry) -> anyhow::Result<Peers> {
-        let (own, nodes) = (roster.hello.id, roster.members.len());
+    fn listen(directory: PeerDirectory, map: Map, hub_batch: Time, registry: &Registry) -> anyhow::Result<Peers> {
+        let (own, nodes) = (directory.hello.id, directory.members.len());
         let router = Router::new(own, nodes, map);
         let peer = |id: NodeId| {
-            let pacing = match (router.is_hub(own), router.is_hub(id)) {
-                (true, _) => Pacing::Free,
-                (false, true) => Pacing::Batch(Allowance::new(hub_batch, HUB_BURST)),
-                (false, false) => Pacing::Brake(Brake::default()),
+            let write_limit = match (router.is_hub(own), router.is_hub(id)) {
+                (true, _) => WriteLimit::Free,
+                (false, true) => WriteLimit::Batch(TokenBucket::new(hub_batch, HUB_BURST)),
+                (false, false) => WriteLimit::SendBackoff(SendBackoff::default()),
             };
-            Peer { links: [None; 2], process: 0, pacing, redial: Redial::default(), in_use: false }
+            Peer { links: [None; 2], process: 0, write_limit, redial: Redial::default(), in_use: false }
         };
         Ok(Peers {
-            listener: net::listen(roster.address, registry, Source::Peers)?,
+            listener: net::listen(directory.address, registry, Source::Peers)?,
             may_accept: false,
             peers: (0..nodes as NodeId).map(peer).collect(),
             router,
-            roster,
+            directory,
             links: Slab::new(),
             opening: Vec::new(),
             ready: Vec::new(),
             next_attempt: Time::MAX,
             unreached: 0,
-            dials: Allowance::new(DIAL_GAP, DIAL_BURST),
+            dials: TokenBucket::new(DIAL_GAP, DIAL_BURST),
             next_sweep: Time::MAX,
             warnings: Vec::new(),
             input: vec![0; BUFFER_BYTES],
@@ -149,16 +149,16 @@ impl Peers {
     pub fn gauges(&self) -> [(&'static str, u64); 3] {
         [
             ("peer_links", self.links.len() as u64),
-            ("peer_hub_links_lost", self.router.lost(Tie::Trunk)),
-            ("peer_paths_lost", self.router.lost(Tie::Far)),
+            ("peer_hub_links_lost", self.router.lost(PeerKind::HubLink)),
+            ("peer_paths_lost", self.router.lost(PeerKind::ViaHub)),
         ]
     }
 
-    pub fn note(&mut self, number: usize, event: &Event) {
+    pub fn handle_event(&mut self, number: usize, event: &Event) {
         if number == LISTENER {
             self.may_accept = true;
         } else if let Some(link) = self.links.get_mut(number) {
-            link.socket.note(event);
+            link.socket.handle_event(event);
             if !std::mem::replace(&mut link.listed, true) {
                 self.ready.push(number);
             }
@@ -166,19 +166,19 @@ impl Peers {
     }
 
     /// When there is work even if no socket stirs.
-    pub fn next_turn(&self) -> Time {
+    pub fn next_iteration(&self) -> Time {
         if self.ready.is_empty() { self.next_attempt.min(self.next_sweep) } else { 0 }
     }
 
     pub fn receive(&mut self, now: Time, registry: &Registry, deliver: &mut Deliver) {
         self.accept(now, registry);
-        for slot in std::mem::take(&mut self.ready) {
-            if let Err(error) = self.advance(now, slot, deliver) {
-                self.fail(now, slot, &error);
+        for link_id in std::mem::take(&mut self.ready) {
+            if let Err(error) = self.advance(now, link_id, deliver) {
+                self.fail(now, link_id, &error);
             }
         }
-        while let Some(&slot) = self.opening.iter().find(|&&slot| self.links[slot].deadline < now) {
-            self.close(slot);
+        while let Some(&link_id) = self.opening.iter().find(|&&link_id| self.links[link_id].deadline < now) {
+            self.close(link_id);
         }
     }
 
@@ -211,30 +211,30 @@ impl Peers {
         let peer = &mut self.peers[to as usize];
         if peer.link().is_none() || self.router.contacts[to as usize].queue.is_empty() {
             return;
-        } else if now < peer.pacing.next_write() {
-            self.next_attempt = self.next_attempt.min(peer.pacing.next_write());
+        } else if now < peer.write_limit.next_write() {
+            self.next_attempt = self.next_attempt.min(peer.write_limit.next_write());
             return;
         }
-        peer.pacing.wrote(now);
+        peer.write_limit.wrote(now);
         peer.in_use = true;
-        while let Some(slot) = self.peers[to as usize].link()
-            && let Err(error) = self.write(to, slot)
+        while let Some(link_id) = self.peers[to as usize].link()
+            && let Err(error) = self.write(to, link_id)
         {
-            self.fail(now, slot, &error);
+            self.fail(now, link_id, &error);
         }
     }
 
     /// Frames leave the queue only when the system is taking them, so that those that must wait can still expire.
-    fn write(&mut self, to: NodeId, slot: usize) -> io::Result<()> {
+    fn write(&mut self, to: NodeId, link_id: usize) -> io::Result<()> {
         let (queue, counts) = (&mut self.router.contacts[to as usize].queue, &mut self.router.counts);
-        let link = &mut self.links[slot];
+        let link = &mut self.links[link_id];
         while link.socket.flush()? && !queue.is_empty() {
             self.output.clear();
             while self.output.len() < BUFFER_BYTES
                 && let Some(next) = queue.pop()
             {
                 frame::put(&mut self.output, &next.bytes);
-                counts.packets_sent += next.parcels;
+                counts.packets_sent += next.envelopes;
             }
             counts.writes += 1;
             counts.bytes_sent += self.output.len() as u64;
@@ -250,7 +250,7 @@ impl Peers {
             self.peers[to as usize].redial.dialed(now);
             let token = Source::Peers.token(self.links.vacant_key());
             if !self.is_greeting(to)
-                && let Ok(link) = Link::dial(now, to, &mut self.roster, registry, token)
+                && let Ok(link) = Link::dial(now, to, &mut self.directory, registry, token)
             {
                 self.dials.take(now);
                 self.router.counts.dials += 1;
@@ -261,27 +261,27 @@ impl Peers {
     }
 
     fn next_dial(&self, to: NodeId) -> Time {
-        let tie = self.router.contacts[to as usize].tie;
-        let turn = if let Tie::Direct | Tie::Far = tie { self.dials.next() } else { 0 };
-        self.peers[to as usize].redial.next(tie, self.unreached).max(turn)
+        let kind = self.router.contacts[to as usize].kind;
+        let next_token = if let PeerKind::Direct | PeerKind::ViaHub = kind { self.dials.next() } else { 0 };
+        self.peers[to as usize].redial.next(kind, self.unreached).max(next_token)
     }
 
-    /// Closes the links of detours that have ended.
+    /// Closes the links of direct fallbacks that have ended.
     fn sweep(&mut self, now: Time) {
         self.next_sweep = Time::MAX;
         for id in 0..self.peers.len() {
-            if self.router.contacts[id].tie != Tie::Far || self.peers[id].link().is_none() {
+            if self.router.contacts[id].kind != PeerKind::ViaHub || self.peers[id].link().is_none() {
                 continue;
             } else if std::mem::take(&mut self.peers[id].in_use) {
                 self.next_sweep = now + SWEEP_EVERY;
             } else {
-                self.peers[id].links.into_iter().flatten().for_each(|slot| self.close(slot));
+                self.peers[id].links.into_iter().flatten().for_each(|link_id| self.close(link_id));
             }
         }
     }
 
     fn is_greeting(&self, to: NodeId) -> bool {
-        let mut opening = self.opening.iter().map(|&slot| &self.links[slot]);
+        let mut opening = self.opening.iter().map(|&link_id| &self.links[link_id]);
         opening.any(|link| link.dialed == Some(to) && link.stage == Stage::Greeting)
     }
 
@@ -290,7 +290,7 @@ impl Peers {
             let (stream, remote) = match self.listener.accept() {
                 Ok(accepted) => accepted,
                 Err(error) => {
-                    // After any other error, the next turn tries again.
+                    // After any other error, the next iteration tries again.
                     self.may_accept = error.kind() != ErrorKind::WouldBlock;
                     return;
                 }
@@ -306,8 +306,8 @@ impl Peers {
         }
     }
 
-    fn advance(&mut self, now: Time, slot: usize, deliver: &mut Deliver) -> io::Result<()> {
-        let Some(link) = self.links.get_mut(slot) else { return Ok(()) };
+    fn advance(&mut self, now: Time, link_id: usize, deliver: &mut Deliver) -> io::Result<()> {
+        let Some(link) = self.links.get_mut(link_id) else { return Ok(()) };
         link.listed = false;
         if link.stage == Stage::Connecting {
             if !link.is_connected()? {
@@ -317,47 +317,47 @@ impl Peers {
             if link.dialed.is_some_and(|to| self.is_greeting(to) || self.peers[to as usize].links != [None; 2]) {
                 return Err(ErrorKind::AlreadyExists.into());
             }
-            self.links[slot].greet(now, &self.roster)?;
+            self.links[link_id].greet(now, &self.directory)?;
         }
-        let link = &mut self.links[slot];
+        let link = &mut self.links[link_id];
         link.socket.flush()?;
-        let hello = link.read(now, &mut self.input, &self.roster, &mut |from, frame| {
+        let hello = link.read(now, &mut self.input, &self.directory, &mut |from, frame| {
             self.peers[from as usize].heard();
             self.router.receive(now, from, frame, &mut |sender, packet| {
-                // The answers to a detour may come through the hubs.
-                self.peers[sender as usize].pacing.heard();
+                // The answers to a direct fallback may come through the hubs.
+                self.peers[sender as usize].write_limit.heard();
                 deliver(sender, packet);
             })
         })?;
         if link.socket.is_readable() {
             link.listed = true;
-            self.ready.push(slot);
+            self.ready.push(link_id);
         }
         if let Some(hello) = hello {
-            self.adopt(now, slot, &hello);
+            self.adopt(now, link_id, &hello);
         }
         Ok(())
     }
 
     /// Starts to use a link that has just opened, and closes those that it shows to be dead.
-    fn adopt(&mut self, now: Time, slot: usize, hello: &Hello) {
+    fn adopt(&mut self, now: Time, link_id: usize, hello: &Hello) {
         self.router.counts.links_opened += 1;
-        self.opening.retain(|&other| other != slot);
-        let rank = usize::from(self.links[slot].dialed.is_some() != (self.roster.hello.id < hello.id));
+        self.opening.retain(|&other| other != link_id);
+        let rank = usize::from(self.links[link_id].dialed.is_some() != (self.directory.hello.id < hello.id));
         let peer = &mut self.peers[hello.id as usize];
         peer.heard();
         peer.redial.opened();
         let restarted = std::mem::replace(&mut peer.process, hello.process) != hello.process;
-        let dead = [peer.links[rank].replace(slot), peer.links[1 - rank].take_if(|_| restarted)];
-        dead.into_iter().flatten().for_each(|slot| self.close(slot));
+        let dead = [peer.links[rank].replace(link_id), peer.links[1 - rank].take_if(|_| restarted)];
+        dead.into_iter().flatten().for_each(|link_id| self.close(link_id));
         self.router.set_linked(hello.id, true);
-        if self.router.contacts[hello.id as usize].tie == Tie::Far {
+        if self.router.contacts[hello.id as usize].kind == PeerKind::ViaHub {
             self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
         }
     }
 
-    fn fail(&mut self, now: Time, slot: usize, error: &io::Error) {
-        let link = &self.links[slot];
+    fn fail(&mut self, now: Time, link_id: usize, error: &io::Error) {
+        let link = &self.links[link_id];
         if error.kind() == ErrorKind::InvalidData {
             self.router.counts.links_refused += 1;
             let reason = error.to_string();
@@ -367,18 +367,18 @@ impl Peers {
                 self.warnings.push((now, reason));
             }
         } else if let Stage::Open(id) = link.stage
-            && self.router.contacts[id as usize].tie != Tie::Far
+            && self.router.contacts[id as usize].kind != PeerKind::ViaHub
         {
-            tracing::info!(peer = %self.roster.members[id as usize].name, %error, "lost a connection");
+            tracing::info!(peer = %self.directory.members[id as usize].name, %error, "lost a connection");
         }
-        self.close(slot);
+        self.close(link_id);
     }
 
-    fn close(&mut self, slot: usize) {
-        self.opening.retain(|&other| other != slot);
-        if let Stage::Open(id) = self.links.remove(slot).stage {
+    fn close(&mut self, link_id: usize) {
+        self.opening.retain(|&other| other != link_id);
+        if let Stage::Open(id) = self.links.remove(link_id).stage {
             let peer = &mut self.peers[id as usize];
-            peer.links = peer.links.map(|link| link.filter(|&it| it != slot));
+            peer.links = peer.links.map(|link| link.filter(|&it| it != link_id));
             if peer.link().is_none() {
                 self.router.set_linked(id, false);
             }
@@ -393,30 +393,30 @@ impl Peer {
 
     fn heard(&mut self) {
         self.in_use = true;
-        self.pacing.heard();
+        self.write_limit.heard();
     }
 }
 
-impl Pacing {
+impl WriteLimit {
     fn next_write(&self) -> Time {
         match self {
-            Pacing::Brake(brake) => brake.next_write(),
-            Pacing::Batch(allowance) => allowance.next(),
-            Pacing::Free => 0,
+            WriteLimit::SendBackoff(send_backoff) => send_backoff.next_write(),
+            WriteLimit::Batch(token_bucket) => token_bucket.next(),
+            WriteLimit::Free => 0,
         }
     }
 
     fn heard(&mut self) {
-        if let Pacing::Brake(brake) = self {
-            brake.release();
+        if let WriteLimit::SendBackoff(send_backoff) = self {
+            send_backoff.release();
         }
     }
 
     fn wrote(&mut self, now: Time) {
         match self {
-            Pacing::Brake(brake) => brake.wrote(now),
-            Pacing::Batch(allowance) => allowance.take(now),
-            Pacing::Free => {}
+            WriteLimit::SendBackoff(send_backoff) => send_backoff.wrote(now),
+            WriteLimit::Batch(token_bucket) => token_bucket.take(now),
+            WriteLimit::Free => {}
         }
     }
 }

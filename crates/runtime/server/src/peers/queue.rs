@@ -1,14 +1,14 @@
-//! The parcels that wait for one link, already packed into frames.
+//! The envelopes that wait for one link, already packed into frames.
 
 use std::collections::VecDeque;
 
 use becalm_node::{MILLISECOND, Time};
 
-use super::parcel::Parcel;
+use super::envelope::Envelope;
 
-/// A frame is dropped when its first parcel has waited this long.
+/// A frame is dropped when its first envelope has waited this long.
 const LIFETIME: Time = 500 * MILLISECOND;
-/// A frame takes no parcel that would make it longer than this, and none once it is this old.
+/// A frame takes no envelope that would make it longer than this, and none once it is this old.
 const FULL: usize = 64 << 10;
 const OPEN_FOR: Time = 50 * MILLISECOND;
 
@@ -20,7 +20,7 @@ pub struct Queue {
 
 pub struct Frame {
     began: Time,
-    pub parcels: u64,
+    pub envelopes: u64,
     pub bytes: Vec<u8>,
 }
 
@@ -33,15 +33,16 @@ impl Queue {
         self.frames.is_empty()
     }
 
-    pub fn push(&mut self, now: Time, parcel: &Parcel) {
-        let has_room = |frame: &Frame| frame.bytes.len() + parcel.body.len() < FULL && now < frame.began + OPEN_FOR;
-        if !self.frames.back().is_some_and(has_room) {
-            self.frames.push_back(Frame { began: now, parcels: 0, bytes: Vec::with_capacity(2048) });
+    pub fn push(&mut self, now: Time, envelope: &Envelope) {
+        let has_capacity =
+            |frame: &Frame| frame.bytes.len() + envelope.body.len() < FULL && now < frame.began + OPEN_FOR;
+        if !self.frames.back().is_some_and(has_capacity) {
+            self.frames.push_back(Frame { began: now, envelopes: 0, bytes: Vec::with_capacity(2048) });
         }
         let frame = self.frames.back_mut().expect("there is one now");
         let before = frame.bytes.len();
-        parcel.put(&mut frame.bytes);
-        frame.parcels += 1;
+        envelope.put(&mut frame.bytes);
+        frame.envelopes += 1;
         self.bytes += frame.bytes.len() - before;
     }
 
@@ -49,11 +50,11 @@ impl Queue {
         self.frames.pop_front().inspect(|frame| self.bytes -= frame.bytes.len())
     }
 
-    /// Drops what has waited too long, and returns how many parcels that was.
+    /// Drops what has waited too long, and returns how many envelopes that was.
     pub fn expire(&mut self, now: Time) -> u64 {
         let mut dropped = 0;
         while self.frames.front().is_some_and(|frame| now > frame.began + LIFETIME) {
-            dropped += self.pop().map_or(0, |frame| frame.parcels);
+            dropped += self.pop().map_or(0, |frame| frame.envelopes);
         }
         dropped
     }

@@ -5,7 +5,7 @@
 
 use becalm_node::{MILLISECOND, Time};
 
-use super::router::Tie;
+use super::router::PeerKind;
 
 const SHORTEST_GAP: Time = 100 * MILLISECOND;
 const GAP_FOR_EACH: Time = 10 * MILLISECOND;
@@ -27,14 +27,14 @@ impl Redial {
     }
 
     /// `unreached` is how many peers this node is trying to reach.
-    pub fn next(&self, tie: Tie, unreached: usize) -> Time {
+    pub fn next(&self, kind: PeerKind, unreached: usize) -> Time {
         let share = GAP_FOR_EACH * unreached as Time;
-        let gap = match tie {
+        let gap = match kind {
             _ if self.attempts == 0 => return 0,
-            Tie::Mate => SHORTEST_GAP,
-            Tie::Direct | Tie::Trunk => SHORTEST_GAP.max(share),
+            PeerKind::SameShard => SHORTEST_GAP,
+            PeerKind::Direct | PeerKind::HubLink => SHORTEST_GAP.max(share),
             // Most likely it is dead or cut off, and when that ends the hubs will be the first to know.
-            Tie::Far => (SHORTEST_GAP << (self.attempts - 1).min(3)).max(2 * share),
+            PeerKind::ViaHub => (SHORTEST_GAP << (self.attempts - 1).min(3)).max(2 * share),
         };
         self.last + gap
     }

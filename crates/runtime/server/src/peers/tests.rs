@@ -12,7 +12,7 @@ use super::handshake::{Handshake, Step};
 use super::router::QUEUE_BYTES;
 use super::tls::Tls;
 use super::*;
-use crate::place::Charter;
+use crate::setup::ClusterIdentity;
 
 #[test]
 fn frames_are_whole_or_nothing() {
@@ -44,23 +44,29 @@ struct Host {
 
 impl Host {
     /// It can dial only `other`, whichever node it is looking for.
-    fn new(id: NodeId, other: Option<&Host>, charter: Charter, tls: Option<Tls>) -> Host {
+    fn new(id: NodeId, other: Option<&Host>, cluster_identity: ClusterIdentity, tls: Option<Tls>) -> Host {
         let endpoint = other.map_or("127.0.0.1:1".into(), |other| other.address().to_string());
         let nodes = NAMES.into_iter().map(|name| (name.into(), endpoint.clone()));
-        let (roster, poll) =
-            (Roster::of(nodes, id, ([127, 0, 0, 1], 0).into(), charter, key(), tls), Poll::new().unwrap());
-        Host { peers: Peers::listen(roster, Map::default(), 0, poll.registry()).unwrap(), poll, received: Vec::new() }
+        let (directory, poll) = (
+            PeerDirectory::of(nodes, id, ([127, 0, 0, 1], 0).into(), cluster_identity, key(), tls),
+            Poll::new().unwrap(),
+        );
+        Host {
+            peers: Peers::listen(directory, Map::default(), 0, poll.registry()).unwrap(),
+            poll,
+            received: Vec::new(),
+        }
     }
 
     fn address(&self) -> SocketAddr {
         self.peers.listener.local_addr().unwrap()
     }
 
-    fn turn(&mut self, now: Time) {
+    fn iteration(&mut self, now: Time) {
         let mut events = Events::with_capacity(64);
-        let wait = Duration::from_millis(u64::from(self.peers.next_turn() > now));
+        let wait = Duration::from_millis(u64::from(self.peers.next_iteration() > now));
         self.poll.poll(&mut events, Some(wait)).unwrap();
-        events.iter().for_each(|event| self.peers.note(Source::of(event.token()).1, event));
+        events.iter().for_each(|event| self.peers.handle_event(Source::of(event.token()).1, event));
         self.peers.receive(now, self.poll.registry(), &mut |from, packet| self.received.push((from, packet.into())));
         self.peers.flush(now, self.poll.registry());
     }
@@ -71,8 +77,8 @@ fn run_until(now: Time, a: &mut Host, b: &mut Host, done: impl Fn(&Host, &Host) 
         if done(a, b) {
             return;
         }
-        a.turn(now);
-        b.turn(now);
+        a.iteration(now);
+        b.iteration(now);
     }
     panic!("it never happened");
 }
@@ -102,8 +108,8 @@ fn tls(folder: &Path, name: &str) -> Option<Tls> {
 
 #[test]
 fn a_packet_as_large_as_a_huge_key_arrives() {
-    let mut b = Host::new(1, None, Charter::default(), None);
-    let mut a = Host::new(0, Some(&b), Charter::default(), None);
+    let mut b = Host::new(1, None, ClusterIdentity::default(), None);
+    let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), None);
     a.peers.send(0, 1, vec![1; 70 << 20]);
     run_until(0, &mut a, &mut b, |_, b| b.received.len() == 1);
     assert_eq!(b.received[0].1.len(), 70 << 20);
@@ -113,8 +119,8 @@ fn a_packet_as_large_as_a_huge_key_arrives() {
 fn one_connection_carries_packets_both_ways() {
     let folder = certificates();
     for (tls_a, tls_b) in [(None, None), (tls(folder.path(), "a"), tls(folder.path(), "b"))] {
-        let mut b = Host::new(1, None, Charter::default(), tls_b);
-        let mut a = Host::new(0, Some(&b), Charter::default(), tls_a);
+        let mut b = Host::new(1, None, ClusterIdentity::default(), tls_b);
+        let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), tls_a);
         let packets = [vec![1], vec![], vec![2; 3 << 20], vec![3; 100]];
         packets.iter().for_each(|packet| a.peers.send(0, 1, packet.clone()));
         run_until(0, &mut a, &mut b, |_, b| b.received.len() == 4);
@@ -131,17 +137,17 @@ fn strangers_are_refused() {
     // A stranger who trusts our authority, which is public, but was not certified by it.
     std::fs::copy(ours.path().join("ca.pem"), theirs.path().join("ca.pem")).unwrap();
     let secure = || tls(ours.path(), "b");
-    for (charter, tls_a, tls_b) in [
-        (Charter { cluster: "other".into(), ..Charter::default() }, None, None),
-        (Charter { fingerprint: 1, ..Charter::default() }, None, None),
-        (Charter { layout_version: 1, ..Charter::default() }, None, None),
-        (Charter { seed: "other".into(), ..Charter::default() }, None, None),
-        (Charter::default(), None, secure()),
-        (Charter::default(), tls(theirs.path(), "a"), secure()),
-        (Charter::default(), tls(ours.path(), "c"), secure()),
+    for (cluster_identity, tls_a, tls_b) in [
+        (ClusterIdentity { cluster: "other".into(), ..ClusterIdentity::default() }, None, None),
+        (ClusterIdentity { fingerprint: 1, ..ClusterIdentity::default() }, None, None),
+        (ClusterIdentity { layout_version: 1, ..ClusterIdentity::default() }, None, None),
+        (ClusterIdentity { seed: "other".into(), ..ClusterIdentity::default() }, None, None),
+        (ClusterIdentity::default(), None, secure()),
+        (ClusterIdentity::default(), tls(theirs.path(), "a"), secure()),
+        (ClusterIdentity::default(), tls(ours.path(), "c"), secure()),
     ] {
-        let mut b = Host::new(1, None, Charter::default(), tls_b);
-        let mut a = Host::new(0, Some(&b), charter, tls_a);
+        let mut b = Host::new(1, None, ClusterIdentity::default(), tls_b);
+        let mut a = Host::new(0, Some(&b), cluster_identity, tls_a);
         a.peers.send(0, 1, vec![1]);
         run_until(0, &mut a, &mut b, |a, b| {
             a.peers.counts().links_refused + b.peers.counts().links_refused > 0 && b.peers.links.is_empty()
@@ -153,9 +159,9 @@ fn strangers_are_refused() {
 #[test]
 fn a_node_without_the_key_is_refused_whichever_side_calls() {
     for stranger in 0..2 {
-        let mut b = Host::new(1, None, Charter::default(), None);
-        let mut a = Host::new(0, Some(&b), Charter::default(), None);
-        [&mut a, &mut b][stranger].peers.roster.key = Key("theirs".into());
+        let mut b = Host::new(1, None, ClusterIdentity::default(), None);
+        let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), None);
+        [&mut a, &mut b][stranger].peers.directory.key = Key("theirs".into());
         a.peers.send(0, 1, vec![1]);
         run_until(0, &mut a, &mut b, |a, b| a.peers.counts().links_refused + b.peers.counts().links_refused > 0);
         assert_eq!((b.received.len(), a.peers.counts().links_opened, b.peers.counts().links_opened), (0, 0, 0));
@@ -164,17 +170,17 @@ fn a_node_without_the_key_is_refused_whichever_side_calls() {
 
 #[test]
 fn a_stranger_who_repeats_what_it_is_told_is_refused() {
-    let mut b = Host::new(1, None, Charter::default(), None);
+    let mut b = Host::new(1, None, ClusterIdentity::default(), None);
     let mut stranger = TcpStream::connect(b.address()).unwrap();
     let mut hello = Vec::new();
     frame::put(
         &mut hello,
-        &serde_json::to_vec(&Hello { id: 0, name: "a".into(), ..b.peers.roster.hello.clone() }).unwrap(),
+        &serde_json::to_vec(&Hello { id: 0, name: "a".into(), ..b.peers.directory.hello.clone() }).unwrap(),
     );
     stranger.write_all(&hello).and_then(|()| stranger.set_nonblocking(true)).unwrap();
     let mut heard = Vec::new();
     let proof = loop {
-        b.turn(0);
+        b.iteration(0);
         let _ = stranger.read_to_end(&mut heard);
         let mut rest = &heard[..];
         if frame::take(&mut rest, 4096).unwrap().is_some() && frame::take(&mut &*rest, 4096).unwrap().is_some() {
@@ -184,16 +190,16 @@ fn a_stranger_who_repeats_what_it_is_told_is_refused() {
     };
     stranger.write_all(proof).unwrap();
     while !b.peers.links.is_empty() {
-        b.turn(0);
+        b.iteration(0);
         assert_eq!(b.peers.counts().links_opened, 0);
     }
 }
 
 #[test]
 fn a_proof_is_good_for_one_connection_only() {
-    let [a, b] = [0, 1].map(|id| Host::new(id, None, Charter::default(), None).peers.roster);
-    let side = |roster, dialed, ends: [&str; 2]| {
-        Handshake::new(roster, dialed, ends[0].parse().unwrap(), ends[1].parse().unwrap())
+    let [a, b] = [0, 1].map(|id| Host::new(id, None, ClusterIdentity::default(), None).peers.directory);
+    let side = |directory, dialed, ends: [&str; 2]| {
+        Handshake::new(directory, dialed, ends[0].parse().unwrap(), ends[1].parse().unwrap())
     };
     let proof = |from: &mut Handshake, to: &mut Handshake| {
         to.receive(from.hello(), &b).unwrap();
@@ -220,9 +226,9 @@ fn a_proof_is_good_for_one_connection_only() {
 
 #[test]
 fn a_restarted_peer_replaces_its_old_connection() {
-    let mut b = Host::new(1, None, Charter::default(), None);
+    let mut b = Host::new(1, None, ClusterIdentity::default(), None);
     // The first never closes its socket, as after a power cut.
-    let mut lives = [(); 2].map(|()| Host::new(0, Some(&b), Charter::default(), None));
+    let mut lives = [(); 2].map(|()| Host::new(0, Some(&b), ClusterIdentity::default(), None));
     for (a, count) in lives.iter_mut().zip(1..) {
         a.peers.send(0, 1, vec![]);
         run_until(0, a, &mut b, |_, b| b.received.len() == count);
@@ -235,9 +241,11 @@ fn a_restarted_peer_replaces_its_old_connection() {
 #[test]
 fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
     let nodes = (0..400).map(|id| (format!("n{id}"), "127.0.0.1:1".into()));
-    let (roster, poll) =
-        (Roster::of(nodes, 0, ([127, 0, 0, 1], 0).into(), Charter::default(), key(), None), Poll::new().unwrap());
-    let mut peers = Peers::listen(roster, Map::default(), 0, poll.registry()).unwrap();
+    let (directory, poll) = (
+        PeerDirectory::of(nodes, 0, ([127, 0, 0, 1], 0).into(), ClusterIdentity::default(), key(), None),
+        Poll::new().unwrap(),
+    );
+    let mut peers = Peers::listen(directory, Map::default(), 0, poll.registry()).unwrap();
     // It is never told what became of an attempt, as if the network had swallowed it.
     for now in (0..500).map(|step| step * 20 * MILLISECOND) {
         (1..400).for_each(|to| peers.send(now, to, vec![]));
@@ -246,12 +254,12 @@ fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
         assert!(peers.links.len() < 400);
     }
     assert!(peers.counts().dials < 1500);
-    assert!(peers.peers[1..].iter().all(|peer| peer.redial.next(Tie::Mate, 0) > 5 * SECOND));
+    assert!(peers.peers[1..].iter().all(|peer| peer.redial.next(PeerKind::SameShard, 0) > 5 * SECOND));
 }
 
 #[test]
 fn a_short_packet_finds_room_behind_long_ones() {
-    let mut a = Host::new(0, None, Charter::default(), None);
+    let mut a = Host::new(0, None, ClusterIdentity::default(), None);
     (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
     let dropped = a.peers.counts().packets_dropped;
     a.peers.send(0, 1, vec![0; 100]);
@@ -260,14 +268,14 @@ fn a_short_packet_finds_room_behind_long_ones() {
 
 #[test]
 fn nothing_waits_for_ever_or_without_bound() {
-    let mut a = Host::new(0, None, Charter::default(), None);
+    let mut a = Host::new(0, None, ClusterIdentity::default(), None);
     (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
     assert_eq!(a.peers.counts().packets_dropped, 12);
     let _silent = TcpStream::connect(a.address()).unwrap();
     while !a.peers.links.iter().any(|(_, link)| link.stage == Stage::Greeting) {
-        a.turn(0);
+        a.iteration(0);
     }
-    a.turn(10 * SECOND);
-    a.turn(20 * SECOND);
-    assert_eq!((a.peers.counts().packets_dropped, a.peers.links.len(), a.peers.next_turn()), (20, 0, Time::MAX));
+    a.iteration(10 * SECOND);
+    a.iteration(20 * SECOND);
+    assert_eq!((a.peers.counts().packets_dropped, a.peers.links.len(), a.peers.next_iteration()), (20, 0, Time::MAX));
 }

@@ -7,7 +7,7 @@ use becalm_interpret::{Action, Answer, Context, Event, Mishap, Next, Resumed, Ro
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use super::outside::Outside;
+use super::external::External;
 
 pub struct Events {
     pub context: Context<'static>,
@@ -15,13 +15,13 @@ pub struct Events {
     /// Wakes every waiting event, each of which just tries again.
     changed: Notify,
     started: AtomicU64,
-    outside: Outside,
+    external: External,
 }
 
 impl Events {
     pub fn new(context: Context<'static>) -> Events {
         let world = Mutex::new(World::new(context));
-        Events { context, world, changed: Notify::new(), started: AtomicU64::new(0), outside: Outside::new() }
+        Events { context, world, changed: Notify::new(), started: AtomicU64::new(0), external: External::new() }
     }
 
     /// `None` if the event was cut short at the deadline, as it would be at a gateway. Past its `once`, it never is.
@@ -45,7 +45,7 @@ impl Events {
                     return None;
                 }
                 Next::Action { step, action: Action::Call(call) } => {
-                    let outcome = self.outside.settle(self.context, call, &format!("{id}-{step}")).await;
+                    let outcome = self.external.resolve(self.context, call, &format!("{id}-{step}")).await;
                     assert_eq!(event.resume(outcome), Resumed::Moved);
                 }
                 Next::Action { .. } if Instant::now() < deadline => _ = timeout_at(deadline, changed).await,

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::events::Events;
 
-const PATIENCE: Duration = Duration::from_millis(1900);
-const PATIENCE_WITH_ONCE: Duration = Duration::from_millis(9500);
+const TIMEOUT: Duration = Duration::from_millis(1900);
+const TIMEOUT_WITH_ONCE: Duration = Duration::from_millis(9500);
 
 pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'static Value) -> ! {
     loop {
@@ -52,9 +52,9 @@ async fn respond(
         Ok(routed) => {
             let flow = &events.context.program.requests[routed.request].flow;
             let has_once = flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
-            let patience = if has_once { PATIENCE_WITH_ONCE } else { PATIENCE };
+            let time_limit = if has_once { TIMEOUT_WITH_ONCE } else { TIMEOUT };
             // As a task of its own, an event that is past its `once` outlives both this wait and the connection.
-            match timeout(patience, tokio::spawn(events.run(routed, Instant::now() + patience))).await {
+            match timeout(time_limit, tokio::spawn(events.run(routed, Instant::now() + time_limit))).await {
                 Ok(Ok(Some(answer))) => answer,
                 _ => Answer::unknown(),
             }

@@ -1,8 +1,8 @@
 //! `becalm run`: the reference interpreter behind HTTP. One process, no disk, and the meaning that a cluster keeps.
 
 mod events;
+mod external;
 mod http;
-mod outside;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

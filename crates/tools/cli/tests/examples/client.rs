@@ -9,7 +9,7 @@ use serde_json::Value;
 
 /// Sent with every request. The examples that have an `admin_token` are started with it.
 pub const TOKEN: &str = "test-token";
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Client(pub SocketAddr);
 
@@ -62,7 +62,7 @@ impl Client {
             if done(&answer) {
                 return answer;
             }
-            assert!(started.elapsed() < PATIENCE, "{request}: still {answer:?}");
+            assert!(started.elapsed() < TIMEOUT, "{request}: still {answer:?}");
             thread::sleep(Duration::from_millis(50));
         }
     }
@@ -71,7 +71,7 @@ impl Client {
         let mut words = request.splitn(3, ' ');
         let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
         let mut stream = TcpStream::connect(self.0)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
         let headers = format!("Host: test\r\nConnection: close\r\nAuthorization: Bearer {TOKEN}");
         let request =
             format!("{method} {target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());

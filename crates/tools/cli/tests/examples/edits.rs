@@ -1,4 +1,4 @@
-//! A payment is under way while the program and its settings are changed.
+//! A payment is in flight while the program and its settings are changed.
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};

@@ -37,7 +37,7 @@ fn with_another(fleet: &Fleet, name: &str, value: &str) -> String {
 const WRONG_KEY: &str = "'0123456789abcdef0123456789abcdef'";
 
 #[test]
-fn neither_a_web_page_nor_a_local_user_can_settle_a_call() {
+fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
     let fleet = Fleet::running();
     fleet.client(1).assert_waits("PUT /invitations/ann {}");
     let stuck = wait_for(|| Some(fleet.status()["stuck_calls"].get(0)?.clone()));

@@ -37,7 +37,7 @@ fn relay(mut operator: &TcpStream, node: SocketAddr, tamper: &mut impl FnMut(&st
 }
 
 #[test]
-fn swapping_two_keys_in_a_list_does_not_settle_the_other_call() {
+fn swapping_two_keys_in_a_list_does_not_resolve_the_other_call() {
     let fleet = Fleet::running();
     let stuck_keys = |count| {
         let calls = wait_for(|| fleet.status()["stuck_calls"].as_array().filter(|it| it.len() == count).cloned());

@@ -131,7 +131,7 @@ fn hubs_carry_the_traffic_and_are_not_needed() {
     let (mut notes, total) = (0..1000, |name: &str| fleet.status()["totals"]["counters"][name].as_u64().unwrap());
     // How many packets the hubs forwarded for one more write, and how many went around them.
     let mut write = || {
-        let counts = || ["peer_packets_forwarded", "peer_packets_detoured"].map(total);
+        let counts = || ["peer_packets_forwarded", "peer_packets_direct_fallback"].map(total);
         let before = counts();
         send(&fleet, &format!(r#"POST /desks/front/notes {{"number": {}}}"#, notes.next().unwrap()));
         let after = counts();
@@ -182,7 +182,7 @@ fn strangers_are_refused_with_a_reason() {
 }
 
 #[test]
-fn a_stuck_call_is_shown_and_settled_and_no_secret_is() {
+fn a_stuck_call_is_shown_and_resolved_and_no_secret_is() {
     let fleet = Fleet::running();
     send(&fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
     std::thread::scope(|scope| {

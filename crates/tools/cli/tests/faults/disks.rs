@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// Enough to make the replicas of carts and of items checkpoint. Those of checkouts need traffic.
 const STORED: &str = "--carts 20000 --items 10000";
 const CHECKOUT: &str = r#"POST /carts/begun/checkouts {"id": "one", "payment_method": "card"}"#;
@@ -71,7 +71,7 @@ fn the_disk_runs_low_and_fills_up_under_load() {
     });
     assert!(report.timeline.iter().any(|second| second.counts.refused > 0), "nothing was refused");
     for node in shop.replicas() {
-        assert!(metric(&node, "disk_waits_for_room_total") > 0, "{} never found the disk full", node["name"]);
+        assert!(metric(&node, "disk_waits_for_space_total") > 0, "{} never found the disk full", node["name"]);
         assert_eq!(["disk_failed", "disk_damaged"].map(|name| metric(&node, name)), [0, 0]);
     }
 }
@@ -308,7 +308,7 @@ fn exchange(url: &Value, request: &str) -> Option<(u16, String)> {
 fn eventually(what: &str, mut done: impl FnMut() -> bool) {
     let began = Instant::now();
     while !done() {
-        assert!(began.elapsed() < PATIENCE, "still waiting for {what}");
+        assert!(began.elapsed() < TIMEOUT, "still waiting for {what}");
         sleep(Duration::from_millis(50));
     }
 }

@@ -127,7 +127,7 @@ fn whatever_can_grow_has_a_limit() {
 }
 
 #[test]
-fn what_one_turn_of_a_loop_or_one_call_can_do_has_a_limit() {
+fn what_one_iteration_of_a_loop_or_one_call_can_do_has_a_limit() {
     let sum = |doublings| (0..doublings).fold("x0".to_owned(), |sum, _| format!("({sum} + {sum})"));
     let states = "role R by k: Int, replicas 3  state s at R: Set<Int>  state t at R: Set<Int>\n";
     // At `@` each has 511 nodes or 1,023; and at `#` half as many, so that only both together are too many.

@@ -32,7 +32,7 @@ pub fn find<'a>(statuses: impl Iterator<Item = (&'a str, &'a Status)>) -> Vec<Pr
 
 fn describe(name: &str) -> (&'static str, &'static str) {
     match name {
-        "disk_failed" => ("A disk has failed", "Mend or replace the disk, and start the node again."),
+        "disk_failed" => ("A disk has failed", "Fix or replace the disk, and start the node again."),
         "disk_low" => {
             ("A disk is nearly full", "Free some space or enlarge the volume. New writes resume by themselves.")
         }
@@ -41,11 +41,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
         ),
         "clock_is_slow" => {
-            ("A clock has all but stopped", "Mend that machine's clock. The node does not lead meanwhile.")
+            ("A clock has all but stopped", "Fix that machine's clock. The node does not lead meanwhile.")
         }
         "shard_full" => (
-            "A shard has no room for new workflows",
-            "See with `becalm workflows` what they wait for, and mend that, or give the nodes more `memory`.",
+            "A shard has no capacity for new workflows",
+            "See with `becalm workflows` what they wait for, and fix that, or give the nodes more `memory`.",
         ),
         "workflows_awaiting_version" => (
             "Workflows are awaiting their version",
@@ -65,7 +65,7 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Mend the external service. For one that is no longer retried, find out its fate and use `becalm resolve`.",
+            "Fix the external service. For one that is no longer retried, find out its fate and use `becalm resolve`.",
         ),
         _ => unreachable!("`{name}` has no advice"),
     }

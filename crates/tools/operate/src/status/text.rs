@@ -117,11 +117,11 @@ impl Report {
         let [resends, dropped, refused] = ["resends", "peer_packets_dropped", "peer_links_refused"].map(total);
         writeln!(out, "  between nodes: {resends} resends, {dropped} packets dropped, {refused} connections refused")?;
         if self.roles.iter().any(|role| role.name == HUB) {
-            let [forwarded, detoured, probes, dials] =
-                ["peer_packets_forwarded", "peer_packets_detoured", "peer_probes_sent", "peer_dials"].map(total);
+            let [forwarded, direct, probes, dials] =
+                ["peer_packets_forwarded", "peer_packets_direct_fallback", "peer_probes_sent", "peer_dials"].map(total);
             writeln!(
                 out,
-                "  hubs: {forwarded} packets forwarded, {detoured} sent around them, {probes} probes, {dials} dials"
+                "  hubs: {forwarded} packets forwarded, {direct} sent around them, {probes} probes, {dials} dials"
             )?;
         }
         Ok(())

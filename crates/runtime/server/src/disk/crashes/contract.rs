@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use becalm_node::{Anchor, Position, Recovered, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::super::News;
+use super::super::DiskEvent;
 use super::super::writers::Changes;
 
 const KEYS: u64 = 7;
@@ -13,7 +13,7 @@ const KEYS: u64 = 7;
 #[derive(Clone, Debug, Default)]
 pub struct Contract {
     /// For each position that may be in the log, the life that wrote it. Contents follow from the two.
-    lives: Vec<u64>,
+    runs: Vec<u64>,
     /// The positions at which the store may be; it must be at the first at least.
     checkpoints: Vec<Position>,
     synced: Position,
@@ -32,7 +32,7 @@ impl Contract {
     }
 
     pub fn last(&self) -> Position {
-        self.lives.len() as Position
+        self.runs.len() as Position
     }
 
     pub fn is_synced(&self) -> bool {
@@ -43,8 +43,8 @@ impl Contract {
         self.checkpoints.len() == 1
     }
 
-    pub fn append(&mut self, life: u64) -> (Anchor, Vec<u8>) {
-        self.lives.push(life);
+    pub fn append(&mut self, run: u64) -> (Anchor, Vec<u8>) {
+        self.runs.push(run);
         (self.anchor_at(self.last()), self.batch(self.last()))
     }
 
@@ -54,11 +54,11 @@ impl Contract {
     }
 
     /// What the disk says is a promise from the moment that it is said.
-    pub fn hear(&mut self, news: &News) {
-        match *news {
-            News::Synced(position) => (self.synced, self.anchor) = (position, Some(self.anchor_at(position))),
-            News::Checkpointed(_) => _ = self.checkpoints.remove(0),
-            News::Space { .. } | News::Failed | News::Damaged(_) => {}
+    pub fn handle_event(&mut self, event: &DiskEvent) {
+        match *event {
+            DiskEvent::Synced(position) => (self.synced, self.anchor) = (position, Some(self.anchor_at(position))),
+            DiskEvent::Checkpointed(_) => _ = self.checkpoints.remove(0),
+            DiskEvent::Space { .. } | DiskEvent::Failed | DiskEvent::Damaged(_) => {}
         }
     }
 
@@ -78,9 +78,9 @@ impl Contract {
             let is_covered = |it: Anchor| it.position <= last && it == self.anchor_at(it.position);
             assert!(self.is_damaged || anchor.is_none_or(is_covered), "the log ends at {last}, before {anchor:?}");
         }
-        let lives = self.lives[..last as usize].to_vec();
+        let runs = self.runs[..last as usize].to_vec();
         Contract {
-            lives,
+            runs,
             checkpoints: vec![checkpoint],
             synced: last,
             anchor,
@@ -104,7 +104,7 @@ impl Contract {
     }
 
     fn anchor_at(&self, position: Position) -> Anchor {
-        Anchor { incarnation: self.lives[position as usize - 1], position }
+        Anchor { incarnation: self.runs[position as usize - 1], position }
     }
 
     /// Some share a sector, some span blocks, and one is too large for the anchor to carry.

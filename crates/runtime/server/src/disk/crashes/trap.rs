@@ -19,7 +19,7 @@ pub struct Call {
 }
 
 impl Trap {
-    /// On the calling thread, for good.
+    /// On the calling thread, permanently.
     pub fn set(numbers: &[c_long]) -> Trap {
         let step = |code: u32, k: u32, jt: usize| sock_filter { code: code as u16, k, jt: jt as u8, jf: 0 };
         let mut program = vec![step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0)];

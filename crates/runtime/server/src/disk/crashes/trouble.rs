@@ -10,15 +10,15 @@ use becalm_node::Status;
 use super::super::Disk;
 use super::super::tests::{scratch, snapshot};
 use super::kernel::{Kind, Mount};
-use super::life::{Fault, Moment, Node, PATIENCE, Plan, Site, options, start};
-use super::{full_grown, go_on_from, in_parallel, plan, power_cuts};
+use super::run::{CrashPoint, Fault, Node, Scenario, Site, TIMEOUT, options, start};
+use super::{full_grown, go_on_from, in_parallel, power_cuts, scenario};
 use crate::mailbox::{Mailbox, Report};
 use crate::os::Ending;
 
 const MOUNT: Mount = Mount::Direct;
 
-fn scrubbing() -> Plan {
-    Plan { scrubs: true, ..plan(2, MOUNT) }
+fn scrubbing() -> Scenario {
+    Scenario { scrubs: true, ..scenario(2, MOUNT) }
 }
 
 fn metric(node: &Node, name: &str) -> u64 {
@@ -28,8 +28,8 @@ fn metric(node: &Node, name: &str) -> u64 {
 }
 
 /// The paths of the tables, oldest first.
-fn tables(moment: &Moment) -> Vec<String> {
-    let paths = moment.volume.list().into_iter().map(|(path, ..)| path.display().to_string());
+fn tables(crash_point: &CrashPoint) -> Vec<String> {
+    let paths = crash_point.volume.list().into_iter().map(|(path, ..)| path.display().to_string());
     let mut tables: Vec<_> = paths.filter(|path| path.starts_with("data/store/tables/")).collect();
     tables.sort();
     tables
@@ -45,13 +45,13 @@ fn rot(node: &Node, path: &str, percent: usize) {
 }
 
 /// The next start must be an empty one that shows in the metrics, wherever it is interrupted.
-fn assert_starts_over(from: &Moment) -> Vec<Moment> {
-    let life = plan(3, MOUNT).live(from, |node| {
+fn assert_starts_over(from: &CrashPoint) -> Vec<CrashPoint> {
+    let run = scenario(3, MOUNT).live(from, |node| {
         assert_eq!(node.world().contract.last(), 0, "the damaged data is still in use");
         node.wait(|node| metric(node, "disk_damaged") == 1);
     });
-    assert_eq!(life.ending, None);
-    life.moments
+    assert_eq!(run.ending, None);
+    run.crash_points
 }
 
 #[test]
@@ -59,15 +59,15 @@ fn damage_that_a_read_meets_is_set_aside_wherever_that_is_interrupted() {
     let from = full_grown(MOUNT);
     let reads: [fn(&Node); 2] = [|it| _ = it.store.get(&[0]), |it| it.store.scan(&[], &[255], &mut |_, _| true)];
     for read in reads {
-        let life = plan(2, MOUNT).live(&from, |node| {
+        let run = scenario(2, MOUNT).live(&from, |node| {
             rot(node, tables(&from).last().unwrap(), 3);
             read(node);
         });
-        assert_eq!(life.ending, Some(Ending::Restart));
-        let moments = assert_starts_over(&power_cuts(life.last()).nth(1).unwrap());
-        in_parallel(&moments, |moment| {
-            power_cuts(moment).for_each(|cut| _ = assert_starts_over(&cut));
-            go_on_from(moment, MOUNT);
+        assert_eq!(run.ending, Some(Ending::Restart));
+        let crash_points = assert_starts_over(&power_cuts(run.last()).nth(1).unwrap());
+        in_parallel(&crash_points, |crash_point| {
+            power_cuts(crash_point).for_each(|cut| _ = assert_starts_over(&cut));
+            go_on_from(crash_point, MOUNT);
         });
     }
 }
@@ -75,14 +75,14 @@ fn damage_that_a_read_meets_is_set_aside_wherever_that_is_interrupted() {
 #[test]
 fn damage_that_compaction_meets_is_set_aside() {
     let from = full_grown(MOUNT);
-    let life = plan(2, MOUNT).live(&from, |node| {
+    let run = scenario(2, MOUNT).live(&from, |node| {
         rot(node, tables(&from).last().unwrap(), 3);
         node.commit(1);
         node.checkpoint();
-        node.settle();
+        node.quiesce();
     });
-    assert_eq!(life.ending, Some(Ending::Restart));
-    assert_starts_over(life.last());
+    assert_eq!(run.ending, Some(Ending::Restart));
+    assert_starts_over(run.last());
 }
 
 #[test]
@@ -93,53 +93,54 @@ fn scrubbing_finds_damage_that_nothing_reads() {
     // In a table: its data, its description of itself, and its list of contents.
     let places = tables(&from).into_iter().flat_map(|table| [3, 60, 90].map(|percent| (table.clone(), percent)));
     in_parallel(&Vec::from_iter(places.chain(manifest.map(|path| (path, 50)))), |(path, percent)| {
-        let life = scrubbing().live(&from, |node| {
+        let run = scrubbing().live(&from, |node| {
             node.wait(|node| metric(node, "scrub_passes") > 0);
             rot(node, path, *percent);
             let passes = metric(node, "scrub_passes");
             node.wait(|node| metric(node, "scrub_passes") > passes + 1);
         });
-        assert_eq!(life.ending, Some(Ending::Restart), "{path} at {percent}%");
-        assert_starts_over(life.last());
+        assert_eq!(run.ending, Some(Ending::Restart), "{path} at {percent}%");
+        assert_starts_over(run.last());
     });
 }
 
 #[test]
-fn scrubbing_finds_nothing_in_a_store_that_is_sound_and_busy() {
-    let life = scrubbing().live(&Moment::first(), |node| {
+fn scrubbing_finds_nothing_in_a_store_that_is_healthy_and_busy() {
+    let run = scrubbing().live(&CrashPoint::first(), |node| {
         node.work(30);
         let passes = metric(node, "scrub_passes");
         node.wait(|node| metric(node, "scrub_passes") > passes + 1);
         assert!(metric(node, "scrubbed_bytes") > 0 && metric(node, "store_hits") > 0);
         assert_eq!(["scrub_errors", "disk_damaged", "store_checkpoints"].map(|name| metric(node, name)), [0, 0, 30]);
     });
-    assert_eq!(life.ending, None);
+    assert_eq!(run.ending, None);
 }
 
 /// The library's checksum of the whole file is then wrong, though the file is right.
 #[test]
 fn scrubbing_accepts_a_table_whose_write_was_cut_short_and_then_went_on() {
-    let sound = plan(2, MOUNT).live(&Moment::first(), |node| node.work(2));
-    let writes = sound.sites.into_iter().filter(|site| site.kind == Kind::Write && site.thread == "checkpoint");
+    let healthy = scenario(2, MOUNT).live(&CrashPoint::first(), |node| node.work(2));
+    let writes = healthy.sites.into_iter().filter(|site| site.kind == Kind::Write && site.thread == "checkpoint");
     in_parallel(&Vec::from_iter(writes.filter(|site| site.path.starts_with("data/store/tables"))), |site| {
-        let life = Plan { fault: Some(Fault::Full(site.clone(), 1)), ..scrubbing() }.live(&Moment::first(), |node| {
-            node.work(2);
-            let passes = metric(node, "scrub_passes");
-            node.wait(|node| metric(node, "scrub_passes") > passes + 1);
-        });
-        assert_eq!(life.ending, None);
+        let run =
+            Scenario { fault: Some(Fault::Full(site.clone(), 1)), ..scrubbing() }.live(&CrashPoint::first(), |node| {
+                node.work(2);
+                let passes = metric(node, "scrub_passes");
+                node.wait(|node| metric(node, "scrub_passes") > passes + 1);
+            });
+        assert_eq!(run.ending, None);
     });
 }
 
 #[test]
 fn an_error_in_scrubbing_is_counted_and_does_no_harm() {
     let site = Site { thread: "scrub".into(), nth: 1, kind: Kind::Read, path: "any".into() };
-    let plan = Plan { fault: Some(Fault::Once(site, libc::EIO)), ..scrubbing() };
-    let life = plan.live(&full_grown(MOUNT), |node| {
+    let scenario = Scenario { fault: Some(Fault::Once(site, libc::EIO)), ..scrubbing() };
+    let run = scenario.live(&full_grown(MOUNT), |node| {
         node.wait(|node| metric(node, "scrub_passes") > 1);
         assert_eq!(metric(node, "scrub_errors"), 1);
     });
-    assert_eq!(life.ending, None);
+    assert_eq!(run.ending, None);
 }
 
 #[test]
@@ -147,7 +148,7 @@ fn space_is_low_below_the_margin_until_it_is_well_above() {
     let from = full_grown(MOUNT);
     let stored = from.volume.list().into_iter().filter(|(path, ..)| path.starts_with("data/store/tables"));
     let stored = stored.filter_map(|(.., bytes)| bytes).map(|bytes| bytes.len() as u64).sum::<u64>();
-    plan(2, MOUNT).live(&from, |node| {
+    scenario(2, MOUNT).live(&from, |node| {
         node.wait(|node| metric(node, "disk_margin_bytes") > 0);
         // Three nodes, each with a quarter of its memory, two segments, and its tables but for their indexes.
         let margin = metric(node, "disk_margin_bytes");
@@ -165,8 +166,8 @@ fn space_is_low_below_the_margin_until_it_is_well_above() {
 
 /// As with a quota, which the free space does not show.
 #[test]
-fn space_is_low_while_a_write_waits_for_room() {
-    let life = plan(1, MOUNT).live(&Moment::first(), |node| {
+fn space_is_low_while_a_write_waits_for_space() {
+    let run = scenario(1, MOUNT).live(&CrashPoint::first(), |node| {
         let site = Site { thread: "log".into(), nth: 1, kind: Kind::Write, path: "any".into() };
         node.world().fault = Some(Fault::Full(site, usize::MAX));
         node.append();
@@ -174,15 +175,15 @@ fn space_is_low_while_a_write_waits_for_room() {
         assert!(!node.world().contract.is_synced());
         node.world().fault = None;
         node.wait(|node| !node.is_low && node.world().contract.is_synced());
-        assert_eq!(node.disk.shared.metrics.waits_for_room.load(Relaxed), 1);
+        assert_eq!(node.disk.shared.metrics.waits_for_space.load(Relaxed), 1);
     });
-    assert!(!life.has_failed);
+    assert!(!run.has_failed);
 }
 
 /// A table that compaction has replaced is in no manifest, just like the unfinished one that is cleared away.
 #[test]
 fn a_scan_keeps_its_tables_through_a_compaction_and_a_full_disk() {
-    let life = plan(2, MOUNT).live(&full_grown(MOUNT), |node| {
+    let run = scenario(2, MOUNT).live(&full_grown(MOUNT), |node| {
         let tree = node.disk.shared.tree.clone();
         let held = tree.table(tree.table_ids()[0]).unwrap();
         node.work(1);
@@ -192,7 +193,7 @@ fn a_scan_keeps_its_tables_through_a_compaction_and_a_full_disk() {
         node.work(1);
         assert!(held.path.exists());
     });
-    assert!(life.struck.is_some() && !life.has_failed, "the checkpoint was meant to wait for room");
+    assert!(run.struck.is_some() && !run.has_failed, "the checkpoint was meant to wait for room");
 }
 
 #[test]
@@ -201,14 +202,14 @@ fn a_packet_comes_back_once_its_keys_have_been_read() {
     let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
     let (mut disk, _) = start(&options(folder.path()), &mailbox, false).unwrap();
     disk.fetcher.fetch(vec![b"key"[..].into()], 4, b"packet".into()).unwrap();
-    let mut reports = std::iter::from_fn(|| reports.recv_timeout(PATIENCE).ok());
+    let mut reports = std::iter::from_fn(|| reports.recv_timeout(TIMEOUT).ok());
     assert!(reports.any(|report| report == Report::Fetched(4, b"packet".into())));
 }
 
 #[test]
 fn only_the_owner_can_read_the_data_and_the_anchor() {
     let is_private = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0;
-    plan(1, MOUNT).live(&Moment::first(), |node| {
+    scenario(1, MOUNT).live(&CrashPoint::first(), |node| {
         node.work(2);
         let all = node.world().kernel.volume.list();
         all.iter().for_each(|(path, ..)| assert!(is_private(&node.root.join(path)), "{path:?}"));
@@ -270,12 +271,12 @@ fn nothing_is_touched_without_both_the_data_folder_and_the_anchor() {
 #[test]
 fn a_strangers_folder_is_refused_whichever_call_fails() {
     let from = full_grown(MOUNT);
-    let sites = plan(2, MOUNT).live(&from, |_| {}).sites;
+    let sites = scenario(2, MOUNT).live(&from, |_| {}).sites;
     for site in sites.into_iter().filter(|site| site.path.ends_with("identity")) {
-        let plan = Plan { name: "stranger", fault: Some(Fault::Once(site, libc::EIO)), ..plan(2, MOUNT) };
-        let life = plan.live(&from, |_| panic!("it was let in"));
-        assert_eq!(life.ending, Some(Ending::Fail));
-        life.last().check();
+        let scenario = Scenario { name: "stranger", fault: Some(Fault::Once(site, libc::EIO)), ..scenario(2, MOUNT) };
+        let run = scenario.live(&from, |_| panic!("it was let in"));
+        assert_eq!(run.ending, Some(Ending::Fail));
+        run.last().check();
     }
 }
 

@@ -7,27 +7,27 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 
-use crate::demo::Companion;
+use crate::demo::StubService;
 use crate::group::{Group, Process};
 use crate::layout::Addresses;
 use crate::settings::Settings;
 
-/// A companion that is needed, and where it is to listen.
+/// A stub service that is needed, and where it is to listen.
 pub struct Placed<'a> {
-    pub companion: &'a Companion,
+    pub stub: &'a StubService,
     pub address: SocketAddr,
 }
 
 impl<'a> Placed<'a> {
-    /// Offers the companion's settings. `None` if there is already a value for the one that it stands in for.
-    pub fn of(companion: &'a Companion, settings: &mut Settings, addresses: &mut Addresses) -> Result<Option<Self>> {
+    /// Offers the stub service's settings. `None` if there is already a value for the one that it stands in for.
+    pub fn of(stub: &'a StubService, settings: &mut Settings, addresses: &mut Addresses) -> Result<Option<Self>> {
         // Taken in any case, so that the nodes' addresses do not depend on the settings.
         let host = addresses.host();
-        if settings.get(&companion.stands_in_for).is_some() {
+        if settings.get(&stub.stands_in_for).is_some() {
             return Ok(None);
         }
-        let placed = Placed { companion, address: addresses.port(host)? };
-        companion.settings.iter().for_each(|(name, value)| settings.offer(name, placed.fill_in(value)));
+        let placed = Placed { stub, address: addresses.port(host)? };
+        stub.settings.iter().for_each(|(name, value)| settings.offer(name, placed.fill_in(value)));
         Ok(Some(placed))
     }
 
@@ -37,12 +37,12 @@ impl<'a> Placed<'a> {
 
     /// Waits until it listens, which takes a while if it must first be compiled.
     pub fn start(&self, group: &Group, folder: &Path, dir: &Path) -> Result<Process> {
-        let Companion { name, command, stands_in_for, .. } = self.companion;
+        let StubService { name, command, stands_in_for, .. } = self.stub;
         let (program, args) = command.split_first().with_context(|| format!("`{name}` has no command"))?;
         eprintln!("Starting {name}, a stand-in for `{stands_in_for}`");
         let mut command = Command::new(program);
         command.args(args.iter().map(|arg| self.fill_in(arg))).current_dir(folder).stdin(Stdio::null());
-        let mut process = group.watch(name, &mut command, dir)?;
+        let mut process = group.supervise(name, &mut command, dir)?;
         while TcpStream::connect(self.address).is_err() {
             if let Some(obituary) = process.obituary() {
                 bail!("{obituary}\nTo do without it, add --set {stands_in_for}=...");

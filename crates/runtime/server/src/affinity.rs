@@ -12,17 +12,17 @@ const WINDOW: Time = 250 * MILLISECOND;
 /// In bytes received in a window.
 const BUSY: usize = 256 << 10;
 
-pub struct Seat {
+pub struct CpuAffinity {
     own: Vec<usize>,
     taken: bool,
     window_began: Time,
     bytes: usize,
 }
 
-impl Seat {
+impl CpuAffinity {
     /// With no cores of its own, the node is left to the system.
-    pub fn new(own: Vec<usize>) -> Seat {
-        Seat { own, taken: false, window_began: 0, bytes: 0 }
+    pub fn new(own: Vec<usize>) -> CpuAffinity {
+        CpuAffinity { own, taken: false, window_began: 0, bytes: 0 }
     }
 
     pub fn received(&mut self, now: Time, bytes: usize) {

@@ -1,10 +1,10 @@
-//! What a frame holds: a run of parcels, each addressed from one node to another. A hub reads only the address.
+//! What a frame holds: a run of envelopes, each addressed from one node to another. A hub reads only the address.
 
 use std::io;
 
 use becalm_node::NodeId;
 
-/// The most that a parcel adds to its body.
+/// The most that an envelope adds to its body.
 pub const OVERHEAD: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,7 +17,7 @@ pub enum Kind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Parcel<'a> {
+pub struct Envelope<'a> {
     pub kind: Kind,
     /// How many hubs it has passed.
     pub hops: u8,
@@ -26,7 +26,7 @@ pub struct Parcel<'a> {
     pub body: &'a [u8],
 }
 
-impl<'a> Parcel<'a> {
+impl<'a> Envelope<'a> {
     pub fn put(&self, out: &mut Vec<u8>) {
         out.push(self.hops << 2 | self.kind as u8);
         for mut number in [self.from, self.to, self.body.len() as u32] {
@@ -39,14 +39,14 @@ impl<'a> Parcel<'a> {
         out.extend_from_slice(self.body);
     }
 
-    pub fn take(input: &mut &'a [u8]) -> io::Result<Parcel<'a>> {
+    pub fn take(input: &mut &'a [u8]) -> io::Result<Envelope<'a>> {
         let mut take = || {
             let first = *input.split_off_first()?;
             let kind = *[Kind::Packet, Kind::Probe, Kind::Echo].get(usize::from(first & 3))?;
             let (from, to, length) = (take_number(input)?, take_number(input)?, take_number(input)?);
-            Some(Parcel { kind, hops: first >> 2, from, to, body: input.split_off(..length as usize)? })
+            Some(Envelope { kind, hops: first >> 2, from, to, body: input.split_off(..length as usize)? })
         };
-        take().ok_or_else(|| super::refusal("sent a malformed parcel"))
+        take().ok_or_else(|| super::refusal("sent a malformed envelope"))
     }
 }
 
@@ -67,13 +67,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parcels_are_whole_or_refused() {
+    fn envelopes_are_whole_or_refused() {
         for (from, to, length) in [(0, 127, 0), (128, 599, 300), (NodeId::MAX, 1, 20_000)] {
-            let (parcel, mut wire) = (Parcel { kind: Kind::Echo, hops: 3, from, to, body: &vec![7; length] }, vec![]);
-            parcel.put(&mut wire);
+            let (envelope, mut wire) =
+                (Envelope { kind: Kind::Echo, hops: 3, from, to, body: &vec![7; length] }, vec![]);
+            envelope.put(&mut wire);
             assert!(wire.len() <= length + OVERHEAD);
-            assert_eq!(Parcel::take(&mut &wire[..]).unwrap(), parcel);
-            assert!((0..wire.len()).all(|length| Parcel::take(&mut &wire[..length]).is_err()));
+            assert_eq!(Envelope::take(&mut &wire[..]).unwrap(), envelope);
+            assert!((0..wire.len()).all(|length| Envelope::take(&mut &wire[..length]).is_err()));
         }
     }
 }

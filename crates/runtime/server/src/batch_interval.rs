@@ -11,16 +11,21 @@ const WINDOW: Time = 20 * MILLISECOND;
 const QUIET: u64 = 500;
 const BUSY: u64 = 1500;
 
-pub struct Pace {
+pub struct BatchInterval {
     longest: Time,
     window_began: Time,
     bytes: u64,
     period: Time,
 }
 
-impl Pace {
-    pub fn new(longest_ms: Option<u8>) -> Pace {
-        Pace { longest: Time::from(longest_ms.unwrap_or(1)) * MILLISECOND, window_began: 0, bytes: 0, period: 0 }
+impl BatchInterval {
+    pub fn new(longest_ms: Option<u8>) -> BatchInterval {
+        BatchInterval {
+            longest: Time::from(longest_ms.unwrap_or(1)) * MILLISECOND,
+            window_began: 0,
+            bytes: 0,
+            period: 0,
+        }
     }
 
     /// Notes that a turn took in `bytes`, and returns the least time from its start to that of the next.

@@ -1,18 +1,18 @@
-//! Lets something happen at once while it is rare, and at a steady pace when it is not.
+//! Lets something happen at once while it is rare, and at a steady rate when it is not.
 
 use becalm_node::Time;
 
-pub struct Allowance {
+pub struct TokenBucket {
     gap: Time,
     burst: u64,
     /// When all that was taken will have been earned again.
     whole_at: Time,
 }
 
-impl Allowance {
+impl TokenBucket {
     /// One in each `gap`, of which `burst` can be saved up.
-    pub fn new(gap: Time, burst: u64) -> Allowance {
-        Allowance { gap, burst, whole_at: 0 }
+    pub fn new(gap: Time, burst: u64) -> TokenBucket {
+        TokenBucket { gap, burst, whole_at: 0 }
     }
 
     pub fn next(&self) -> Time {
@@ -29,10 +29,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_burst_is_followed_by_a_steady_pace() {
-        let mut allowance = Allowance::new(10, 3);
+    fn a_burst_is_followed_by_a_steady_rate() {
+        let mut token_bucket = TokenBucket::new(10, 3);
         let taken: Vec<_> =
-            (100..135).filter(|&now| (now >= allowance.next()).then(|| allowance.take(now)).is_some()).collect();
+            (100..135).filter(|&now| (now >= token_bucket.next()).then(|| token_bucket.take(now)).is_some()).collect();
         assert_eq!(taken, [100, 101, 102, 110, 120, 130]);
     }
 }

@@ -13,13 +13,13 @@ const SILENCE: Time = 100 * MILLISECOND;
 const LONGEST_GAP: Time = 250 * MILLISECOND;
 
 #[derive(Default)]
-pub struct Brake {
+pub struct SendBackoff {
     unanswered: u32,
     first_write: Time,
     last_write: Time,
 }
 
-impl Brake {
+impl SendBackoff {
     pub fn wrote(&mut self, now: Time) {
         if self.unanswered == 0 {
             self.first_write = now;
@@ -46,15 +46,15 @@ mod tests {
 
     #[test]
     fn a_silent_peer_gets_few_writes_until_it_answers() {
-        let (mut brake, mut late_writes) = (Brake::default(), 0);
+        let (mut send_backoff, mut late_writes) = (SendBackoff::default(), 0);
         for now in (0..3000).map(|ms| ms * MILLISECOND) {
-            if now >= brake.next_write() {
-                brake.wrote(now);
+            if now >= send_backoff.next_write() {
+                send_backoff.wrote(now);
                 late_writes += u32::from(now >= 2000 * MILLISECOND);
             }
         }
         assert_eq!(late_writes, 4);
-        brake.release();
-        assert_eq!(brake.next_write(), 0);
+        send_backoff.release();
+        assert_eq!(send_backoff.next_write(), 0);
     }
 }

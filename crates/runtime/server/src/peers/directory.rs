@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::refusal;
 use super::tls::Tls;
-use crate::place::{Charter, Place};
+use crate::setup::{ClusterIdentity, NodeSetup};
 use crate::{net, os};
 
-pub struct Roster {
+pub struct PeerDirectory {
     pub(super) hello: Hello,
     pub(super) address: SocketAddr,
     pub(super) members: Vec<Arc<Member>>,
@@ -32,7 +32,8 @@ pub(super) struct Member {
 /// The first frame in each direction.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Hello {
-    pub charter: Charter,
+    #[serde(rename = "charter")]
+    pub cluster_identity: ClusterIdentity,
     pub id: NodeId,
     pub name: String,
     /// Differs at every start, which shows that older connections to this node are dead.
@@ -42,14 +43,14 @@ pub(super) struct Hello {
     pub nonce: String,
 }
 
-impl Roster {
-    pub fn new(place: &Place) -> anyhow::Result<Roster> {
-        let cluster = &place.cluster;
+impl PeerDirectory {
+    pub fn new(setup: &NodeSetup) -> anyhow::Result<PeerDirectory> {
+        let cluster = &setup.cluster;
         let nodes =
             cluster.nodes.iter().map(|node| (node.name.clone(), cluster.machine_of(node).endpoint(node.peer_port)));
-        let tls = cluster.tls.as_ref().map(|folder| Tls::load(folder, &place.node().name)).transpose()?;
-        let (address, key) = (place.address(place.node().peer_port), place.secrets.peer_key.clone());
-        Ok(Roster::of(nodes, place.id, address, place.charter.clone(), key, tls))
+        let tls = cluster.tls.as_ref().map(|folder| Tls::load(folder, &setup.node().name)).transpose()?;
+        let (address, key) = (setup.address(setup.node().peer_port), setup.secrets.peer_key.clone());
+        Ok(PeerDirectory::of(nodes, setup.id, address, setup.cluster_identity.clone(), key, tls))
     }
 
     /// `nodes` are names and endpoints, in the order of their ids.
@@ -57,16 +58,21 @@ impl Roster {
         nodes: impl Iterator<Item = (String, String)>,
         id: NodeId,
         address: SocketAddr,
-        charter: Charter,
+        cluster_identity: ClusterIdentity,
         key: Key,
         tls: Option<Tls>,
-    ) -> Roster {
+    ) -> PeerDirectory {
         let member = |(name, endpoint)| Arc::new(Member { name, endpoint, resolved: Mutex::new(None) });
         let members: Vec<_> = nodes.map(member).collect();
-        let charter = Charter { declarations: Vec::new(), ..charter };
-        let hello =
-            Hello { charter, id, name: members[id as usize].name.clone(), process: os::random(), nonce: String::new() };
-        Roster { hello, address, members, key, tls, resolver: None }
+        let cluster_identity = ClusterIdentity { declarations: Vec::new(), ..cluster_identity };
+        let hello = Hello {
+            cluster_identity,
+            id,
+            name: members[id as usize].name.clone(),
+            process: os::random(),
+            nonce: String::new(),
+        };
+        PeerDirectory { hello, address, members, key, tls, resolver: None }
     }
 
     /// Where a node was last known to be. A host name is looked up again for next time, as its machine may have moved.
@@ -88,7 +94,7 @@ impl Roster {
     pub(super) fn admit(&self, frame: &[u8], dialed: Option<NodeId>) -> io::Result<Hello> {
         let hello: Hello = serde_json::from_slice(frame).map_err(|_| refusal("is not a node of this runtime"))?;
         let listed = self.members.get(hello.id as usize).is_some_and(|member| member.name == hello.name);
-        let objection = if let Some(objection) = self.hello.charter.objection_to(&hello.charter) {
+        let objection = if let Some(objection) = self.hello.cluster_identity.objection_to(&hello.cluster_identity) {
             objection
         } else if !listed {
             "is not in this node's cluster file, or not at the same place in it".into()

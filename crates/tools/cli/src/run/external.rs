@@ -20,23 +20,26 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// As in a cluster, a longer response settles nothing.
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
-pub struct Outside {
+pub struct External {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     /// The world starts empty each time, so its keys must not be those of an earlier run.
     run: u64,
 }
 
-impl Outside {
-    pub fn new() -> Outside {
+impl External {
+    pub fn new() -> External {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
         let tls = HttpsConnectorBuilder::new().with_provider_and_webpki_roots(rustls::crypto::ring::default_provider());
         let connector = tls.expect("ring supports the default versions of TLS").https_or_http().enable_http1().build();
-        Outside { client: Client::builder(TokioExecutor::new()).build(connector), run: RandomState::new().hash_one(()) }
+        External {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            run: RandomState::new().hash_one(()),
+        }
     }
 
     /// Sends the call until a response settles it. Once the service may have forgotten the key, sending it again
-    /// could take effect twice, so the call then stays unsettled for good.
-    pub async fn settle(&self, context: Context<'_>, call: &OutsideCall, name: &str) -> Outcome {
+    /// could take effect twice, so the call then stays unsettled permanently.
+    pub async fn resolve(&self, context: Context<'_>, call: &OutsideCall, name: &str) -> Outcome {
         let service = &context.program.services[call.service];
         let key = format!("{:016x}-{name}", self.run);
         let (started, mut pause) = (Instant::now(), FIRST_PAUSE);
@@ -49,7 +52,7 @@ impl Outside {
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "no response in time".to_owned(),
             };
-            eprintln!("call {key} to `{}` is not settled: {trouble}", service.name);
+            eprintln!("call {key} to `{}` is not resolved: {trouble}", service.name);
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }

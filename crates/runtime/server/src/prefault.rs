@@ -13,31 +13,31 @@ const AHEAD: usize = 64 << 20;
 const EVERY: usize = 4 << 20;
 const HUGE_PAGE: usize = 2 << 20;
 
-pub struct Headroom {
-    nudge: SyncSender<()>,
+pub struct Prefaulter {
+    wake: SyncSender<()>,
     received: usize,
 }
 
-impl Headroom {
-    pub fn start() -> io::Result<Headroom> {
-        let (nudge, nudges) = mpsc::sync_channel(0);
-        os::spawn("headroom", move || {
+impl Prefaulter {
+    pub fn start() -> io::Result<Prefaulter> {
+        let (wake, wakeups) = mpsc::sync_channel(0);
+        os::spawn("prefault", move || {
             os::schedule(os::Urgency::Background);
-            for () in nudges {
+            for () in wakeups {
                 // The allocator keeps this, and hands it out next. If it has as much to spare already, this is quick.
                 let mut block = Vec::<u8>::with_capacity(AHEAD);
                 block.spare_capacity_mut().iter_mut().step_by(HUGE_PAGE).for_each(|byte| _ = byte.write(1));
                 std::hint::black_box(&mut block);
             }
         })?;
-        Ok(Headroom { nudge, received: 0 })
+        Ok(Prefaulter { wake, received: 0 })
     }
 
     pub fn received(&mut self, bytes: usize) {
         self.received += bytes;
         if self.received >= EVERY {
             self.received = 0;
-            _ = self.nudge.try_send(());
+            _ = self.wake.try_send(());
         }
     }
 }

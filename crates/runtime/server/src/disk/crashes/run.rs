@@ -14,7 +14,7 @@ use becalm_node::{Input, Recovered, Store};
 use super::super::errors::is_full;
 use super::super::folder::Identity;
 use super::super::tests::scratch;
-use super::super::{Disk, News, Options};
+use super::super::{Disk, DiskEvent, Options};
 use super::contract::Contract;
 use super::kernel::{Kernel, Kind, Mount, TRAPPED};
 use super::trap::{Call, Trap};
@@ -23,11 +23,11 @@ use crate::mailbox::{Mailbox, Report};
 use crate::os::Ending;
 
 /// Only so that a hang is reported.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A point at which the process could be killed, or the power cut.
 #[derive(Clone)]
-pub struct Moment {
+pub struct CrashPoint {
     pub volume: Volume,
     pub contract: Contract,
     /// How it came to this, for the message of a failure.
@@ -52,17 +52,17 @@ pub enum Fault {
 }
 
 #[derive(Clone)]
-pub struct Plan {
+pub struct Scenario {
     pub name: &'static str,
-    pub life: u64,
+    pub run: u64,
     pub mount: Mount,
     pub fault: Option<Fault>,
     pub scrubs: bool,
 }
 
-pub struct Life {
+pub struct Run {
     /// Before each call that changes the volume, and at the end.
-    pub moments: Vec<Moment>,
+    pub crash_points: Vec<CrashPoint>,
     pub sites: Vec<Site>,
     /// The index of the first moment after the fault struck.
     pub struck: Option<usize>,
@@ -75,10 +75,10 @@ pub struct World {
     pub kernel: Kernel,
     pub contract: Contract,
     pub fault: Option<Fault>,
-    life: Life,
+    run: Run,
     story: String,
     reports: Receiver<Report>,
-    unheard: VecDeque<News>,
+    unheard: VecDeque<DiskEvent>,
     /// By thread: its name, and how many calls it has made.
     threads: HashMap<u32, (String, usize)>,
 }
@@ -90,22 +90,22 @@ pub struct Node<'a> {
     pub root: &'a Path,
     pub is_low: bool,
     has_failed: bool,
-    life: u64,
+    run: u64,
     world: &'a Mutex<World>,
 }
 
-impl Plan {
+impl Scenario {
     /// Starts on what was there at a moment, checks what is recovered, and does `work`.
-    pub fn live(&self, from: &Moment, work: impl FnOnce(&mut Node) + Send) -> Life {
+    pub fn live(&self, from: &CrashPoint, work: impl FnOnce(&mut Node) + Send) -> Run {
         let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
         let (root, (mailbox, reports)) =
             (folder.path().canonicalize().unwrap(), Mailbox::new(poll.registry()).unwrap());
-        let story = format!("{}\nlife {} on {:?}, with {:?}", from.story, self.life, self.mount, self.fault);
+        let story = format!("{}\nlife {} on {:?}, with {:?}", from.story, self.run, self.mount, self.fault);
         let world = Mutex::new(World {
             kernel: Kernel::new(from.volume.clone(), &root, self.mount),
             contract: from.contract.clone(),
             fault: self.fault.clone(),
-            life: Life { moments: Vec::new(), sites: Vec::new(), struck: None, ending: None, has_failed: false },
+            run: Run { crash_points: Vec::new(), sites: Vec::new(), struck: None, ending: None, has_failed: false },
             story: story.clone(),
             reports,
             unheard: VecDeque::new(),
@@ -117,7 +117,7 @@ impl Plan {
                 sender.send(Trap::set(TRAPPED)).unwrap();
                 self.run(&root, &mailbox, &world, work);
             });
-            let trap = trap.recv_timeout(PATIENCE).expect("the trap is set");
+            let trap = trap.recv_timeout(TIMEOUT).expect("the trap is set");
             while let Some(mut call) = trap.next() {
                 let result = lock(&world).answer(&mut call);
                 trap.answer(&call, result);
@@ -127,12 +127,12 @@ impl Plan {
         let mut world = world.into_inner().unwrap_or_else(|poisoned| poisoned.into_inner());
         let ending = outcome.err().map(|panic| *panic.downcast().unwrap_or_else(|_| panic!("that was in:{story}")));
         world.kernel.assert_mirrored();
-        world.note_moment("at its end");
-        Life { ending, ..world.life }
+        world.record_crash_point("at its end");
+        Run { ending, ..world.run }
     }
 
     fn run(&self, root: &Path, mailbox: &Mailbox, world: &Mutex<World>, work: impl FnOnce(&mut Node)) {
-        let scrub_every = if self.scrubs { Duration::from_micros(100) } else { PATIENCE };
+        let scrub_every = if self.scrubs { Duration::from_micros(100) } else { TIMEOUT };
         let mut options = Options { scrub_every, ..options(root) };
         options.identity.node = self.name.into();
         // The lock must not be held across a call that is trapped.
@@ -144,16 +144,16 @@ impl Plan {
         let before = lock(world).contract.clone();
         let after = before.after(&mut recovered, root.join("data/damaged").exists());
         lock(world).contract = after;
-        let (store, life) = (recovered.store, self.life);
-        let mut node = Node { disk, store, root, is_low: false, has_failed: false, life, world };
+        let (store, run) = (recovered.store, self.run);
+        let mut node = Node { disk, store, root, is_low: false, has_failed: false, run, world };
         node.read();
         work(&mut node);
     }
 }
 
-impl Moment {
-    pub fn first() -> Moment {
-        Moment { volume: Volume::new(), contract: Contract::new(), story: String::new() }
+impl CrashPoint {
+    pub fn first() -> CrashPoint {
+        CrashPoint { volume: Volume::new(), contract: Contract::new(), story: String::new() }
     }
 
     /// Starts on it, and checks what is recovered. Nothing is trapped, which is much the quicker.
@@ -161,12 +161,12 @@ impl Moment {
         let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
         self.volume.write_out(folder.path());
         let check = || {
-            let options = Options { look_every: PATIENCE, end: |it| panic!("{it:?}"), ..options(folder.path()) };
+            let options = Options { look_every: TIMEOUT, end: |it| panic!("{it:?}"), ..options(folder.path()) };
             let mailbox = Mailbox::new(poll.registry()).unwrap().0;
             let (disk, mut recovered) = start(&options, &mailbox, self.contract.has_started).unwrap();
             let after = self.contract.after(&mut recovered, folder.path().join("data/damaged").exists());
             after.check_store(&*recovered.store);
-            // A compaction may be under way, and must not write into a folder that is being deleted.
+            // A compaction may be in flight, and must not write into a folder that is being deleted.
             let shared = Arc::downgrade(&disk.shared);
             drop((disk, recovered));
             while shared.strong_count() > 0 {
@@ -189,19 +189,19 @@ pub fn start(options: &Options, mailbox: &Mailbox, has_started: bool) -> anyhow:
 pub fn options(root: &Path) -> Options {
     Options {
         storage: Storage { data: root.join("data"), anchor: root.join("anchors/anchor") },
-        identity: Identity { charter: Default::default(), node: "a".into(), id: 0 },
+        identity: Identity { cluster_identity: Default::default(), node: "a".into(), id: 0 },
         memory: 4000,
         nodes_on_disk: 3,
         segment_bytes: 6000,
         look_every: Duration::from_millis(2),
-        scrub_every: PATIENCE,
+        scrub_every: TIMEOUT,
         end: |ending| resume_unwind(Box::new(ending)),
     }
 }
 
-impl Life {
-    pub fn last(&self) -> &Moment {
-        self.moments.last().unwrap()
+impl Run {
+    pub fn last(&self) -> &CrashPoint {
+        self.crash_points.last().unwrap()
     }
 
     pub fn has(&self, thread: &str, kind: Kind, folder: &str) -> bool {
@@ -213,7 +213,7 @@ impl World {
     fn answer(&mut self, call: &mut Call) -> Option<i64> {
         let step = self.kernel.step(call)?;
         if matches!(step.kind, Kind::Write | Kind::Delete | Kind::Sync) {
-            self.note_moment(&format!("before {:?} of {}", step.kind, step.path.display()));
+            self.record_crash_point(&format!("before {:?} of {}", step.kind, step.path.display()));
         }
         let name = || std::fs::read_to_string(format!("/proc/self/task/{}/comm", call.thread)).unwrap().trim().into();
         let (thread, calls) = self.threads.entry(call.thread).or_insert_with(|| (name(), 0));
@@ -224,7 +224,7 @@ impl World {
         *calls += 1;
         let here = Site { thread: thread.clone(), nth: *calls, kind: step.kind, path: step.path.clone() };
         let is_due = |site: &Site| site.thread == here.thread && site.nth <= here.nth && site.kind == here.kind;
-        let is_first = self.life.struck.is_none();
+        let is_first = self.run.struck.is_none();
         let error = match &mut self.fault {
             Some(Fault::Once(site, error)) if is_first && is_due(site) => Some(*error),
             Some(Fault::Full(site, left @ 1..)) if is_due(site) || !is_first && step.kind == Kind::Write => {
@@ -233,25 +233,25 @@ impl World {
             }
             _ => None,
         };
-        self.life.sites.push(here);
+        self.run.sites.push(here);
         let Some(error) = error else { return Some(self.kernel.perform(call, &step)) };
-        self.life.struck.get_or_insert(self.life.moments.len());
+        self.run.struck.get_or_insert(self.run.crash_points.len());
         Some(self.kernel.fail(call, &step, error, is_first && matches!(self.fault, Some(Fault::Full(..)))))
     }
 
-    fn note_moment(&mut self, when: &str) {
+    fn record_crash_point(&mut self, when: &str) {
         self.listen();
         let (volume, contract) = (self.kernel.volume.clone(), self.contract.clone());
-        let story = format!("{}, stopped at step {}, {when}", self.story, self.life.moments.len());
-        self.life.moments.push(Moment { volume, contract, story });
+        let story = format!("{}, stopped at step {}, {when}", self.story, self.run.crash_points.len());
+        self.run.crash_points.push(CrashPoint { volume, contract, story });
     }
 
     /// This runs before a thread's next call is made, so a promise that comes one step early is seen to.
     fn listen(&mut self) {
-        while let Ok(Report::Disk(news)) = self.reports.try_recv() {
-            self.contract.hear(&news);
-            self.life.has_failed |= news == News::Failed;
-            self.unheard.push_back(news);
+        while let Ok(Report::Disk(event)) = self.reports.try_recv() {
+            self.contract.handle_event(&event);
+            self.run.has_failed |= event == DiskEvent::Failed;
+            self.unheard.push_back(event);
         }
     }
 }
@@ -263,13 +263,13 @@ impl<'a> Node<'a> {
             self.commit(1);
             self.checkpoint();
             self.commit(2);
-            self.settle();
+            self.quiesce();
             self.read();
         }
     }
 
     pub fn append(&mut self) {
-        let (anchor, batch) = self.world().contract.append(self.life);
+        let (anchor, batch) = self.world().contract.append(self.run);
         self.disk.append(anchor, batch);
     }
 
@@ -286,7 +286,7 @@ impl<'a> Node<'a> {
         }
     }
 
-    pub fn settle(&mut self) {
+    pub fn quiesce(&mut self) {
         self.wait(|node| {
             let (is_checkpointed, metrics) = (node.world().contract.is_checkpointed(), &node.disk.shared.metrics);
             is_checkpointed && metrics.compaction_rounds.load(Relaxed) > metrics.checkpoints.load(Relaxed)
@@ -305,9 +305,9 @@ impl<'a> Node<'a> {
         let began = Instant::now();
         loop {
             let is_done = done(self);
-            while let Some(news) = self.next_news() {
-                let said = format!("{news:?}");
-                match self.disk.hear(news) {
+            while let Some(event) = self.next_event() {
+                let said = format!("{event:?}");
+                match self.disk.handle_event(event) {
                     Input::Synced(position) => assert_eq!(said, format!("Synced({position})")),
                     Input::Checkpointed => assert!(said.starts_with("Checkpointed")),
                     Input::DiskSpace { low } => self.is_low = low,
@@ -318,7 +318,7 @@ impl<'a> Node<'a> {
             if is_done || self.has_failed {
                 return;
             }
-            assert!(began.elapsed() < PATIENCE, "the disk hangs");
+            assert!(began.elapsed() < TIMEOUT, "the disk hangs");
             std::thread::sleep(Duration::from_micros(200));
         }
     }
@@ -327,7 +327,7 @@ impl<'a> Node<'a> {
         lock(self.world)
     }
 
-    fn next_news(&self) -> Option<News> {
+    fn next_event(&self) -> Option<DiskEvent> {
         let mut world = self.world();
         world.listen();
         world.unheard.pop_front()

@@ -19,14 +19,14 @@ const LEAST_MEMORY: u64 = 16 << 20;
 /// Of the log, the store and the frames between peers. `tests/format.rs` says when it must be raised.
 const FORMAT: u32 = 9;
 
-pub struct Place {
+pub struct NodeSetup {
     pub program: &'static Program,
     pub cluster: Cluster,
     pub secrets: Secrets,
     pub id: NodeId,
     pub ip: IpAddr,
     pub memory: usize,
-    pub charter: Charter,
+    pub cluster_identity: ClusterIdentity,
     layout: Arc<Layout>,
     settings: Vec<Vec<String>>,
     /// Which of [`Program::versions`] gateways serve.
@@ -35,7 +35,7 @@ pub struct Place {
 
 /// What a node must have in common with its peers, and with whoever wrote its data folder.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct ClusterIdentity {
     pub format: u32,
     pub cluster: String,
     /// A digest of `declarations`.
@@ -52,8 +52,8 @@ pub struct Charter {
     pub seed: String,
 }
 
-impl Place {
-    pub fn find(program: &'static Program, args: &Args) -> Result<Place> {
+impl NodeSetup {
+    pub fn find(program: &'static Program, args: &Args) -> Result<NodeSetup> {
         let schema = program.schema;
         let cluster = Cluster::load(&args.cluster)?;
         let id = cluster.node_id(&args.name)?;
@@ -70,18 +70,29 @@ impl Place {
         let layout = Arc::new(Layout { seed: secrets.hash_seed, ..cluster.layout(&roles)? });
         let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
         let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
-        let charter = Charter {
+        let cluster_identity = ClusterIdentity {
             format: FORMAT,
             cluster: cluster.name.clone(),
             layout_version: layout.version,
             shards: xxh3_64(&serde_json::to_vec(&layout.roles)?),
             seed: secrets.seed_fingerprint(),
-            ..Charter::of_program(schema, &settings[0])
+            ..ClusterIdentity::of_program(schema, &settings[0])
         };
         let memory = args.memory.or(cluster.memory).map_or(DEFAULT_MEMORY, |size| size.0);
         ensure!(memory >= LEAST_MEMORY, "a node needs a memory budget of at least {} MiB", LEAST_MEMORY >> 20);
         let ip = own_address(&cluster.machine_of(node).endpoint(node.peer_port))?;
-        Ok(Place { program, cluster, secrets, id, ip, memory: memory as usize, charter, layout, settings, served })
+        Ok(NodeSetup {
+            program,
+            cluster,
+            secrets,
+            id,
+            ip,
+            memory: memory as usize,
+            cluster_identity,
+            layout,
+            settings,
+            served,
+        })
     }
 
     pub fn node(&self) -> &becalm_cluster::Node {
@@ -125,20 +136,20 @@ impl Place {
     }
 }
 
-impl Charter {
-    /// The part of a charter that follows from the program, and from the values of its settings.
-    fn of_program(schema: &Schema, values: &[String]) -> Charter {
+impl ClusterIdentity {
+    /// The part of a cluster identity that follows from the program, and from the values of its settings.
+    fn of_program(schema: &Schema, values: &[String]) -> ClusterIdentity {
         let name = |setting: &str| format!("the value of the setting `{setting}`, which a rule reads,");
         let of_rules = schema.settings.iter().zip(values).filter(|(setting, _)| setting.reader == Reader::Rule);
         let of_rules = BTreeMap::from_iter(of_rules.map(|(it, value)| (name(it.name), xxh3_64(value.as_bytes()))));
         let code = schema.fingerprint.iter().map(|&(name, digest)| (name.to_owned(), digest));
         let declarations: Vec<_> = code.chain(of_rules).collect();
         let fingerprint = xxh3_64(&serde_json::to_vec(&declarations).expect("plain data"));
-        Charter { fingerprint, declarations, ..Charter::default() }
+        ClusterIdentity { fingerprint, declarations, ..ClusterIdentity::default() }
     }
 
     /// How `other` differs from this one, as the end of a sentence about it.
-    pub fn objection_to(&self, other: &Charter) -> Option<String> {
+    pub fn objection_to(&self, other: &ClusterIdentity) -> Option<String> {
         Some(if other.cluster != self.cluster {
             format!("belongs to the cluster `{}`, not `{}`", other.cluster, self.cluster)
         } else if other.format != self.format {
@@ -184,9 +195,9 @@ mod tests {
         const QUORUM: Setting = Setting { name: "quorum", check: |_| Ok(()), default: None, reader: Reader::Rule };
         const SETTINGS: &[Setting] = &[Setting { name: "banner", reader: Reader::Gateway, ..QUORUM }, QUORUM];
         let schema = Schema { name: "", fingerprint: &[], version: 0, settings: SETTINGS, roles: &[], tables: &[] };
-        let charter = |values: [&str; 2]| Charter::of_program(&schema, &values.map(String::from));
-        assert_eq!(charter(["hello", "10"]).objection_to(&charter(["goodbye", "10"])), None);
-        let objection = charter(["hello", "3"]).objection_to(&charter(["hello", "10"])).unwrap();
+        let cluster_identity = |values: [&str; 2]| ClusterIdentity::of_program(&schema, &values.map(String::from));
+        assert_eq!(cluster_identity(["hello", "10"]).objection_to(&cluster_identity(["goodbye", "10"])), None);
+        let objection = cluster_identity(["hello", "3"]).objection_to(&cluster_identity(["hello", "10"])).unwrap();
         assert!(
             objection.ends_with("the value of the setting `quorum`, which a rule reads, was changed"),
             "{objection}"

@@ -9,16 +9,16 @@ use becalm_node::{MILLISECOND, SECOND, Time};
 /// The time between probes, for one link to or from a hub.
 pub const LINK: Time = 100 * MILLISECOND;
 /// The same for the whole way through the hubs. It outlasts a change of hub, which would otherwise set off a dial for
-/// each peer. But a detour must be open before a gateway, after 900 ms, refuses a request for want of a majority.
+/// each peer. But a direct fallback must be open before a gateway, after 900 ms, refuses a request for want of a majority.
 pub const PATH: Time = 180 * MILLISECOND;
 /// When this many have gone unanswered and another is due, the way is lost.
 const PROBES: u8 = 2;
-const OLD_NEWS: Time = 2 * SECOND;
+const STALE_AFTER: Time = 2 * SECOND;
 
 #[derive(Clone, Copy, Default)]
-pub enum Watch {
+pub enum FailureDetector {
     #[default]
-    Sound,
+    Healthy,
     Waiting {
         probes: u8,
         next_probe: Time,
@@ -28,16 +28,22 @@ pub enum Watch {
     },
 }
 
-impl Watch {
+impl FailureDetector {
     /// Notes that there is something to send this way, and says whether a probe should go too.
-    pub fn used(&mut self, now: Time, patience: Time) -> bool {
+    pub fn used(&mut self, now: Time, probe_interval: Time) -> bool {
         let (next, probe) = match *self {
-            Watch::Sound => (Watch::Waiting { probes: 0, next_probe: now + patience }, false),
-            Watch::Waiting { next_probe, .. } | Watch::Lost { next_probe } if now < next_probe => return false,
-            Watch::Waiting { probes: probes @ ..PROBES, .. } => {
-                (Watch::Waiting { probes: probes + 1, next_probe: now + patience }, true)
+            FailureDetector::Healthy => {
+                (FailureDetector::Waiting { probes: 0, next_probe: now + probe_interval }, false)
             }
-            Watch::Waiting { .. } | Watch::Lost { .. } => (Watch::Lost { next_probe: now + patience }, true),
+            FailureDetector::Waiting { next_probe, .. } | FailureDetector::Lost { next_probe } if now < next_probe => {
+                return false;
+            }
+            FailureDetector::Waiting { probes: probes @ ..PROBES, .. } => {
+                (FailureDetector::Waiting { probes: probes + 1, next_probe: now + probe_interval }, true)
+            }
+            FailureDetector::Waiting { .. } | FailureDetector::Lost { .. } => {
+                (FailureDetector::Lost { next_probe: now + probe_interval }, true)
+            }
         };
         *self = next;
         probe
@@ -45,21 +51,21 @@ impl Watch {
 
     /// Gives one more probe to a way that has not been used since it was in trouble, as it has probably healed.
     pub fn reconsider(&mut self, now: Time) {
-        if let Watch::Waiting { probes: PROBES, next_probe } | Watch::Lost { next_probe } = *self
-            && now > next_probe + OLD_NEWS
+        if let FailureDetector::Waiting { probes: PROBES, next_probe } | FailureDetector::Lost { next_probe } = *self
+            && now > next_probe + STALE_AFTER
         {
-            *self = Watch::Waiting { probes: PROBES - 1, next_probe: now };
+            *self = FailureDetector::Waiting { probes: PROBES - 1, next_probe: now };
         }
     }
 
     /// For when there is better evidence than silence.
     pub fn give_up(&mut self) {
         if !self.is_lost() {
-            *self = Watch::Lost { next_probe: 0 };
+            *self = FailureDetector::Lost { next_probe: 0 };
         }
     }
 
     pub fn is_lost(&self) -> bool {
-        matches!(self, Watch::Lost { .. })
+        matches!(self, FailureDetector::Lost { .. })
     }
 }
