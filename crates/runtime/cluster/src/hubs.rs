@@ -6,7 +6,7 @@ use becalm_node::NodeId;
 
 use crate::{Cluster, Node};
 
-/// With fewer nodes than this, each has few enough peers to fill its packets.
+/// A cluster needs hubs from this many nodes. In a smaller one, each node has few enough peers to fill its packets.
 const HUBS_FROM: usize = 60;
 const DEFAULT_BATCH_MS: u8 = 4;
 

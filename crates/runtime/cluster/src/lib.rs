@@ -36,9 +36,10 @@
 //! BINARY --cluster FILE --name NODE [--data DIR --anchor FILE] [--memory SIZE]
 //! ```
 //!
-//! All but gateways and hubs need `--data` and `--anchor`, which must have been prepared: see [`Storage`]. A node listens on its
-//! machine's address and also connects from it, so a firewall rule on that address cuts it off. The admin port serves
-//! `GET /metrics` and `/ready` to anyone, and the rest to whoever signs an [`AdminRequest`]. Logs go to standard error.
+//! All but gateways and hubs need `--data` and `--anchor`, which must have been prepared: see [`Storage`]. A node
+//! listens on its machine's address and also connects from it, so a firewall rule on that address cuts it off. The
+//! admin port serves `GET /metrics` and `/ready` to anyone, and the rest to whoever signs an [`AdminRequest`]. Logs go
+//! to standard error.
 
 #[cfg(feature = "certificates")]
 mod certificates;

@@ -17,17 +17,18 @@ use crate::{Cluster, Error};
 
 /// The file's name, beside the cluster file, unless that gives another.
 pub const SECRETS_FILE: &str = "cluster.secrets";
-/// In characters. A shorter key could be guessed from what it has signed.
+/// The least length of a key, in characters. A shorter key could be guessed from what it has signed.
 const SHORTEST_KEY: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Secrets {
-    /// Of the hash that places keys. It has 63 bits, since TOML's integers are signed, as are HAProxy's.
+    /// The seed of the hash that assigns keys to shards. It has 63 bits, since TOML's integers are signed, as are
+    /// HAProxy's.
     pub hash_seed: u64,
-    /// With which nodes prove to each other that they belong to the cluster.
+    /// The key with which nodes prove to each other that they belong to the cluster.
     pub peer_key: Key,
-    /// With which an operator's tools sign their requests, and nodes their answers.
+    /// The key with which an operator's tools sign their requests, and nodes their answers.
     pub admin_key: Key,
 }
 
@@ -86,7 +87,8 @@ impl Secrets {
 }
 
 impl Key {
-    /// In hex. Each part is preceded by its length, so that no byte can move from one to the next.
+    /// Signs `parts`, and returns the signature in hex. Each part is preceded by its length, so that no byte can move
+    /// from one to the next.
     pub fn sign(&self, parts: &[&[u8]]) -> String {
         let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes()));
         for part in parts {

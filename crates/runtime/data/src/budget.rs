@@ -11,12 +11,12 @@ use std::cmp::Ordering;
 
 use crate::{Fault, Value};
 
-/// For one run of a flow, one update of a fold, or one test of a service's answer.
+/// The budget for one run of a flow, one update of a fold, or one test of a service's answer.
 pub const EVENT: usize = 8 << 20;
-/// For one rule on one key. A rule has no client to tell of a fault, so only a runaway is stopped.
+/// The budget for one rule on one key. A rule has no client to tell of a runtime error, so only a runaway is stopped.
 pub const RULE: usize = 16 * EVENT;
 
-/// The size of a value apart from its contents, and the cost of a call or of a turn of a loop.
+/// The size of a value apart from its contents, and the cost of a call or of one iteration of a loop.
 pub const UNIT: usize = 32;
 /// What leaves an event is also encoded, copied and logged.
 const SENDING: usize = 4;
@@ -51,7 +51,7 @@ pub(crate) fn spend(cost: usize) -> Result<(), Fault> {
     if left < 0 { Err(Fault::OverBudget) } else { Ok(()) }
 }
 
-/// Pays for a call of a function, or a turn of a loop.
+/// Charges the budget for a call of a function, or for one iteration of a loop.
 #[inline]
 pub fn turn() -> Result<(), Fault> {
     spend(UNIT)
@@ -69,7 +69,8 @@ pub fn sent<T: Value>(value: &T) -> Result<&T, Fault> {
     spend(SENDING * value.size()).map(|()| value)
 }
 
-/// For what a read of several keys gives, since a client may choose their number and a workflow logs them all.
+/// Charges the budget for what a read of several keys gives, since a client may choose their number and a workflow logs
+/// them all.
 pub(crate) fn gathered<T: Value>(values: T) -> Result<T, Fault> {
     if values.size() > EVENT / SENDING { Err(Fault::OverBudget) } else { Ok(values) }
 }

@@ -94,7 +94,8 @@ impl<'a> Decoder<'a> {
         T::decode(self)
     }
 
-    /// For what a flow starts with. A few bytes can stand for a large value, so the runtime is told its size.
+    /// Decodes a value that a flow starts with. A few bytes can stand for a large value, so the runtime is told its
+    /// size.
     #[inline]
     pub fn given<T: Value>(&mut self, cx: &Cx) -> T {
         let value: T = self.take();

@@ -33,7 +33,7 @@ pub struct FactPath {
     key_length: usize,
 }
 
-/// At most one fact, for one key.
+/// A write to one key of a lattice. It holds at most one fact.
 pub struct Write {
     pub key: Bytes,
     pub facts: Facts,

@@ -58,7 +58,7 @@ impl Shape {
         Shape::Text { min, max, alphabet: Some(Alphabet(allowed)) }
     }
 
-    /// For the value of a setting.
+    /// Checks that the value of a setting has this shape.
     pub fn check_word(&self, word: &str) -> Result<(), String> {
         self.admit_word(word, &mut Vec::new()).ok_or_else(|| format!("must be {self}"))
     }

@@ -16,7 +16,7 @@ pub enum Merged {
 
 pub enum Read<V> {
     Value(V),
-    /// The final value, and the note that the seal was committed with.
+    /// The final value, and the payload that the seal was committed with.
     Sealed(V, Bytes),
     Unavailable,
 }

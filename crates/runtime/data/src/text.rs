@@ -56,7 +56,7 @@ impl Text {
         self.as_bytes().len() as i64
     }
 
-    /// The first eight bytes, which settle most comparisons.
+    /// The first eight bytes, which decide most comparisons.
     #[inline]
     fn head(&self) -> Option<u64> {
         let padded: &[u8] = match &self.0 {
@@ -183,7 +183,7 @@ pub trait Show {
     /// Appends UTF-8.
     fn show(&self, out: &mut Vec<u8>);
 
-    /// Its bytes, if it is a text.
+    /// The value's length in bytes, if it is a text.
     fn text_length(&self) -> usize {
         0
     }

@@ -54,7 +54,8 @@ struct Found {
 }
 
 impl Admin {
-    /// Each connection is given a moment to speak, so with too few of them a flood would keep probes waiting.
+    /// The limit on connections to the admin port. A new connection cannot be evicted at once, so with too low a limit
+    /// a flood would keep health checks waiting.
     pub fn most_connections() -> usize {
         (os::raise_file_limit() / 16).clamp(64, 1024)
     }
@@ -163,7 +164,7 @@ fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     Response::json(200, &b"{}"[..])
 }
 
-/// In Prometheus's text format.
+/// Renders `status` in Prometheus's text format.
 fn metrics(status: &Status) -> String {
     let mut text = String::new();
     let mut put = |name: &str, kind: &str, value: u64| {

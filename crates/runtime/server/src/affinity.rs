@@ -1,4 +1,5 @@
-//! Where and when the node's threads run, on a machine that they share with other nodes. Only Linux is told.
+//! CPU affinity: which cores the node's thread runs on, on a machine that it shares with other nodes. It has an effect
+//! only on Linux.
 //!
 //! Most of what a request costs is cache misses, and a thread that wakes on another core each time finds nothing there.
 //! So a busy node keeps to the cores that it was given. A quiet one runs anywhere, since it has nothing to keep warm
@@ -9,7 +10,7 @@ use becalm_node::{MILLISECOND, Time};
 use crate::os;
 
 const WINDOW: Time = 250 * MILLISECOND;
-/// In bytes received in a window.
+/// The node counts as busy if it receives this many bytes in one [`WINDOW`].
 const BUSY: usize = 256 << 10;
 
 pub struct CpuAffinity {
@@ -20,7 +21,7 @@ pub struct CpuAffinity {
 }
 
 impl CpuAffinity {
-    /// With no cores of its own, the node is left to the system.
+    /// `own` lists the cores to keep to while busy. If it is empty, the system schedules the thread as it likes.
     pub fn new(own: Vec<usize>) -> CpuAffinity {
         CpuAffinity { own, taken: false, window_began: 0, bytes: 0 }
     }

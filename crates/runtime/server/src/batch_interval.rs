@@ -1,4 +1,4 @@
-//! How often the node's loop turns.
+//! The batch interval: the least time from the start of one iteration of the node's loop to the start of the next.
 //!
 //! Wake-ups, system calls and syncs cost far more than the messages that cause them. So a busy node sleeps out the
 //! rest of a short period and then takes all that has come, and a quiet one answers at once.
@@ -6,8 +6,8 @@
 use becalm_node::{MILLISECOND, Time};
 
 const WINDOW: Time = 20 * MILLISECOND;
-/// In bytes received per longest period: below the first a turn has too little to batch, and at the second it waits
-/// the longest.
+/// Two rates, in bytes received per longest interval. Up to `QUIET` there is too little to batch, and the interval is
+/// zero. From there it grows in proportion, and is longest at `BUSY`.
 const QUIET: u64 = 500;
 const BUSY: u64 = 1500;
 
@@ -28,7 +28,7 @@ impl BatchInterval {
         }
     }
 
-    /// Notes that a turn took in `bytes`, and returns the least time from its start to that of the next.
+    /// Records that an iteration took in `bytes`, and returns the least time from its start to that of the next.
     pub fn period(&mut self, now: Time, bytes: usize) -> Time {
         self.bytes += bytes as u64;
         let elapsed = now - self.window_began;

@@ -1,4 +1,4 @@
-//! Calls to the outside world, over pooled HTTP and HTTPS connections, on a thread of their own.
+//! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own.
 
 use std::error::Error;
 use std::io;
@@ -29,20 +29,20 @@ const TIME_LIMIT: Duration = Duration::from_secs(30);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 const MAX_RESPONSE: usize = 256 << 10;
-/// Further calls wait, within their time limit.
+/// The most calls that are in flight at once. Further calls wait, and the wait counts towards their time limit.
 const MAX_IN_FLIGHT: usize = 50_000;
 
 type Client = hyper_util::client::legacy::Client<HttpsConnector<Abrupt>, Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Calls {
-    /// Most nodes never call, and do without the thread.
+    /// The runtime of the calling thread. The first call starts it, because most nodes never make one.
     runtime: Option<Handle>,
     shared: Arc<CallsState>,
 }
 
 struct CallsState {
-    /// For services on loopback: it connects from the node's own address if that is on loopback too.
+    /// The client for services on loopback. It connects from the node's own address if that is on loopback too.
     local: Client,
     remote: Client,
     in_flight: Semaphore,
@@ -98,7 +98,7 @@ impl CallsState {
         Ok((status, body.to_bytes().into()))
     }
 
-    /// At most every few seconds, and without the URL, which may hold a secret.
+    /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
     fn warn(&self, failure: &(dyn Error + 'static)) {
         let mut last = self.last_warning.lock().expect("no holder panics");
         if last.is_none_or(|last| last.elapsed() > Duration::from_secs(5)) {

@@ -8,7 +8,8 @@ use mio::Registry;
 use crate::http::{Limits, Response, Server};
 use crate::net::Source;
 
-/// About what a request costs, in the bytes of packets that cost as much.
+/// A request counts for this many bytes in judging whether the node is busy, as it costs about as much as that many
+/// bytes of packets.
 const REQUEST_BYTES: usize = 100;
 const OVERLOADED: &str = "The service is overloaded. Nothing was stored; try again shortly.";
 
@@ -31,7 +32,7 @@ impl Gateway {
         Ok(Gateway { server: Server::listen(address, limits, registry, Source::Gateway)?, shed: 0, openapi })
     }
 
-    /// Hands the node the requests that have come, and returns their weight in bytes.
+    /// Hands the node the requests that have come, and returns how many bytes they count for.
     pub fn receive(&mut self, now: Time, registry: &Registry, node: &mut Node) -> usize {
         let (mut requests, retry_within) = (0, self.server.retry_within(now));
         self.server.receive(now, registry, &mut |caller, request| {

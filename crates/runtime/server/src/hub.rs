@@ -1,4 +1,5 @@
-//! A hub's thread. It has no node: each turn reads every link, and writes what came to the links that it is for.
+//! A hub's thread. It has no node: each iteration of its loop reads every link, and writes each packet to the link that
+//! it is for.
 
 use std::convert::Infallible;
 use std::io::ErrorKind;

@@ -1,8 +1,8 @@
 //! The real host: drives one node with sockets, disks and clocks. Each role's binary is a call to [`main`].
 //!
 //! One thread owns the node and all sockets to peers and clients (`driver`), so a request crosses no thread. What may
-//! block is done elsewhere, and reports through the `mailbox`: syncing the log, writing the store, and calling the
-//! outside world.
+//! block is done elsewhere, and reports through the `mailbox`: syncing the log, writing the store, and making external
+//! calls.
 //!
 //! There is no orderly shutdown. A node must survive being killed at any moment, so that is also how it stops.
 

@@ -87,7 +87,7 @@ impl Socket {
         self.readable
     }
 
-    /// What one read gives, which may be nothing. The end of the stream is an error.
+    /// Reads once, and returns what that gave, which may be nothing. The end of the stream is an error.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
         if !self.readable {
             return Ok(&[]);
@@ -110,7 +110,7 @@ impl Socket {
         Ok(())
     }
 
-    /// Whether everything has now been sent.
+    /// Sends what it can of the unsent bytes, and returns whether all have now been sent.
     pub fn flush(&mut self) -> io::Result<bool> {
         self.sent += offer(&mut self.stream, &mut self.writable, &self.unsent[self.sent..])?;
         if self.sent == self.unsent.len() {
@@ -125,7 +125,7 @@ impl Socket {
     }
 }
 
-/// How many of `bytes` the system took.
+/// Writes `bytes`, and returns how many of them the system took.
 fn offer(stream: &mut TcpStream, writable: &mut bool, bytes: &[u8]) -> io::Result<usize> {
     let mut taken = 0;
     while *writable && taken < bytes.len() {

@@ -1,4 +1,4 @@
-//! Fresh memory, touched before the node needs it.
+//! Prefaulting: a background thread touches fresh memory before the node needs it.
 //!
 //! The first touch of a huge page can take 4 ms in a virtual machine whose host backs memory lazily. A node whose cache
 //! is growing would stop for that long several times a second.
@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, SyncSender};
 use crate::os;
 
 const AHEAD: usize = 64 << 20;
-/// Memory grows with what comes in, so a quiet node stays small.
+/// Memory is prefaulted each time that this many bytes have been received, so that a quiet node stays small.
 const EVERY: usize = 4 << 20;
 const HUGE_PAGE: usize = 2 << 20;
 

@@ -16,7 +16,8 @@ use crate::{net, os};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
-/// Of the log, the store and the frames between peers. `tests/format.rs` says when it must be raised.
+/// The version of the format of the log, the store and the frames between peers. `tests/format.rs` says when it must be
+/// raised.
 const FORMAT: u32 = 9;
 
 pub struct NodeSetup {
@@ -148,7 +149,7 @@ impl ClusterIdentity {
         ClusterIdentity { fingerprint, declarations, ..ClusterIdentity::default() }
     }
 
-    /// How `other` differs from this one, as the end of a sentence about it.
+    /// Says how `other` differs from this identity, if it does, in words that end a sentence about `other`.
     pub fn objection_to(&self, other: &ClusterIdentity) -> Option<String> {
         Some(if other.cluster != self.cluster {
             format!("belongs to the cluster `{}`, not `{}`", other.cluster, self.cluster)
@@ -172,7 +173,8 @@ impl ClusterIdentity {
     }
 }
 
-/// An orchestrator may publish a machine's name a little after starting it.
+/// Resolves this node's own address. It retries, because an orchestrator may publish a machine's name a little after
+/// starting it.
 fn own_address(endpoint: &str) -> Result<IpAddr> {
     for _ in 0..30 {
         match net::resolve(endpoint) {

@@ -9,7 +9,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 pub struct Source {
-    /// Of the `.calm` file itself.
+    /// The path of the `.calm` file itself.
     pub path: PathBuf,
     pub text: String,
 }
@@ -29,8 +29,9 @@ pub fn load(path: &Path) -> Result<Loaded> {
     Ok(Loaded { source, program, checked })
 }
 
-/// Only running them can tell whether one is a fault, so the checker does not. They use no variable and no setting, and
-/// share one budget, so that having more states does not make this take longer.
+/// Evaluates the states' initial values, because only that shows whether one is a runtime error, and the checker does
+/// not. They use no variable and no setting, and share one budget, so that having more states does not make this take
+/// longer.
 fn initial_values(program: &Program) -> Result<(), Box<Diagnostic>> {
     let mut scope = Scope::strict(becalm_interpret::Context { program, settings: &[] });
     for state in &program.states {

@@ -11,7 +11,8 @@ use crate::load::{Loaded, Source, load};
 /// Each makes the build longer, and a workflow seldom outlasts more edits than this.
 const REMEMBERED: usize = 3;
 
-/// Those that were `named`, and the last few that were built in `dir`. The present one is remembered there in turn.
+/// Returns the earlier versions: those that were `named`, and the last few that were built in `dir`. It also records
+/// the present version there, for later builds.
 pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path) -> Result<Vec<Loaded>> {
     let mut versions = named.iter().map(|path| load(path)).collect::<Result<Vec<_>>>()?;
     versions.iter().try_for_each(|version| allow_edit(version, present))?;

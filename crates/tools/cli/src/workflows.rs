@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::io::Write;
 use std::path::PathBuf;
 
-/// For people and for `awk`. The key is last, since it can have spaces.
+/// The table's columns, which both people and `awk` read. The key is last, since it can have spaces.
 const COLUMNS: [&str; 9] =
     ["node", "workflow", "waits_for", "holds", "calls", "may_be_cancelled", "stuck_call", "identity", "key"];
 

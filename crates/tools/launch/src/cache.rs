@@ -41,12 +41,12 @@ pub struct Package<'a> {
 
 pub struct Cache {
     root: PathBuf,
-    /// This compiler's part.
+    /// The folder of the cache that belongs to this build of the compiler.
     own: PathBuf,
 }
 
 impl Cache {
-    /// In `BECALM_CACHE`, or else the user's cache folder.
+    /// Opens the cache in `BECALM_CACHE`, or else in the user's cache folder.
     pub fn open() -> Result<Cache> {
         let under = |variable, rest: &str| {
             Some(PathBuf::from(std::env::var_os(variable).filter(|it| !it.is_empty())?).join(rest))

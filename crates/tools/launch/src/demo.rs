@@ -25,7 +25,8 @@ pub struct Demo {
     pub tries: Vec<Request>,
 }
 
-/// In its command and settings, `{address}` is the host and port on which it must listen.
+/// A process that stands in for an external service. In its command and settings, `{address}` is the host and port on
+/// which it must listen.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StubService {

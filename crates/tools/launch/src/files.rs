@@ -19,7 +19,7 @@ pub fn write(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
     replace(path, contents, mode, |_| Ok(()))
 }
 
-/// For a file without which the nodes' data would be of no use.
+/// Writes a file so that it survives a power cut. This is for files without which the nodes' data would be of no use.
 pub fn write_durably(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
     replace(path, contents, mode, File::sync_all)?;
     Ok(File::open(path.parent().context("a file is in a folder")?)?.sync_all()?)

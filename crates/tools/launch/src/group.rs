@@ -61,7 +61,7 @@ pub struct Process {
     pub name: String,
     pub child: Child,
     pub log: PathBuf,
-    /// As of the last look.
+    /// The process's exit status, if it had ended when it was last checked.
     ended: Option<ExitStatus>,
 }
 

@@ -55,7 +55,7 @@ impl Sizes {
 
 /// Hands out addresses that are free now, and the same ones each time if it can.
 pub struct Addresses {
-    /// In a part of 127.0.0.0/8 that is this cluster's own.
+    /// The last host address that was handed out, in a part of 127.0.0.0/8 that is this cluster's own.
     last: u32,
     /// Kept so that none is handed out twice.
     reserved: Vec<TcpListener>,

@@ -1,4 +1,5 @@
-//! The values of a program's settings. The first to give one wins: the command line, then a stub service, then `becalm.toml`.
+//! The values of a program's settings. The first to give one wins: the command line, then a stub service, then
+//! `becalm.toml`.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -49,7 +50,8 @@ impl Settings {
         Ok(())
     }
 
-    /// For the cluster file. Each secret goes in a file of its own, which only its owner can read.
+    /// Returns the settings as the cluster file gives them. Each secret is written to a file of its own, which only its
+    /// owner can read.
     pub fn store(&self, program: &Program, dir: &Path) -> Result<BTreeMap<String, SettingValue>> {
         let store = |(name, value): (&String, &String)| {
             if !program.settings.iter().any(|setting| setting.name == *name && setting.ty == Type::Secret) {

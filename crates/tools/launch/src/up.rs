@@ -23,7 +23,7 @@ use crate::stub::Placed;
 use crate::{files, sample};
 
 const POLL: Duration = Duration::from_millis(50);
-/// Between asking the processes to stop and killing them.
+/// The time between asking the processes to stop and killing them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A start that takes longer than this may be waiting for an operator, so `up` says where to look.
 const SLOW_START: Duration = Duration::from_secs(10);
@@ -119,7 +119,7 @@ struct Running {
     group: Group,
     cluster: Cluster,
     settings: Settings,
-    /// In the cluster's order.
+    /// The nodes' processes, in the order of the cluster file.
     nodes: Vec<Process>,
     stubs: Vec<Process>,
     stop: Arc<AtomicBool>,

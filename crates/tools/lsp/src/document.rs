@@ -11,7 +11,7 @@ use lsp_types::{
 
 pub struct Document {
     lines: Lines,
-    /// With the checker's errors as well.
+    /// The analysis of the text, which includes the checker's errors.
     analysis: Analysis,
     /// Empty while there are errors.
     plan: Plan,
@@ -57,8 +57,8 @@ impl Document {
         Some(self.lines.range(link.definition))
     }
 
-    /// On a value, its type. On a stream, or on the rest of a step, the stream's type. On any other name, the line
-    /// that defines it.
+    /// Returns what to show on hovering: for a value, its type; for a stream or the rest of a step, the stream's type;
+    /// and for any other name, the line that defines it.
     pub fn hover(&self, position: Position) -> Option<Hover> {
         let offset = self.lines.offset(position);
         let link = self.analysis.links.iter().find(|link| touches(link.usage, offset));

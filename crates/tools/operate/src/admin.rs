@@ -33,7 +33,7 @@ impl<'a> Admin<'a> {
         Ok(Admin { cluster, key: cluster.load_secrets()?.admin_key, agent })
     }
 
-    /// In the order of the cluster's nodes.
+    /// Asks every node for its status, and returns the answers in the order of the cluster's nodes.
     pub fn ask_all(&self) -> Vec<Answer> {
         let (nodes, next) = (&self.cluster.nodes, AtomicUsize::new(0));
         let work = || {

@@ -102,7 +102,7 @@ pub fn stop(dir: &Path, named: &[String]) -> Result<Vec<String>> {
     Ok(stopped)
 }
 
-/// If it is not, it is from now on.
+/// Whether someone else has locked the file. If nobody has, this call takes the lock.
 fn is_locked(file: &File) -> Result<bool> {
     match file.try_lock() {
         Ok(()) => Ok(false),

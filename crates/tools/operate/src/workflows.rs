@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::admin::Admin;
 
-/// For a cancelled workflow to release its holds and store its answer.
+/// How long to wait for a cancelled workflow to release its holds and store its answer.
 const ENDING_LIMIT: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
@@ -34,7 +34,8 @@ impl<'a> Admin<'a> {
         leaders
     }
 
-    /// By their numbers. One that leaves or enters memory while the pages are read may be missed.
+    /// Lists a leader's workflows by their numbers. One that leaves or enters memory while the pages are read may be
+    /// missed.
     pub fn workflows(&self, leader: &Node) -> Result<BTreeMap<u64, WorkflowSummary>> {
         let (mut workflows, mut next) = (BTreeMap::new(), Some(0));
         while let Some(from) = next {

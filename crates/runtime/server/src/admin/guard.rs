@@ -9,14 +9,14 @@ use becalm_node::{Request, SECOND, Time};
 
 use crate::http::Response;
 
-/// Someone on the path can hold a signed command back for no longer than this.
+/// A challenge expires after this long, which limits how long someone on the path can hold a signed command back.
 const CHALLENGE_LIFETIME: Time = 30 * SECOND;
 
 pub struct Guard {
     key: Key,
     node: String,
     challenge: String,
-    /// By the node's time, which never goes back and never stands still.
+    /// This is measured by the node's time, which never goes back and never stands still.
     expires_at: Time,
 }
 
@@ -25,7 +25,8 @@ impl Guard {
         Guard { key, node, challenge: String::new(), expires_at: 0 }
     }
 
-    /// The challenge has at least half of its lifetime left. Anyone may ask for it, so asking does not change it sooner.
+    /// Returns a challenge that has at least half of its lifetime left. Anyone may ask for it, so asking does not
+    /// replace it any sooner.
     pub fn challenge(&mut self, now: Time) -> &str {
         if self.expires_at < now + CHALLENGE_LIFETIME / 2 {
             (self.challenge, self.expires_at) = (nonce(), now + CHALLENGE_LIFETIME);

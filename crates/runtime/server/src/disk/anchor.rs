@@ -1,4 +1,5 @@
-//! The anchor's file. It has two slots, written in turn, so a torn write leaves the anchor before it.
+//! The anchor's file. It holds two copies, which are written alternately, so a torn write leaves the previous anchor
+//! intact.
 //!
 //! An anchor must not be durable before its batches are, which seems to need two syncs, one after the other. But it
 //! can carry a copy of the log's last write. Then one sync does for both: if a power cut keeps the anchor and loses
@@ -16,12 +17,12 @@ use super::files::{make_private, sync_parents};
 use super::log::{Log, Patch, Segment};
 
 const COPY_BYTES: usize = 128 << 10;
-/// A checksum, and then seven numbers.
+/// The length of a copy's header, which is a checksum and then seven numbers.
 const HEADER: usize = 8 * 8;
 
 pub struct AnchorFile {
     file: BlockFile,
-    /// Seeds the checksum, so that another node's anchor is no anchor.
+    /// Identifies this node. It seeds the checksum, so that another node's anchor fails the check.
     owner: u64,
     writes: u64,
 }
@@ -29,7 +30,7 @@ pub struct AnchorFile {
 pub struct Found {
     writes: u64,
     pub anchor: Anchor,
-    /// To be applied before the log is recovered.
+    /// The copy of the log's last write, which must be applied before the log is recovered.
     pub patch: Patch,
 }
 
@@ -69,7 +70,8 @@ impl AnchorFile {
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
         self.file.write(writes % 2 * COPY_BYTES as u64, &[&checksum, numbers.as_flattened(), bytes], 0)?;
-        // Only now, since another attempt must not turn to the slot that is still good.
+        // The write is counted only once it has succeeded. Otherwise a retry would overwrite the copy that is still
+        // good.
         self.writes = writes;
         Ok(())
     }

@@ -10,13 +10,14 @@ use std::path::Path;
 
 use super::files::unless_missing;
 
-/// A table has fewer than ten.
+/// More sections than this mean damage. A real table has fewer than ten.
 const MAX_SECTIONS: u32 = 1000;
-/// A table ends with where its list is, and how long. The list begins with a mark, and the number of sections.
+/// A table ends with 16 bytes that say where its list is, and how long. The list begins with `MARK`, and then the
+/// number of sections.
 const TAIL: u64 = 16;
 const MARK: [u8; 4] = *b"TOC!";
 
-/// Any other fault is left for the library to find.
+/// Whether the table's list claims more than [`MAX_SECTIONS`]. Any other damage is left for the library to find.
 pub fn claims_too_much(table: &Path) -> io::Result<bool> {
     let file = File::open(table)?;
     let Some(tail) = file.metadata()?.len().checked_sub(TAIL) else { return Ok(false) };
@@ -32,8 +33,8 @@ pub fn claims_too_much(table: &Path) -> io::Result<bool> {
     Ok(mark == MARK && u32::from_le_bytes([a, b, c, d]) > MAX_SECTIONS)
 }
 
-/// Moves any such table out of the library's sight. That is damage only if the library then misses it: an unfinished
-/// table, which no manifest names, may end with any bytes at all.
+/// Moves each table that claims too much out of the library's sight. That is damage only if the library then misses the
+/// table: an unfinished one, which no manifest names, may end with any bytes at all.
 pub fn hide_unreadable(store: &Path) -> io::Result<()> {
     for entry in unless_missing(fs::read_dir(store.join("tables")))?.into_iter().flatten() {
         let table = entry?.path();

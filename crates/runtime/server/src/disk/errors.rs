@@ -5,28 +5,30 @@
 
 use std::io::{self, ErrorKind};
 
-/// For bytes that were read without error, and are not the bytes that were written.
+/// Makes the error for bytes that were read without error, but are not the bytes that were written.
 pub fn damage(what: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.into())
 }
 
-/// No error of the system has this kind.
+/// Whether the error proves damage. It goes by the kind `InvalidData`, which no error of the operating system has.
 pub fn is_damage(error: &io::Error) -> bool {
     error.kind() == ErrorKind::InvalidData
 }
 
-/// Goes by the kind, since libraries that add a path to an error drop its number.
+/// Whether the error says that the disk is full. It goes by the error's kind, since libraries that add a path to an
+/// error drop its number.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// A failed sync is never tried again, even for want of room: the system may have dropped the data, and would then
-/// report success.
+/// Wraps the error of a sync so that it is never retried, even if the disk was only full. The system may have dropped
+/// the data, and a second sync would then report success.
 pub fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(format!("a sync failed: {error}"))
 }
 
-/// For an error in reading files that are known to have been written whole. One that is missing or ends early is damaged.
+/// Classifies an error in reading files that are known to have been written whole. Such a file is damaged if it is
+/// missing or ends early.
 pub fn of_reading(error: impl Into<lsm_tree::Error>) -> io::Error {
     use ErrorKind::{InvalidInput, NotFound, UnexpectedEof};
     match of_writing(error.into()) {
@@ -38,7 +40,7 @@ pub fn of_reading(error: impl Into<lsm_tree::Error>) -> io::Error {
     }
 }
 
-/// For an error in work that writes, where only a failed check of what it has read is damage.
+/// Classifies an error in work that writes. There, only a failed check of what the work has read is damage.
 pub fn of_writing(error: lsm_tree::Error) -> io::Error {
     match error {
         lsm_tree::Error::Io(error) => error,

@@ -8,7 +8,7 @@ use std::path::Path;
 use super::errors::failed_sync;
 use crate::os;
 
-/// For a file or a folder.
+/// Syncs a file or a folder.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all().map_err(failed_sync)
 }
@@ -20,7 +20,7 @@ pub fn read_durably(path: &Path) -> io::Result<Vec<u8>> {
     read_from_disk(path)
 }
 
-/// And not from the page cache.
+/// Reads a file from the disk itself, and not from the page cache.
 pub fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
     os::evict(&File::open(path)?);
     fs::read(path)
@@ -48,7 +48,8 @@ pub fn sync_parents(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// For what others may have made, such as a backup tool. What the node makes is private from the start.
+/// Keeps other users out of a file or folder that something else, such as a backup tool, may have made. What the node
+/// makes is private from the start.
 pub fn make_private(path: &Path) -> io::Result<()> {
     let mode = fs::metadata(path)?.mode();
     if mode & 0o077 != 0

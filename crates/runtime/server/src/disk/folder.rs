@@ -27,7 +27,8 @@ impl Identity {
         xxh3_64(self.encode().as_bytes())
     }
 
-    /// The checksum tells a damaged identity, which is replaced, from a stranger's, which is refused.
+    /// Returns the identity as JSON with a checksum. The checksum tells a damaged identity, which is replaced, from
+    /// another node's, which is refused.
     fn encode(&self) -> String {
         let json = serde_json::to_string(self).expect("plain data");
         format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
@@ -97,13 +98,14 @@ impl Folder {
             .ok_or_else(|| damage("its identity is damaged"))
     }
 
-    /// Without its identity, what the folder holds is set aside at the next start.
+    /// Removes the folder's identity, so that what the folder holds is set aside at the next start.
     pub fn quarantine(&self) -> io::Result<()> {
         unless_missing(fs::remove_file(self.path.join("identity")))?;
         sync(&self.path)
     }
 
-    /// The identity goes first and comes back last, so a crash in between only repeats this.
+    /// Empties the folder. The identity is removed first and written again last, so after a crash in between the next
+    /// start does this again.
     fn empty(&self, reason: &io::Error) -> io::Result<()> {
         self.quarantine()?;
         if self.path.join("log").try_exists()? || self.path.join("store").try_exists()? {

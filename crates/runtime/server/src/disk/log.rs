@@ -30,16 +30,16 @@ const MAX_SPARE_SEGMENTS: usize = 16;
 pub struct Log {
     folder: PathBuf,
     segment_bytes: u64,
-    /// Oldest first. The last is being written.
+    /// The segments, oldest first. The last is being written.
     segments: VecDeque<Segment>,
     file: BlockFile,
     /// Where the next record goes, and the size of the file.
     offset: u64,
     size: u64,
     last: Position,
-    /// The store covers everything up to here.
+    /// The store covers every batch up to this position, so the log need not keep them.
     released: Position,
-    /// What precedes `offset` in its block.
+    /// The bytes that precede `offset` in its block. Writes are of whole blocks, so the next one repeats these.
     block: Vec<u8>,
     unwritten: Vec<u8>,
 }
@@ -133,7 +133,7 @@ impl Log {
         })
     }
 
-    /// The batch is not durable until [`Log::write`] and a sync of [`Log::file`].
+    /// Appends a batch in memory. It is not durable until [`Log::write`] and a sync of [`Log::file`].
     pub fn append(&mut self, position: Position, batch: &[u8]) -> io::Result<()> {
         assert_eq!(position, self.last + 1, "positions have no gaps");
         if self.offset + self.unwritten.len() as u64 >= self.segment_bytes {
@@ -165,7 +165,7 @@ impl Log {
         Ok(Patch { segment: self.segments[self.segments.len() - 1], offset, bytes })
     }
 
-    /// The batches up to `position` are no longer needed.
+    /// Records that the batches up to `position` are no longer needed.
     pub fn release(&mut self, position: Position) -> io::Result<()> {
         self.released = position;
         while self.spare() > MAX_SPARE_SEGMENTS {

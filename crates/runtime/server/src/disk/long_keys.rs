@@ -17,7 +17,7 @@ pub fn stored(key: &[u8]) -> Cow<'_, [u8]> {
     }
 }
 
-/// From entries in the order of their keys, those to store, in the order of theirs.
+/// Turns entries that are sorted by the node's keys into the entries to store, sorted by their stored keys.
 pub fn fold<K: AsRef<[u8]>, V: AsRef<[u8]>>(
     entries: impl Iterator<Item = (K, V)>,
 ) -> impl Iterator<Item = (Slice, Slice)> {
@@ -35,7 +35,7 @@ pub fn fold<K: AsRef<[u8]>, V: AsRef<[u8]>>(
     })
 }
 
-/// The node's key and value, from the stored ones.
+/// Recovers the node's key and value from the stored ones.
 pub fn unfold<'a>(key: &'a [u8], value: &'a [u8]) -> (&'a [u8], &'a [u8]) {
     match value.split_first_chunk() {
         Some((length, rest)) if key.len() > LONGEST => rest.split_at(u32::from_le_bytes(*length) as usize),

@@ -30,7 +30,8 @@ impl Reaper {
         Ok(Reaper(sender))
     }
 
-    /// For a file that is about to be deleted. If this fails, its space is only freed sooner.
+    /// Holds open a file that is about to be deleted, in order to free its space in steps. If this fails, the space is
+    /// only freed sooner.
     pub fn adopt(&self, path: &Path) {
         if let Ok(file) = File::options().write(true).open(path) {
             _ = self.0.send(file);

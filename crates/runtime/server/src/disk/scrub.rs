@@ -1,4 +1,5 @@
-//! Scrubbing: reads the whole store over and over, slowly, so that rot is found while the other replicas are sound.
+//! Scrubbing: reads the whole store over and over, slowly, so that bit rot is found while the other replicas are
+//! healthy.
 
 use std::io::{self, Read};
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,11 +14,11 @@ use super::{DiskEvent, DiskState, contents};
 use crate::os;
 
 const STEP_BYTES: usize = 256 << 10;
-/// Between passes, so that a small store is not read all the time.
+/// The pause between two passes, in steps, so that a small store is not read all the time.
 const STEPS_OF_REST: u32 = 40;
 
 impl DiskState {
-    /// Until it finds damage, or `closed` is.
+    /// Scrubs the store until it finds damage, or the sender of `closed` is dropped.
     pub fn scrub(&self, closed: &Receiver<()>) {
         let pause = |steps| closed.recv_timeout(self.options.scrub_every * steps) == Err(RecvTimeoutError::Timeout);
         while pause(STEPS_OF_REST) {

@@ -1,5 +1,5 @@
-//! Free space. The node is told that it is low while there is still room to finish what has begun; and if the disk
-//! fills all the same, writers wait for room.
+//! Free space. The node is told that space is low while there is still enough to finish what has begun. If the disk
+//! fills all the same, writers wait for space.
 
 use std::io;
 use std::net::IpAddr;
@@ -13,7 +13,7 @@ use super::errors::is_full;
 use super::{DiskEvent, DiskState, Options};
 use crate::os;
 
-/// How many threads are waiting for room.
+/// How many threads are waiting for free space.
 #[derive(Default)]
 pub struct Waiting(AtomicUsize);
 
@@ -35,7 +35,8 @@ impl DiskState {
         outcome
     }
 
-    /// Until `closed` is.
+    /// Measures the free space, and tells the node when it becomes low or stops being low, until the sender of `closed`
+    /// is dropped.
     pub fn monitor_space(&self, closed: &Receiver<()>) {
         let mut low = false;
         loop {

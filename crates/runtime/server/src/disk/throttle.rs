@@ -13,17 +13,17 @@ use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAcces
 
 use crate::os;
 
-/// In bytes a second.
+/// The lowest rate that writes are held to, in bytes a second.
 const SLOWEST: u64 = 32 << 20;
 const STEP_BYTES: u64 = 1 << 20;
 /// The library does not say which tables it is writing, but they are among the newest.
 const NEWEST_TABLES: usize = 6;
 
-/// As a compaction filter it keeps everything, and only takes its time.
+/// Limits the rate of the store's writes. It is also a compaction filter, which keeps every entry and only adds pauses.
 #[derive(Clone)]
 pub struct Throttle {
     tables: PathBuf,
-    /// In bytes a second.
+    /// The rate that writes are held to, in bytes a second.
     rate: Arc<AtomicU64>,
     step_began: Instant,
     bytes: u64,

@@ -11,7 +11,7 @@ use super::anchor::AnchorFile;
 use super::log::Log;
 use super::{DiskEvent, DiskState};
 
-/// A checkpoint takes a third as long as it took to gather, up to this.
+/// Writing a checkpoint is spread over a third of the time since the one before it, but over no more than this.
 const LONGEST_CHECKPOINT: Duration = Duration::from_secs(3);
 
 pub enum LogJob {
@@ -41,7 +41,7 @@ impl Changes for Checkpoint {
 }
 
 impl DiskState {
-    /// Commits whatever has come while the last sync was in flight as one group.
+    /// Group commit: all the batches that arrived during the previous sync share the next one.
     pub fn write_log(&self, mut log: Log, mut anchors: AnchorFile, jobs: &Receiver<LogJob>) -> io::Result<()> {
         while let Ok(first) = jobs.recv() {
             let mut latest = None;
@@ -79,7 +79,7 @@ impl DiskState {
         Ok(())
     }
 
-    /// At the start, and after each checkpoint.
+    /// Compacts the store until nothing is left to do: once at the start, and again after each checkpoint.
     pub fn compact(&self, wakeups: &Receiver<()>) -> io::Result<()> {
         for () in std::iter::once(()).chain(wakeups) {
             while self.retry_while_full(|| self.tree.compact_once())? {}

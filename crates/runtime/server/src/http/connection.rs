@@ -10,12 +10,14 @@ use super::{Caller, Handler, Response};
 use crate::net::Socket;
 
 const IDLE_LIMIT: Time = 300 * SECOND;
-/// A client that has just connected, or just been answered, is about to speak.
+/// A connection counts as idle only after this long, because a client that has just connected, or just been answered,
+/// is about to send.
 const IDLE_AFTER: Time = 100 * MILLISECOND;
-/// For a whole request to arrive, or a whole response to be taken.
+/// The time limit for a whole request to arrive, or for the client to take a whole response.
 const TRANSFER_LIMIT: Time = 10 * SECOND;
 
-/// The most that is read in an ordinary turn, which is all of nearly any request, and in a turn for a long upload.
+/// The most that is read from a connection in one iteration. Nearly every request fits in `SHORT_READ`. One that does
+/// not is a long upload, and is then read by `LONG_READ`.
 pub const SHORT_READ: usize = 4 << 10;
 pub const LONG_READ: usize = 64 << 10;
 
@@ -37,18 +39,19 @@ enum State {
     Receiving,
     Handling(ResponseMode),
     Sending(ResponseMode),
-    /// All is said. Closing now, with input unread, could destroy the response on its way, so the client goes first.
+    /// The last response is sent, and the server waits for the client to close first. Closing now, with input unread,
+    /// could destroy the response on its way.
     Lingering,
 }
 
 /// What a client is doing with its connection.
 #[derive(Clone, Copy)]
 pub enum Activity {
-    /// It has not yet begun a request.
+    /// The client has not yet begun a request.
     Silent,
-    /// It is part of the way through sending a request, taking a response, or hanging up.
+    /// The client is part of the way through sending a request, taking a response, or hanging up.
     Transferring,
-    /// It has been answered, and keeps the connection for another request.
+    /// The client has been answered, and keeps the connection for another request.
     KeepingAlive,
     /// The next move is the server's.
     Waiting,
@@ -61,9 +64,10 @@ impl Activity {
 pub struct Connection {
     pub socket: Socket,
     pub caller: Caller,
-    /// Whether it is on the server's list of ready connections.
+    /// Whether this connection is on the server's list of ready connections.
     pub listed: bool,
-    /// There was no room for it: its first request is refused, and is its last.
+    /// The connection was accepted over the limit on connections, so its first request is refused and it is then
+    /// closed.
     pub over_limit: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
@@ -73,7 +77,7 @@ pub struct Connection {
     state: State,
     since: Time,
     parser: Parser,
-    /// Read, but not yet parsed.
+    /// The bytes that have been read but not yet parsed.
     input: Vec<u8>,
 }
 
@@ -139,7 +143,7 @@ impl Connection {
         (self.held > 0).then_some(self.held_since)
     }
 
-    /// Since when its client has been silent, if it may be closed to make room for another.
+    /// Returns since when the client has been silent, or `None` if the connection may not be evicted for a new one.
     pub fn idle_since(&self, now: Time) -> Option<Time> {
         let idle = match self.state {
             State::Handling(_) => false,

@@ -37,7 +37,7 @@ pub enum Parsed<T> {
 #[derive(Default)]
 pub struct Parser {
     partial: Option<Box<Partial>>,
-    /// Set if web pages are refused.
+    /// This machine's name, which is set only if requests from web pages are refused. See `browsers`.
     own_name: Option<Rc<str>>,
 }
 
@@ -139,7 +139,7 @@ fn take_head<'a>(input: &mut &'a [u8], own_name: Option<&str>) -> Result<Option<
     interpret(&head).map(Some)
 }
 
-/// Without an early exit, so that the compiler can look at many bytes at once.
+/// Whether an LF has no CR before it. The loop has no early exit, so that the compiler can vectorize it.
 fn has_bare_line_feed(head: &[u8]) -> bool {
     let pairs = head.iter().zip(&head[1..]);
     pairs.fold(head[0] == b'\n', |found, (&before, &byte)| found | (byte == b'\n') & (before != b'\r'))
@@ -184,7 +184,7 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
     })
 }
 
-/// A proxy might heed the first of two, and we the last.
+/// Stores a header's value, and refuses a second one, because a proxy might heed the first of two and we the last.
 fn only_once<'a>(header: &mut Option<&'a [u8]>, value: &'a [u8]) -> Result<(), Malformed> {
     header.replace(value).map_or(Ok(()), |_| Err(invalid("Host and Authorization may each be given only once.")))
 }
@@ -199,7 +199,7 @@ fn origin_form(target: &str) -> Result<&str, Malformed> {
     if ambiguous { Err(invalid("The target must be a path, and have no fragment.")) } else { Ok(path) }
 }
 
-/// Digits alone: no sign and no spaces.
+/// Parses a number that is digits alone, with no sign and no spaces.
 fn number(digits: &[u8], radix: u32) -> Option<u64> {
     let digit = |n: u64, &b: &u8| n.checked_mul(radix.into())?.checked_add(char::from(b).to_digit(radix)?.into());
     digits.iter().try_fold(0, digit).filter(|_| !digits.is_empty())
@@ -234,7 +234,7 @@ impl Partial {
         }
     }
 
-    /// Returns how many are still left.
+    /// Takes up to `left` bytes of the body from `input`, and returns how many are still to come.
     fn take_bytes(&mut self, input: &mut &[u8], left: u64) -> u64 {
         let (bytes, rest) = input.split_at(left.min(input.len() as u64) as usize);
         *input = rest;
@@ -265,7 +265,8 @@ fn is_plain(line: &[u8]) -> bool {
     quotes % 2 == 0 && !line.iter().any(|&b| b == b'\\' || b.is_ascii_control() && b != b'\t')
 }
 
-/// A proxy that expects no trailer would take one that is not a header for the next request.
+/// Whether a line of a trailer has the form of a header. A proxy that expects no trailer would take any other line for
+/// the next request.
 fn is_field(line: &[u8]) -> bool {
     matches!(
         httparse::parse_headers(&[line, b"\r\n\r\n"].concat(), &mut [httparse::EMPTY_HEADER]),

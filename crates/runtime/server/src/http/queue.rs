@@ -13,8 +13,8 @@ use becalm_node::{MILLISECOND, SECOND, Time};
 
 /// Between two looks at the answers that have come.
 pub const PER_ITERATION: usize = 256;
-/// At most this many requests are unanswered and younger than [`IN_FLIGHT_WINDOW`]. Older ones wait for something other than
-/// a core, such as an external call or a shard that is down, and must not hold up the rest.
+/// At most this many requests are unanswered and younger than [`IN_FLIGHT_WINDOW`]. Older ones wait for something other
+/// than a core, such as an external call or a shard that is down, and must not hold up the rest.
 const WINDOW: usize = 1024;
 const IN_FLIGHT_WINDOW: Time = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.

@@ -1,4 +1,4 @@
-//! From responses to bytes.
+//! Encodes HTTP responses.
 
 use std::borrow::Cow;
 
@@ -9,7 +9,7 @@ use super::parse::ResponseMode;
 #[derive(Debug)]
 pub struct Response<'a> {
     pub status: u16,
-    /// In seconds, for a 503.
+    /// The value of a 503's `Retry-After` header, in seconds.
     pub retry_after: u64,
     content_type: &'static str,
     pub body: Cow<'a, [u8]>,
@@ -34,7 +34,7 @@ impl<'a> Response<'a> {
         }
     }
 
-    /// `detail` needs no escaping.
+    /// Makes a problem document. `detail` is not escaped, so it must hold nothing that JSON would need escaped.
     pub fn problem(status: u16, code: &str, detail: &str) -> Response<'a> {
         Response::json(status, format!(r#"{{"status":{status},"code":"{code}","detail":"{detail}"}}"#).into_bytes())
     }

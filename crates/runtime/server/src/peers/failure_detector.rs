@@ -9,7 +9,8 @@ use becalm_node::{MILLISECOND, SECOND, Time};
 /// The time between probes, for one link to or from a hub.
 pub const LINK: Time = 100 * MILLISECOND;
 /// The same for the whole way through the hubs. It outlasts a change of hub, which would otherwise set off a dial for
-/// each peer. But a direct fallback must be open before a gateway, after 900 ms, refuses a request for want of a majority.
+/// each peer. But a direct fallback must be open before a gateway, after 900 ms, refuses a request for want of a
+/// majority.
 pub const PATH: Time = 180 * MILLISECOND;
 /// When this many have gone unanswered and another is due, the way is lost.
 const PROBES: u8 = 2;

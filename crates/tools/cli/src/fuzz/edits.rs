@@ -9,7 +9,7 @@ use becalm_generate::{Edit, edit};
 use crate::load::{Loaded, Source, load};
 use crate::versions::allow_edit;
 
-/// For each program. More would leave little of it as it was.
+/// How many edits are tried on each program. More would leave little of it as it was.
 const TRIES: u64 = 40;
 
 /// How many edits of each kind were accepted, were refused, and did not compile.

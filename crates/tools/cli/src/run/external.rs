@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// As in a cluster, a longer response settles nothing.
+/// As in a cluster, a longer response does not resolve a call.
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
 
 pub struct External {
@@ -37,8 +37,8 @@ impl External {
         }
     }
 
-    /// Sends the call until a response settles it. Once the service may have forgotten the key, sending it again
-    /// could take effect twice, so the call then stays unsettled permanently.
+    /// Sends the call until a response resolves it. Once the service may have forgotten the idempotency key, sending
+    /// the call again could take effect twice, so it then stays unresolved.
     pub async fn resolve(&self, context: Context<'_>, call: &OutsideCall, name: &str) -> Outcome {
         let service = &context.program.services[call.service];
         let key = format!("{:016x}-{name}", self.run);

@@ -139,7 +139,7 @@ fn setting_file(name: &str) -> String {
     format!("{name}.setting")
 }
 
-/// As Kubernetes would have a name.
+/// Converts a name to the form that Kubernetes requires.
 fn label(name: &str) -> String {
     name.to_lowercase().replace('_', "-")
 }

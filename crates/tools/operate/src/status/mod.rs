@@ -32,13 +32,14 @@ pub struct Report {
     /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
     pub problems: Vec<Problem>,
-    /// These do not make the cluster unhealthy, because a shard bears one wrong clock.
+    /// The machines whose clocks are far from the others'. They do not make the cluster unhealthy, because a shard
+    /// tolerates one wrong clock.
     pub wrong_clocks: Vec<WrongClock>,
     /// The time that counters cover. Without it, they are since each node's start.
     pub seconds: Option<f64>,
     pub roles: Vec<Role>,
     pub totals: Totals,
-    /// Those of which some replica answered.
+    /// The shards of which some replica answered.
     pub shards: Vec<Shard>,
     pub hot_keys: Vec<HotKey>,
     pub stuck_calls: Vec<Stuck>,
@@ -95,7 +96,7 @@ pub struct Shard {
     pub needs_init: bool,
     /// If all its replicas run, and no majority has its data: the replica from which forced recovery would lose least.
     pub recover_from: Option<String>,
-    /// Those that answer us, but that a peer finds silent or far behind.
+    /// The replicas that answer us, but that a peer finds silent or far behind.
     pub lagging: Vec<String>,
 }
 

@@ -5,7 +5,7 @@ use serde::Serialize;
 
 #[derive(Serialize)]
 pub struct Problem {
-    /// That of its metric, without `becalm_`.
+    /// The name of the problem's metric, without `becalm_`.
     pub name: &'static str,
     pub title: &'static str,
     pub advice: &'static str,

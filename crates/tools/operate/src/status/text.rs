@@ -6,7 +6,7 @@ use becalm_cluster::HUB;
 
 use super::{Node, Numbers, Problem, Report, State, Stuck, WrongClock};
 
-/// Of any one list.
+/// The most lines that are shown of any one list.
 const LINES_SHOWN: usize = 8;
 
 const IF_DOWN: &str =

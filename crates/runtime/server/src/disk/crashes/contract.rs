@@ -12,7 +12,8 @@ const KEYS: u64 = 7;
 
 #[derive(Clone, Debug, Default)]
 pub struct Contract {
-    /// For each position that may be in the log, the life that wrote it. Contents follow from the two.
+    /// For each position that may be in the log, the number of the run that wrote it. A batch's contents follow from
+    /// those two numbers.
     runs: Vec<u64>,
     /// The positions at which the store may be; it must be at the first at least.
     checkpoints: Vec<Position>,

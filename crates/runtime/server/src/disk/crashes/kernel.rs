@@ -28,7 +28,7 @@ pub enum Kind {
     /// Opens or examines a file.
     Look,
     Read,
-    /// Needs room.
+    /// A call that needs free space.
     Write,
     Delete,
     Sync,
@@ -49,7 +49,7 @@ pub struct Kernel {
     pub free_bytes: u64,
     root: PathBuf,
     mount: Mount,
-    /// By their real numbers.
+    /// The model's inodes, by the numbers of the real ones.
     inodes: HashMap<u64, Inode>,
     /// The descriptors that were given `O_DIRECT`.
     direct: HashSet<u64>,

@@ -1,8 +1,9 @@
 //! Crash tests: the real threads, log, anchor and store, stopped at every step, and held to the host's contract.
 //!
-//! A [`Scenario`] runs one life of a disk with its system calls trapped (`trap`, `kernel`), and notes before each what is
-//! durable and what is not (`volume`), and what has been promised (`contract`). From any such [`CrashPoint`] the tests make
-//! the disks that a power cut could leave, and start on those. `journal/crash-tests.md` has the reasons.
+//! A [`Scenario`] runs a disk once, from its start, with its system calls trapped (`trap`, `kernel`). Before each call
+//! it records what is durable and what is not (`volume`), and what has been promised (`contract`). From any such
+//! [`CrashPoint`] the tests make the disks that a power cut could leave, and start on those. `journal/crash-tests.md`
+//! has the reasons.
 
 mod contract;
 mod kernel;
@@ -110,7 +111,7 @@ fn every_call_fails_in_turn_and_nothing_is_lost_or_made_up() {
     }
 }
 
-/// It is the one error after which a write is tried again, and a sync must not be.
+/// A full disk is the one error after which a write is tried again, but a sync must not be.
 #[test]
 fn every_sync_in_turn_finds_the_disk_full() {
     let fault = |site: Site| (site.kind == Kind::Sync).then_some(Fault::Once(site, libc::ENOSPC));
@@ -133,8 +134,8 @@ fn short_lives(mount: Mount) -> [Run; 2] {
     runs
 }
 
-/// Lives the short lives again for each of their calls that `fault` makes a fault of. `judge` is also given the life
-/// that had none.
+/// Repeats the short runs, once for each of their calls for which `fault` returns a fault. `judge` is also given the
+/// run that had no fault.
 fn with_each_fault(mount: Mount, fault: impl Fn(Site) -> Option<Fault>, judge: impl Fn(&Run, &Run) + Sync) {
     for from in [CrashPoint::first(), full_grown(mount)] {
         let live = |fault| Scenario { fault, ..scenario(2, mount) }.live(&from, |node| node.work(1));

@@ -22,7 +22,7 @@ use super::volume::Volume;
 use crate::mailbox::{Mailbox, Report};
 use crate::os::Ending;
 
-/// Only so that a hang is reported.
+/// The limit on any wait. It exists only so that a hang is reported.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A point at which the process could be killed, or the power cut.
@@ -61,12 +61,12 @@ pub struct Scenario {
 }
 
 pub struct Run {
-    /// Before each call that changes the volume, and at the end.
+    /// One crash point before each call that changes the volume, and one at the end.
     pub crash_points: Vec<CrashPoint>,
     pub sites: Vec<Site>,
-    /// The index of the first moment after the fault struck.
+    /// The index of the first crash point after the fault struck.
     pub struck: Option<usize>,
-    /// Unless the node ran until it had done its work, or until a write failed.
+    /// How the disk ended the process. `None` if the node ran until it had done its work, or until a write failed.
     pub ending: Option<Ending>,
     pub has_failed: bool,
 }
@@ -95,7 +95,7 @@ pub struct Node<'a> {
 }
 
 impl Scenario {
-    /// Starts on what was there at a moment, checks what is recovered, and does `work`.
+    /// Starts on what was there at a crash point, checks what is recovered, and does `work`.
     pub fn live(&self, from: &CrashPoint, work: impl FnOnce(&mut Node) + Send) -> Run {
         let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
         let (root, (mailbox, reports)) =
@@ -185,7 +185,7 @@ pub fn start(options: &Options, mailbox: &Mailbox, has_started: bool) -> anyhow:
     Disk::start(options, mailbox)
 }
 
-/// With no block cache to speak of, so that every read of the store reaches its files.
+/// The tests' options. They leave almost no block cache, so that every read of the store reaches its files.
 pub fn options(root: &Path) -> Options {
     Options {
         storage: Storage { data: root.join("data"), anchor: root.join("anchors/anchor") },
@@ -300,7 +300,7 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Hears the disk's news until `done`, or until a write has failed.
+    /// Handles the disk's events until `done`, or until a write has failed.
     pub fn wait(&mut self, done: impl Fn(&Self) -> bool) {
         let began = Instant::now();
         loop {

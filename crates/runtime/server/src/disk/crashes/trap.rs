@@ -19,7 +19,7 @@ pub struct Call {
 }
 
 impl Trap {
-    /// On the calling thread, permanently.
+    /// Traps these system calls on the calling thread. This cannot be undone.
     pub fn set(numbers: &[c_long]) -> Trap {
         let step = |code: u32, k: u32, jt: usize| sock_filter { code: code as u16, k, jt: jt as u8, jf: 0 };
         let mut program = vec![step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0)];
@@ -57,7 +57,7 @@ impl Trap {
         }
     }
 
-    /// With a result, or a negated error; or with `None`, and then the thread makes the call itself.
+    /// Answers a trapped call with a result or a negated error. Given `None`, the thread makes the call itself.
     pub fn answer(&self, call: &Call, result: Option<i64>) {
         let mut answer = libc::seccomp_notif_resp {
             id: call.id,

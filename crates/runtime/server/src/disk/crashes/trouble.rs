@@ -154,7 +154,7 @@ fn space_is_low_below_the_margin_until_it_is_well_above() {
         let margin = metric(node, "disk_margin_bytes");
         assert!((stored * 8 / 10..=stored).contains(&(margin / 3 - 1000 - 12_000)), "{margin} for {stored}");
         for (free, is_low) in [(margin, false), (margin - 1, true), (margin * 6 / 5, true), (margin * 13 / 10, false)] {
-            // Once a later measurement shows, the news of the one before has come.
+            // Once a later measurement shows, the event of the one before has come.
             for free in [free, free + u64::from(!is_low), free - u64::from(is_low)] {
                 node.world().kernel.free_bytes = free;
                 node.wait(|node| metric(node, "disk_free_bytes") == free);

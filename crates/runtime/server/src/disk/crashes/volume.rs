@@ -64,7 +64,7 @@ impl Volume {
         Volume { seen: root.clone(), durable: root, unsynced: Vec::new() }
     }
 
-    /// It has no name yet.
+    /// Creates a file or a folder that has no name yet.
     pub fn create(&mut self, is_folder: bool) -> Inode {
         let node = Arc::new(if is_folder { Node::Folder(BTreeMap::new()) } else { Node::File(Vec::new()) });
         self.seen.0.push(node.clone());
