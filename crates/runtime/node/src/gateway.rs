@@ -10,17 +10,17 @@ use crate::caller::{Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
-    Coroutine, Cx, Effect, MILLISECOND, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn, Run,
-    SECOND, Settings, StepId, Time, Trace,
+    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,
+    Run, SECOND, Settings, StepId, Time, Trace,
 };
 
-const TIME_LIMIT: Time = 1800 * MILLISECOND;
-const DURABLE_TIME_LIMIT: Time = 9500 * MILLISECOND;
+const TIME_LIMIT: Micros = 1800 * MILLISECOND;
+const DURABLE_TIME_LIMIT: Micros = 9500 * MILLISECOND;
 /// How long a write waits for a sign of life from a majority before it is refused.
-const PROBE_LIMIT: Time = 900 * MILLISECOND;
-const TICK: Time = 25 * MILLISECOND;
+const PROBE_LIMIT: Micros = 900 * MILLISECOND;
+const TICK: Micros = 25 * MILLISECOND;
 /// After this long a gateway is ready even if some shards are down: it can serve the others.
-const START_LIMIT: Time = 15 * SECOND;
+const START_LIMIT: Micros = 15 * SECOND;
 
 pub struct Gateway {
     route: RouteFn,
@@ -79,7 +79,7 @@ impl Gateway {
         }
     }
 
-    pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Time) {
+    pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {
         env.counts.requests += 1;
         let cx = Cx::new(self.settings.clone());
         let routed = match (self.route)(cx.clone(), request) {
@@ -88,7 +88,7 @@ impl Gateway {
         };
         let limit = if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
         // After a pause of the host the limit is lost anyway, and the request should still have its chance.
-        let deadline = env.now + limit - waited.min(limit / 2);
+        let deadline = env.now + (limit - waited.min(limit / 2));
         let task = Task {
             flow: Coroutine::new(cx, routed.flow),
             permit: None,

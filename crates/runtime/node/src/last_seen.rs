@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Position};
+use crate::{Incarnation, NodeId, Position};
 
 /// How far a replica's log is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct LogProgress {
 /// The furthest that an incarnation has been seen to get.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LastSeen {
-    pub incarnation: u64,
+    pub incarnation: Incarnation,
     #[serde(with = "postcard::fixint::le")]
     boot_id: u32,
     position: Position,
@@ -50,7 +50,7 @@ impl RollbackDetector {
     }
 
     /// Records that a replica has had this incarnation, so that no earlier one counts again.
-    pub fn learn(&mut self, node: NodeId, incarnation: u64) {
+    pub fn learn(&mut self, node: NodeId, incarnation: Incarnation) {
         if incarnation > self.0[node as usize].incarnation {
             self.0[node as usize] = LastSeen { incarnation, ..LastSeen::default() };
         }
@@ -59,7 +59,7 @@ impl RollbackDetector {
     /// Whether to believe the packet. If not, it is a late one from an earlier process, or its sender has been rolled
     /// back; and the last-seen position is kept as evidence. An incarnation that has not been learnt is believed, and
     /// not recorded.
-    pub fn observe(&mut self, node: NodeId, incarnation: u64, progress: &LogProgress) -> bool {
+    pub fn observe(&mut self, node: NodeId, incarnation: Incarnation, progress: &LogProgress) -> bool {
         let known = &mut self.0[node as usize];
         if incarnation != known.incarnation {
             return incarnation > known.incarnation;

@@ -176,10 +176,10 @@ mod tests {
         for position in 1..=2 {
             for _ in 0..50_000 {
                 outbox.send_durably(0, &Message::Pong);
-                outbox.end_batch(position);
+                outbox.end_batch(Position(position));
             }
             assert_eq!(outbox.waiting.iter().map(|batch| memory_for(0, &batch.1)).sum::<usize>(), MAX_QUEUED);
-            outbox.release(position);
+            outbox.release(Position(position));
         }
     }
 }

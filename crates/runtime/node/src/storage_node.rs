@@ -12,7 +12,7 @@ use crate::sim_hooks::covered;
 use crate::storage::key::Space;
 use crate::storage::{Disk, GroupRecord, Identity, Meta, Record, Stage};
 use crate::wire::{Header, Message, PeerMessage};
-use crate::{Bytes, NodeId, Outcome, Program, Recovered, RuleFn, Status, TableId, Time};
+use crate::{Bytes, Incarnation, NodeId, Outcome, Program, Recovered, RuleFn, Status, TableId, Term, Time};
 
 pub struct StorageNode {
     program: &'static Program,
@@ -78,7 +78,7 @@ impl StorageNode {
 
     /// A replica that waits does not run its group, but may be asked to found the shard from it.
     fn start_group(&mut self, env: &Env, saved: Saved) {
-        let is_member = self.is_coordinated(env) && self.lifecycle.own() != 0;
+        let is_member = self.is_coordinated(env) && self.lifecycle.own() != Incarnation::NONE;
         self.group = is_member.then(|| Group::start(env, &self.lifecycle, saved));
     }
 
@@ -89,7 +89,7 @@ impl StorageNode {
         self.start_group(env, Saved::default());
     }
 
-    pub fn found(&mut self, env: &mut Env, caller: &mut Caller, after_term: u64) {
+    pub fn found(&mut self, env: &mut Env, caller: &mut Caller, after_term: Term) {
         if !self.lifecycle.needs_founding(env.now, self.group_progress()) {
             return;
         }
@@ -109,7 +109,10 @@ impl StorageNode {
 
     fn group_progress(&self) -> GroupProgress {
         let group = self.group.as_ref();
-        GroupProgress { is_member: group.is_none_or(Group::is_member), log_end: group.map_or((0, 0), Group::log_end) }
+        GroupProgress {
+            is_member: group.is_none_or(Group::is_member),
+            log_end: group.map_or(Default::default(), Group::log_end),
+        }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -158,7 +161,7 @@ impl StorageNode {
         if let Some(replica_index) = peer {
             self.lifecycle.learn(env, &mut self.disk, header);
             let incarnation = header.incarnations[replica_index];
-            if incarnation != self.lifecycle.identity.incarnations[replica_index] || incarnation == 0 {
+            if incarnation != self.lifecycle.identity.incarnations[replica_index] || incarnation == Incarnation::NONE {
                 return false;
             }
             // A node sends packets to itself too.
@@ -171,7 +174,7 @@ impl StorageNode {
                 );
             }
         }
-        self.lifecycle.handle_term(&mut self.disk, header.leader.map_or(0, |(term, _)| term));
+        self.lifecycle.handle_term(&mut self.disk, header.leader.map_or(Term(0), |(term, _)| term));
         !self.disk.has_input_backpressure()
     }
 
@@ -376,7 +379,7 @@ impl StorageNode {
             caller.cancel_workflows();
         }
         if let (None, Some(term), Some(group)) = (&self.leader, term, &self.group) {
-            env.notice(format!("leads its shard in term {term}"));
+            env.notice(format!("leads its shard in term {term:?}"));
             let parts = NodeParts { env, disk: &mut self.disk, caller };
             self.leader = Some(Leader::begin(parts, self.lifecycle.shard, term, self.program, group));
         }

@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::fmt::Write;
 use std::time::SystemTime;
 
-use becalm_node::{Input, Node, Request, Status, Time};
+use becalm_node::{Input, Node, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -160,7 +160,7 @@ fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
         return Response::problem(409, "conflict", "This node's shard does not need to be founded in this way.");
     };
     tracing::warn!(after_term, only_if_blank, "an operator asked to found the shard from this node");
-    node.handle(now, Input::Found { after_term });
+    node.handle(now, Input::Found { after_term: Term(after_term) });
     Response::json(200, &b"{}"[..])
 }
 

@@ -5,11 +5,11 @@
 //! So a busy node keeps to the cores that it was given. A quiet one runs anywhere, since it has nothing to keep warm
 //! and those cores may be taken.
 
-use becalm_node::{MILLISECOND, Time};
+use becalm_node::{MILLISECOND, Micros, Time};
 
 use crate::os;
 
-const WINDOW: Time = 250 * MILLISECOND;
+const WINDOW: Micros = 250 * MILLISECOND;
 /// The node counts as busy if it receives this many bytes in one [`WINDOW`].
 const BUSY: usize = 256 << 10;
 
@@ -23,7 +23,7 @@ pub struct CpuAffinity {
 impl CpuAffinity {
     /// `own` lists the cores to keep to while busy. If it is empty, the system schedules the thread as it likes.
     pub fn new(own: Vec<usize>) -> CpuAffinity {
-        CpuAffinity { own, taken: false, window_began: 0, bytes: 0 }
+        CpuAffinity { own, taken: false, window_began: Time::MIN, bytes: 0 }
     }
 
     pub fn received(&mut self, now: Time, bytes: usize) {

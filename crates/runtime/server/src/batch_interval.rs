@@ -3,33 +3,33 @@
 //! Wake-ups, system calls and syncs cost far more than the messages that cause them. So a busy node sleeps out the
 //! rest of a short period and then takes all that has come, and a quiet one answers at once.
 
-use becalm_node::{MILLISECOND, Time};
+use becalm_node::{MILLISECOND, Micros, Time};
 
-const WINDOW: Time = 20 * MILLISECOND;
+const WINDOW: Micros = 20 * MILLISECOND;
 /// Two rates, in bytes received per longest interval. Up to `QUIET` there is too little to batch, and the interval is
 /// zero. From there it grows in proportion, and is longest at `BUSY`.
 const QUIET: u64 = 500;
 const BUSY: u64 = 1500;
 
 pub struct BatchInterval {
-    longest: Time,
+    longest: Micros,
     window_began: Time,
     bytes: u64,
-    period: Time,
+    period: Micros,
 }
 
 impl BatchInterval {
     pub fn new(longest_ms: Option<u8>) -> BatchInterval {
         BatchInterval {
-            longest: Time::from(longest_ms.unwrap_or(1)) * MILLISECOND,
-            window_began: 0,
+            longest: Micros::from(longest_ms.unwrap_or(1)) * MILLISECOND,
+            window_began: Time::MIN,
             bytes: 0,
             period: 0,
         }
     }
 
     /// Records that an iteration took in `bytes`, and returns the least time from its start to that of the next.
-    pub fn period(&mut self, now: Time, bytes: usize) -> Time {
+    pub fn period(&mut self, now: Time, bytes: usize) -> Micros {
         self.bytes += bytes as u64;
         let elapsed = now - self.window_began;
         if elapsed >= WINDOW {

@@ -21,7 +21,7 @@ impl Clock {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let elapsed = self.started.elapsed();
         self.epoch = self.epoch.max(wall.saturating_sub(elapsed));
-        (self.epoch + elapsed).as_micros() as Time
+        Time((self.epoch + elapsed).as_micros() as u64)
     }
 }
 
@@ -39,6 +39,6 @@ mod tests {
         assert!(clock.now() >= began);
         // Now it is set back by an hour.
         clock.epoch += HOUR;
-        assert!(clock.now() >= began + HOUR.as_micros() as Time);
+        assert!(clock.now() >= began + HOUR.as_micros() as u64);
     }
 }

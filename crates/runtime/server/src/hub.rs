@@ -15,6 +15,7 @@ use crate::net::Source;
 use crate::os;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
+use becalm_node::Time;
 
 /// What a forwarded packet counts for, in judging whether the hub is busy.
 const PACKET_BYTES: usize = 100;
@@ -37,11 +38,11 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         let earliest =
             began + batch_interval.period(now, (peers.counts().packets_forwarded - before) as usize * PACKET_BYTES);
         let due = peers.next_iteration().min(admin.server.next_iteration());
-        if now < earliest && due > 0 {
+        if now < earliest && due > Time::MIN {
             std::thread::sleep(Duration::from_micros(earliest - now));
             now = clock.now();
         }
-        match poll.poll(&mut events, Some(Duration::from_micros(due.saturating_sub(now)))) {
+        match poll.poll(&mut events, Some(Duration::from_micros(due.since(now)))) {
             Err(error) if error.kind() == ErrorKind::Interrupted => continue,
             other => other?,
         }

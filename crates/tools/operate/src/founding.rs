@@ -168,7 +168,7 @@ impl<'a> Survey<'a> {
 
     /// Sends the command, and returns what to wait for. A failure is not final: the next look shows what came of it.
     fn found(&self, admin: &Admin, id: NodeId, only_if_blank: bool) -> String {
-        let after_term = self.answers.iter().flatten().map(|status| status.highest_term).max().unwrap_or(0);
+        let after_term = self.answers.iter().flatten().map(|status| status.highest_term).max().unwrap_or_default();
         let (node, body) =
             (&self.cluster.nodes[id as usize], json!({ "after_term": after_term, "only_if_blank": only_if_blank }));
         let failure = admin.tell(node, "/found", &body.to_string()).err().map(|error| format!(" ({error:#})"));

@@ -1,6 +1,6 @@
 //! Everything that was seen to happen in one run, in order. The oracle sees nothing else.
 
-use becalm_node::{Call, NodeId, Outcome, Reply, RequestId, Run, StepId, Time, Trace};
+use becalm_node::{Call, Micros, NodeId, Outcome, Reply, RequestId, Run, StepId, Trace};
 
 use crate::release::Release;
 use crate::scenario::Http;
@@ -15,7 +15,7 @@ pub struct Process {
     pub starts: u32,
 }
 
-pub type History<'s> = Vec<(Time, Entry<'s>)>;
+pub type History<'s> = Vec<(Micros, Entry<'s>)>;
 
 #[derive(Debug)]
 pub enum Entry<'s> {

@@ -1,6 +1,6 @@
 //! The only source of chance. Every choice in a simulation comes from its seed.
 
-use becalm_node::Time;
+use becalm_node::Micros;
 
 #[derive(Clone)]
 pub struct Random(fastrand::Rng);
@@ -26,7 +26,7 @@ impl Random {
     }
 
     /// Every doubling between the bounds is as likely as any other.
-    pub fn span(&mut self, least: Time, most: Time) -> Time {
+    pub fn span(&mut self, least: Micros, most: Micros) -> Micros {
         let floor = least << self.between(0, u64::from((most / least).ilog2()));
         self.between(floor, most.min(2 * floor))
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use becalm_node::{SECOND, Time};
+use becalm_node::{Micros, SECOND};
 
 pub struct Report {
     pub violation: Option<Violation>,
@@ -31,9 +31,9 @@ pub struct Traffic {
     pub packets: u64,
     /// The attempts of the storm; and the packets sent, and the time taken, until they were all answered.
     pub requests: u64,
-    pub busy: (u64, Time),
+    pub busy: (u64, Micros),
     /// Packets and time with nothing to do. Measured only in a calm run.
-    pub idle: (u64, Time),
+    pub idle: (u64, Micros),
 }
 
 #[derive(Debug, Default)]

@@ -2,12 +2,14 @@
 
 mod host;
 mod layout;
+mod numbers;
 mod op;
 mod program;
 mod status;
 
 pub use host::*;
 pub use layout::*;
+pub use numbers::*;
 pub use op::*;
 pub use program::*;
 pub use status::*;

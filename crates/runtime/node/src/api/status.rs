@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Version};
+use crate::{NodeId, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -30,9 +30,9 @@ pub struct Status {
     /// Neither its data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
     /// The highest Raft term that it has heard of, in any shard.
-    pub highest_term: u64,
+    pub highest_term: Term,
     /// The term and index of the last entry in its Raft log.
-    pub log_end: (u64, u64),
+    pub log_end: (Term, u64),
     /// Nothing is in flight, and nothing is known to differ from a peer.
     pub quiescent: bool,
     /// A digest of all lattice state, equal on replicas that have converged.

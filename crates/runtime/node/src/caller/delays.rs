@@ -6,12 +6,12 @@
 
 use super::peers::Need;
 use crate::env::Env;
-use crate::{MILLISECOND, Shard, Time};
+use crate::{MILLISECOND, Micros, Shard, Time};
 
 /// A shard that has finished nothing for this long has stopped.
-const SILENCE: Time = 100 * MILLISECOND;
+const SILENCE: Micros = 100 * MILLISECOND;
 /// This leaves time for a resend before the request's own limit.
-const MAX_RESEND_DELAY: Time = 1000 * MILLISECOND;
+const MAX_RESEND_DELAY: Micros = 1000 * MILLISECOND;
 
 /// By role and shard: for a majority, and for the leader.
 pub struct Delays(Vec<Vec<[Delay; 2]>>);
@@ -36,7 +36,8 @@ impl Delays {
 
     /// Until when a sub-request is only as late as the others.
     pub fn resend_not_before(&self, (shard, need): (Shard, Need), began: Time) -> Time {
-        kind(need).map_or(0, |kind| self.0[shard.role as usize][shard.index as usize][kind].resend_not_before(began))
+        kind(need)
+            .map_or(Time::MIN, |kind| self.0[shard.role as usize][shard.index as usize][kind].resend_not_before(began))
     }
 }
 
@@ -66,10 +67,12 @@ mod tests {
     use super::*;
 
     /// In milliseconds: sub-requests that began and finished at these times, and the grace of one that began at 1000.
-    fn resend_not_before(finished: &[(Time, Time)]) -> Time {
+    fn resend_not_before(finished: &[(Micros, Micros)]) -> Micros {
         let mut delay = Delay::default();
-        finished.iter().for_each(|(began, finished)| delay.record(began * MILLISECOND, finished * MILLISECOND));
-        delay.resend_not_before(1000 * MILLISECOND) / MILLISECOND
+        finished
+            .iter()
+            .for_each(|(began, finished)| delay.record(Time(began * MILLISECOND), Time(finished * MILLISECOND)));
+        delay.resend_not_before(Time(1000 * MILLISECOND)).0 / MILLISECOND
     }
 
     #[test]

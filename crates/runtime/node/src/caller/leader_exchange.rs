@@ -5,9 +5,9 @@ use super::{Responder, SubRequestStatus};
 use crate::bytes::encode;
 use crate::env::Env;
 use crate::wire::{CorrelationId, LeaderRequest, Message};
-use crate::{MILLISECOND, NodeId, Shard, Time};
+use crate::{MILLISECOND, Micros, NodeId, Shard};
 
-const ELECTION_POLL: Time = 50 * MILLISECOND;
+const ELECTION_POLL: Micros = 50 * MILLISECOND;
 
 pub struct LeaderExchange {
     shard: Shard,

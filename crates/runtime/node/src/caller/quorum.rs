@@ -8,11 +8,11 @@ use super::{Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, FromReplica, Incarnations, KeyRef, Message, Phase, ToReplica};
-use crate::{Bytes, Facts, FactsRef, MILLISECOND, NodeId, Outcome, Shard, TableId, Time};
+use crate::{Bytes, Facts, FactsRef, FencingToken, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId};
 
 /// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
-const HEDGE: Time = 4 * MILLISECOND;
-const FROZEN_POLL: Time = 30 * MILLISECOND;
+const HEDGE: Micros = 4 * MILLISECOND;
+const FROZEN_POLL: Micros = 30 * MILLISECOND;
 
 pub struct Quorum {
     shard: Shard,
@@ -51,7 +51,7 @@ pub enum Stage {
     /// A read whose replies differed may show their union only once a majority holds it.
     ReadRepair,
     Fence {
-        token: u64,
+        token: FencingToken,
     },
     SealDecision {
         phase: Phase,

@@ -20,7 +20,7 @@ impl Group {
             log: std::mem::take(old.raft.mut_store()),
             resident: old.resident,
         });
-        let term = saved.log.hard_state.term.max(lifecycle.identity.highest_term) + TERMS_SKIPPED;
+        let term = saved.log.hard_state.term.max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let mut log = |saved: &mut Saved, record: GroupRecord| {
             disk.log(&Record::Group(record.clone()));
             saved.replay(disk, record);
@@ -29,14 +29,19 @@ impl Group {
             let resident = encode(&saved.resident).into();
             log(
                 &mut saved,
-                GroupRecord::SnapshotMeta(SnapshotMeta { index: 1, term: 1, voters: vec![lifecycle.own()], resident }),
+                GroupRecord::SnapshotMeta(SnapshotMeta {
+                    index: 1,
+                    term: 1,
+                    voters: vec![lifecycle.own().0],
+                    resident,
+                }),
             );
         }
         let pending = saved.log.unapplied().map(RaftEntry::of).filter(|entry| entry.membership);
         let pending = pending.map(|entry| decode::<Membership>(entry.data).to_raft().node_id);
-        let others = saved.log.voters.iter().copied().chain(pending).filter(|&id| id != lifecycle.own());
+        let others = saved.log.voters.iter().copied().chain(pending).filter(|&id| id != lifecycle.own().0);
         let changes: Vec<_> =
-            [Membership::Add(lifecycle.own())].into_iter().chain(others.map(Membership::Remove)).collect();
+            [Membership::Add(lifecycle.own().0)].into_iter().chain(others.map(Membership::Remove)).collect();
         for change in changes {
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: true, data: &encode(&change) };
             log(&mut saved, GroupRecord::Entry(entry));

@@ -11,7 +11,9 @@ use crate::bytes::decode_each;
 use crate::clocks::ClockReadings;
 use crate::env::Env;
 use crate::wire::Admission;
-use crate::{Bytes, Facts, Increment, Outcome, Run, StepId, TableId, Trace, Verdict, WorkflowId};
+use crate::{
+    Bytes, Facts, FencingToken, Increment, OperationNumber, Outcome, Run, StepId, TableId, Trace, Verdict, WorkflowId,
+};
 
 #[derive(Serialize, Deserialize)]
 pub enum JournalEntry {
@@ -39,12 +41,12 @@ pub enum Intent {
     },
     Seal(Fence),
     Take {
-        operation_id: u64,
+        operation_id: OperationNumber,
         table: TableId,
         amounts: Vec<(Bytes, u64)>,
     },
     Fold {
-        operation_id: u64,
+        operation_id: OperationNumber,
         table: TableId,
         key: Bytes,
         event: Bytes,
@@ -61,7 +63,7 @@ pub enum Intent {
 pub struct Fence {
     pub table: TableId,
     pub key: Bytes,
-    pub token: u64,
+    pub token: FencingToken,
 }
 
 /// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.

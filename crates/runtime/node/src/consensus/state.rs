@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::bytes::decode_all;
 use crate::storage::Cache;
 use crate::wire::{OperationId, Watermark};
-use crate::{Bytes, Shard, WorkflowId};
+use crate::{Bytes, OperationNumber, Shard, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
@@ -52,7 +52,7 @@ pub struct DedupTable {
 struct Sender {
     watermark: Watermark,
     /// By the number of the operation id.
-    dedup_records: BTreeMap<u64, Bytes>,
+    dedup_records: BTreeMap<OperationNumber, Bytes>,
 }
 
 impl Resident {
@@ -126,7 +126,7 @@ impl DedupTable {
 }
 
 impl Watermark {
-    fn has_passed(&self, number: u64) -> bool {
+    fn has_passed(&self, number: OperationNumber) -> bool {
         number < self.below && self.live.binary_search(&number).is_err()
     }
 }

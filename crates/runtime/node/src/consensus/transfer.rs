@@ -16,17 +16,17 @@ use super::validate::is_stored;
 use super::{Change, Group};
 use crate::bytes::decode_each;
 use crate::env::Env;
-use crate::incarnation::{Lifecycle, replica_index_of};
+use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::Space;
 use crate::storage::{Disk, GroupRecord, Record};
 use crate::wire::{self, Chunk, Copied, Entries, PeerMessage, SnapshotMeta};
-use crate::{Bytes, MILLISECOND, NodeId, SECOND, Time};
+use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, SECOND, Time};
 
-const RESEND: Time = 500 * MILLISECOND;
-const PAUSE: Time = 2 * MILLISECOND;
+const RESEND: Micros = 500 * MILLISECOND;
+const PAUSE: Micros = 2 * MILLISECOND;
 /// How long the leader keeps its log for a follower that has got no further.
-const PIN_TIMEOUT: Time = 5 * SECOND;
+const PIN_TIMEOUT: Micros = 5 * SECOND;
 /// Writes may take this many times the room of new keys in a chunk, so that the copy gains on a busy leader.
 const WRITES_PER_CHUNK: usize = 16;
 
@@ -59,7 +59,8 @@ impl Group {
             return self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
         }
         let (leader, term, applied) = (snapshot_offer.from, snapshot_offer.term, self.applied());
-        let new = Transfer { request: env.random(), leader, term, copied: Copied::default(), applied, send_at: 0 };
+        let new =
+            Transfer { request: env.random(), leader, term, copied: Copied::default(), applied, send_at: Time::MIN };
         let transfer = self.transfer.get_or_insert(new);
         if term > transfer.term {
             (transfer.leader, transfer.term) = (leader, term);
@@ -83,7 +84,7 @@ impl Group {
             transfer.send_at = env.now + RESEND;
             let fetch = PeerMessage::Fetch { request: transfer.request, copied: transfer.copied };
             env.outbox.send_durably(
-                env.replicas(lifecycle.shard)[replica_index_of(transfer.leader)],
+                env.replicas(lifecycle.shard)[Incarnation(transfer.leader).replica_index()],
                 &wire::Message::Peer(fetch),
             );
         }
@@ -143,7 +144,8 @@ impl Group {
         self.pins.iter().filter(|pin| now < pin.until).map(|pin| pin.copied.index).min().unwrap_or(u64::MAX)
     }
 
-    pub fn handle_chunk(&mut self, env: &Env, disk: &mut Disk, leader: u64, request: u64, chunk: Chunk) {
+    pub fn handle_chunk(&mut self, env: &Env, disk: &mut Disk, leader: Incarnation, request: u64, chunk: Chunk) {
+        let leader = leader.0;
         let applied = self.applied();
         let Some(transfer) = &mut self.transfer else { return };
         let is_awaited = (transfer.request, transfer.applied) == (request, applied) && chunk.term >= transfer.term;

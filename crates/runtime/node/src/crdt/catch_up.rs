@@ -11,11 +11,11 @@ use crate::sim_hooks::{Bug, planted};
 use crate::storage::Disk;
 use crate::storage::key::Space;
 use crate::wire::{Entries, Message, PeerMessage};
-use crate::{MILLISECOND, Time};
+use crate::{MILLISECOND, Micros, Time};
 
 /// The digests in one request.
 const WINDOW: u32 = 2048;
-const RESEND: Time = 300 * MILLISECOND;
+const RESEND: Micros = 300 * MILLISECOND;
 
 #[derive(Default)]
 pub struct CatchUp {

@@ -17,13 +17,13 @@ use crate::sim_hooks::{Bug, planted};
 use crate::storage::Disk;
 use crate::storage::key::Space;
 use crate::wire::{Entries, Fingerprints, Message, PeerMessage};
-use crate::{Bytes, MILLISECOND, NodeId, SECOND, Time};
+use crate::{Bytes, MILLISECOND, Micros, NodeId, SECOND, Time};
 
-const OFFER_EVERY: Time = 200 * MILLISECOND;
+const OFFER_EVERY: Micros = 200 * MILLISECOND;
 const MAX_OFFER: usize = 8192;
 /// Between bulk messages, so that they leave most of both nodes' time to requests.
-pub const BULK_PAUSE: Time = 3 * MILLISECOND;
-const GIVE_UP: Time = SECOND;
+pub const BULK_PAUSE: Micros = 3 * MILLISECOND;
+const GIVE_UP: Micros = SECOND;
 /// Looking a bucket up costs about as much as reading this many bytes.
 const SEEK: usize = 8192;
 /// Buckets that are this near each other are read in one scan, with those between them.
@@ -198,9 +198,9 @@ impl PeerBacklog {
             differing: BTreeSet::new(),
             next_differing: 0,
             offer: None,
-            offer_at: 0,
+            offer_at: Time::MIN,
             push: None,
-            push_at: 0,
+            push_at: Time::MIN,
         }
     }
 

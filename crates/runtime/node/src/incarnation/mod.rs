@@ -22,10 +22,7 @@ use crate::last_seen::{LastSeen, LogProgress};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::{Disk, Identity, Record, Stage};
 use crate::wire::{Header, MAX_REPLICAS};
-use crate::{Anchor, NodeId, Position, SECOND, Shard, Time};
-
-/// An incarnation is an epoch in its high 32 bits, then these random bits, and its replica index in the lowest three.
-const RANDOM_BITS: u64 = 0xffff_fff8;
+use crate::{Anchor, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
 
 pub struct Lifecycle {
     pub shard: Shard,
@@ -52,7 +49,7 @@ pub struct Lifecycle {
 enum StartupState {
     /// The replica has no incarnation that it may count in, and would begin this one.
     Waiting {
-        offer: u64,
+        offer: Incarnation,
     },
     /// The replica has just started, and gives its peers a chance to say that they remember more of it. It counts
     /// heartbeats and not time, so that neither a long replay of the log nor a pause can use the probation up.
@@ -63,21 +60,14 @@ enum StartupState {
     Trusted,
 }
 
-pub fn replica_index_of(incarnation: u64) -> usize {
-    incarnation as usize & 7
-}
-
-/// Whether this is an incarnation that no replica ever takes. A founder supersedes its peers' incarnations with such
-/// numbers, which tell them that they may join with nobody else's word.
-pub fn is_vacant(incarnation: u64) -> bool {
-    incarnation != 0 && incarnation & RANDOM_BITS == 0
-}
-
 impl Lifecycle {
     pub fn recover(env: &mut Env, disk: &Disk, identity: Identity, anchor: Option<Anchor>) -> Lifecycle {
         let (shard, replica_index) = env.shard_and_index(env.config.node).expect("a node with a disk is in a shard");
         let own = identity.incarnations[replica_index];
-        assert!(own == 0 || replica_index_of(own) == replica_index, "the data is that of another replica");
+        assert!(
+            own == Incarnation::NONE || own.replica_index() == replica_index,
+            "the data is that of another replica"
+        );
         env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock);
         let mut lifecycle = Lifecycle {
             shard,
@@ -88,7 +78,7 @@ impl Lifecycle {
             is_anchored: anchor.is_some(),
             start: disk.position(),
             boot: (env.random() as u32, disk.position()),
-            begins_at: 0,
+            begins_at: Position(0),
             heard: Default::default(),
             heartbeat_at: env.now,
         };
@@ -96,17 +86,17 @@ impl Lifecycle {
         // it.
         let is_intact = anchor.is_some_and(|anchor| anchor.incarnation == own && anchor.position <= lifecycle.start);
         if identity.stage == Stage::Ended || !(is_intact || planted(Bug::TrustOldDisk)) {
-            lifecycle.offer_after(env, anchor.map_or(0, |anchor| anchor.incarnation));
+            lifecycle.offer_after(env, anchor.map_or(Incarnation::NONE, |anchor| anchor.incarnation));
         }
         lifecycle
     }
 
-    pub fn own(&self) -> u64 {
+    pub fn own(&self) -> Incarnation {
         self.identity.incarnations[self.replica_index]
     }
 
     /// The incarnation that this replica would begin, if it is waiting.
-    pub fn offer(&self) -> Option<u64> {
+    pub fn offer(&self) -> Option<Incarnation> {
         if let StartupState::Waiting { offer } = self.startup_state { Some(offer) } else { None }
     }
 
@@ -125,9 +115,8 @@ impl Lifecycle {
 
     /// Whether nothing on this replica's disk shows that it was ever part of a working shard.
     pub fn is_blank(&self) -> bool {
-        let is_unknown = |incarnation: u64| incarnation == 0 || is_vacant(incarnation);
         !self.is_anchored
-            && self.peers.iter().all(|&(replica_index, _)| is_unknown(self.identity.incarnations[replica_index]))
+            && self.peers.iter().all(|&(replica_index, _)| !self.identity.incarnations[replica_index].is_real())
     }
 
     pub fn may_send(&self, disk: &Disk) -> bool {
@@ -145,12 +134,16 @@ impl Lifecycle {
     }
 
     /// The latest incarnation of this replica's that the sender of a packet knows of.
-    fn known_to(&self, header: &Header, is_peer: bool) -> u64 {
-        header.last_seen.incarnation.max(if is_peer { header.incarnations[self.replica_index] } else { 0 })
+    fn known_to(&self, header: &Header, is_peer: bool) -> Incarnation {
+        header.last_seen.incarnation.max(if is_peer {
+            header.incarnations[self.replica_index]
+        } else {
+            Incarnation::NONE
+        })
     }
 
     /// Whether the sender knows of a later incarnation than this one, or remembers more of this one than the disk does.
-    fn is_contradicted(&self, disk: &Disk, known: u64, last_seen: &LastSeen) -> bool {
+    fn is_contradicted(&self, disk: &Disk, known: Incarnation, last_seen: &LastSeen) -> bool {
         let is_rolled_back = last_seen.incarnation == self.own() && last_seen.is_beyond(&self.progress(disk));
         known > self.own() || is_rolled_back && !planted(Bug::TrustOldDisk)
     }
@@ -170,23 +163,23 @@ impl Lifecycle {
         has_ended
     }
 
-    fn offer_after(&mut self, env: &mut Env, incarnation: u64) {
-        let offer = self.successor(env, incarnation) | (env.random() & RANDOM_BITS).max(8) | self.replica_index as u64;
+    fn offer_after(&mut self, env: &mut Env, incarnation: Incarnation) {
+        let offer = Incarnation::new(self.epoch_after(env, incarnation), env.random(), self.replica_index);
         (self.startup_state, self.heartbeat_at) = (StartupState::Waiting { offer }, env.now);
         self.heard.iter_mut().for_each(Heard::forget_echo);
     }
 
-    /// An epoch, in the high bits. The clock only makes it likely to be later than those of incarnations that nobody
+    /// Chooses the epoch of a new incarnation. The clock only makes it likely to be later than those of incarnations that nobody
     /// reachable remembers; whoever does remember one makes sure.
-    fn successor(&self, env: &Env, after: u64) -> u64 {
-        ((self.own().max(after) >> 32) + 1).max((env.now / SECOND).min(1 << 31)) << 32
+    fn epoch_after(&self, env: &Env, after: Incarnation) -> u64 {
+        (self.own().max(after).epoch() + 1).max((env.now.0 / SECOND).min(1 << 31))
     }
 
     /// Begins the incarnation that this replica has offered, in which it must first catch up.
     pub fn begin(&mut self, env: &mut Env, disk: &mut Disk) {
         let offer = self.offer().expect("only a replica that waits begins an incarnation");
         assert!(
-            offer > self.own() && replica_index_of(offer) == self.replica_index,
+            offer > self.own() && offer.replica_index() == self.replica_index,
             "a replica's incarnations only rise"
         );
         (self.identity.incarnations[self.replica_index], self.identity.stage) = (offer, Stage::CatchingUp);
@@ -201,8 +194,10 @@ impl Lifecycle {
             self.begin(env, disk);
         }
         for &(replica_index, _) in &self.peers {
-            let latest = self.identity.incarnations[replica_index].max(self.heard[replica_index].offer().unwrap_or(0));
-            self.identity.incarnations[replica_index] = self.successor(env, latest) | replica_index as u64;
+            let latest =
+                self.identity.incarnations[replica_index].max(self.heard[replica_index].offer().unwrap_or_default());
+            self.identity.incarnations[replica_index] =
+                Incarnation::vacant(self.epoch_after(env, latest), replica_index);
         }
         (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
         self.publish(env, disk);
@@ -220,7 +215,7 @@ impl Lifecycle {
         for index in 0..self.peers.len() {
             let replica_index = self.peers[index].0;
             if header.incarnations[replica_index] > self.identity.incarnations[replica_index]
-                && replica_index_of(header.incarnations[replica_index]) == replica_index
+                && header.incarnations[replica_index].replica_index() == replica_index
             {
                 self.identity.incarnations[replica_index] = header.incarnations[replica_index];
                 (self.heard[replica_index], self.heartbeat_at) = (Heard::default(), env.now);
@@ -230,7 +225,7 @@ impl Lifecycle {
     }
 
     /// Records a Raft term of any shard. A shard that is founded again must go on from above its old terms.
-    pub fn handle_term(&mut self, disk: &mut Disk, term: u64) {
+    pub fn handle_term(&mut self, disk: &mut Disk, term: Term) {
         if term > self.identity.highest_term {
             self.identity.highest_term = term;
             self.save_unless_waiting(disk);

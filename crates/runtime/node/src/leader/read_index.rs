@@ -9,14 +9,14 @@ use std::collections::VecDeque;
 
 use crate::clocks::{ClockReadings, Reading};
 use crate::env::Env;
-use crate::incarnation::replica_index_of;
+
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::{CorrelationId, Incarnations, MAX_REPLICAS, Message, PeerMessage};
-use crate::{Bytes, MILLISECOND, NodeId, TableId, Time};
+use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, TableId, Term, Time};
 
 /// Beyond this, reads are ignored; their callers ask again.
 const MAX_WAITING: usize = 4 << 20;
-const ASK_AGAIN: Time = 50 * MILLISECOND;
+const ASK_AGAIN: Micros = 50 * MILLISECOND;
 
 #[derive(Default)]
 pub struct ReadIndex {
@@ -68,7 +68,7 @@ impl ReadIndex {
     }
 
     /// A round that is lost is made good by any later one.
-    pub fn send_round(&mut self, env: &mut Env, term: u64, peers: &[(usize, NodeId)]) {
+    pub fn send_round(&mut self, env: &mut Env, term: Term, peers: &[(usize, NodeId)]) {
         if self.wanted > self.asked || self.wanted > self.confirmed && env.now >= self.asked_at + ASK_AGAIN {
             (self.asked, self.asked_at) = (self.asked + 1, env.now);
             let message = Message::Peer(PeerMessage::Confirm { term, round: self.asked });
@@ -77,21 +77,28 @@ impl ReadIndex {
     }
 
     /// `own` and `member` are incarnations, and so ids among the `voters`.
-    pub fn handle_confirmation(&mut self, member: u64, round: u64, clock: Time, own: u64, voters: &[u64]) {
-        if !voters.contains(&member) {
+    pub fn handle_confirmation(
+        &mut self,
+        member: Incarnation,
+        round: u64,
+        clock: Time,
+        own: Incarnation,
+        voters: impl ExactSizeIterator<Item = Incarnation> + Clone,
+    ) {
+        if !voters.clone().any(|voter| voter == member) {
             return;
         }
-        let replica_index = replica_index_of(member);
+        let replica_index = member.replica_index();
         if self.answered_by[replica_index] != member || round > self.answered[replica_index] {
             (self.answered_by[replica_index], self.answered[replica_index]) = (member, round);
             (self.readings.0[replica_index], self.has_new_reading) =
                 (Some(Reading { incarnation: member, time: clock }), true);
         }
-        let agrees = |&&voter: &&u64| {
+        let agrees = |&voter: &Incarnation| {
             voter == own
-                || self.answered_by[replica_index_of(voter)] == voter && self.answered[replica_index_of(voter)] >= round
+                || self.answered_by[voter.replica_index()] == voter && self.answered[voter.replica_index()] >= round
         };
-        if voters.iter().filter(agrees).count() > voters.len() / 2 {
+        if voters.len() / 2 < voters.filter(agrees).count() {
             self.confirmed = self.confirmed.max(round.min(self.asked));
         }
     }

@@ -11,10 +11,10 @@ use crate::consensus::journal::Fence;
 use crate::consensus::{Answer, Change, Name, SuspendedSize};
 use crate::env::Env;
 use crate::storage::key::Key;
-use crate::{Bytes, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, Micros, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// However little is due, the retry scan comes round this often, which keeps `troubled` up to date.
-const LONGEST_PAUSE: Time = 30 * SECOND;
+const LONGEST_PAUSE: Micros = 30 * SECOND;
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
 
@@ -31,7 +31,7 @@ pub struct SuspendedSet {
 
 impl SuspendedSet {
     pub fn new(size: SuspendedSize) -> SuspendedSet {
-        SuspendedSet { size, cursor: None, due_at: 0, troubled: BTreeMap::new() }
+        SuspendedSet { size, cursor: None, due_at: Time::MIN, troubled: BTreeMap::new() }
     }
 
     /// Moves a journal here from the group's memory.
@@ -100,7 +100,7 @@ impl SuspendedSet {
     pub fn scan_due_at(&self) -> Time {
         match self.cursor {
             _ if self.size.indexes == 0 => Time::MAX,
-            Some(_) => 0,
+            Some(_) => Time::MIN,
             None => self.due_at,
         }
     }

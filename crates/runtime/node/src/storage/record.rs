@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::FactsRef;
 use crate::clocks::SavedClock;
 use crate::wire::{Incarnations, Phase, RaftEntry, RaftHardState, SnapshotMeta};
+use crate::{FactsRef, Term};
 
 /// Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Identity {
     pub incarnations: Incarnations,
     pub stage: Stage,
     /// The highest Raft term that this replica has heard of, in any shard.
-    pub highest_term: u64,
+    pub highest_term: Term,
     pub clock: SavedClock,
 }
 

@@ -1,12 +1,12 @@
 //! Whatever the clocks do, a call is retried for about as long as the program says, and no longer.
 
-use becalm_node::{Input, NodeId, SECOND, Time};
+use becalm_node::{Input, Micros, NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, UNITS};
 use crate::stocked;
 
-const HOURS: Time = 5 * 3600 * SECOND;
-const RETRY_FOR: Time = 100 * SECOND;
+const HOURS: Micros = 5 * 3600 * SECOND;
+const RETRY_FOR: Micros = 100 * SECOND;
 
 /// Begins a call that is never answered while the `fast` clocks are hours ahead, and disturbs it after 40 s.
 fn check(fast: &[NodeId], before: impl FnOnce(&mut Cluster), disturb: impl FnOnce(&mut Cluster)) {
@@ -24,7 +24,7 @@ fn check(fast: &[NodeId], before: impl FnOnce(&mut Cluster), disturb: impl FnOnc
 }
 
 #[track_caller]
-fn assert_retried_in_full(cluster: &Cluster, began: Time) {
+fn assert_retried_in_full(cluster: &Cluster, began: Micros) {
     let retried = cluster.last_call - began;
     assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR + 2 * SECOND).contains(&retried), "retried for {retried} µs");
     assert!(cluster.status(cluster.leader(FLOWS)).stuck_calls[0].expired);
@@ -195,7 +195,7 @@ fn a_call_that_a_leader_begins_on_waking_is_retried_for_its_full_time() {
 }
 
 /// Lets time pass while a clock runs for only `percent` of it.
-fn run_slow(cluster: &mut Cluster, node: NodeId, percent: Time, span: Time, each: impl Fn(&mut Cluster)) {
+fn run_slow(cluster: &mut Cluster, node: NodeId, percent: Micros, span: Micros, each: impl Fn(&mut Cluster)) {
     let (step, end) = (SECOND / 10, cluster.now + span);
     while cluster.now < end {
         each(cluster);

@@ -50,9 +50,9 @@ pub type Tamper = Box<dyn FnMut(&mut Vec<u8>)>;
 
 #[derive(Default)]
 pub struct Cluster {
-    pub now: Time,
+    pub now: Micros,
     /// How far each node's clock is ahead. It may be set back only at a start.
-    pub fast: BTreeMap<NodeId, Time>,
+    pub fast: BTreeMap<NodeId, Micros>,
     nodes: BTreeMap<NodeId, Node>,
     disks: BTreeMap<NodeId, SharedStore>,
     pub anchors: BTreeMap<NodeId, Anchor>,
@@ -69,7 +69,7 @@ pub struct Cluster {
     /// What the nodes of `UNITS` run, if it is not the usual program.
     pub edited_units: Option<&'static Program>,
     /// How long a start takes, between the node's first look at the clock and its first turn.
-    pub start_takes: Time,
+    pub start_takes: Micros,
     pub cut_off: BTreeSet<NodeId>,
     pub cut_from_gateway: BTreeSet<NodeId>,
     /// Senders and receivers between which packets are lost, in that direction alone; and the packets so lost.
@@ -83,10 +83,10 @@ pub struct Cluster {
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
     pub calls: Vec<String>,
-    pub last_call: Time,
+    pub last_call: Micros,
     pub notices: Vec<(NodeId, String)>,
     /// How long each request is said to have waited at the gateway's door.
-    pub queueing: Time,
+    pub queueing: Micros,
     pub stuck: Option<&'static str>,
     /// Stuck calls stay in flight permanently, where otherwise they fail at once.
     pub hangs: bool,
@@ -151,14 +151,14 @@ impl Cluster {
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
         let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor };
         let started = match node {
-            ..GATE => Node::start(self.clock(node) - self.start_takes, program, config, Some(found)),
+            ..GATE => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
             _ => Node::start(self.clock(node), program, config, None),
         };
         self.nodes.insert(node, started);
     }
 
     fn clock(&self, node: NodeId) -> Time {
-        self.now + self.fast.get(&node).unwrap_or(&0)
+        Time(self.now + self.fast.get(&node).unwrap_or(&0))
     }
 
     pub fn kill(&mut self, node: NodeId) {
@@ -271,7 +271,7 @@ impl Cluster {
         self.cut_links.extend(senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))));
     }
 
-    pub fn wait(&mut self, span: Time) {
+    pub fn wait(&mut self, span: Micros) {
         let end = self.now + span;
         self.run_until(|cluster| cluster.now >= end);
     }
@@ -296,7 +296,7 @@ impl Cluster {
                     self.history.push((from, to, packet));
                 }
             } else {
-                let due = |id: NodeId| self.nodes[&id].next_timer().saturating_sub(self.clock(id) - self.now);
+                let due = |id: NodeId| self.nodes[&id].next_timer().0.saturating_sub(self.clock(id).0 - self.now);
                 let (at, node) = self.nodes.keys().map(|&id| (due(id), id)).min().unwrap();
                 self.now = at.max(self.now + 1);
                 self.flush(node);

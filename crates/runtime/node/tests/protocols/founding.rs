@@ -1,6 +1,6 @@
 //! Only an operator founds a shard: a new one, or one that has lost two members permanently.
 
-use becalm_node::{Input, NodeId, SECOND};
+use becalm_node::{Input, NodeId, SECOND, Term};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::stocked;
@@ -65,7 +65,7 @@ fn a_group_that_could_still_recover_is_not_founded_again() {
     cluster.start(UNITS[2]);
     cluster.wait(5 * SECOND);
     assert!(!cluster.status(UNITS[2]).needs_founding);
-    cluster.input(UNITS[2], Input::Found { after_term: 0 });
+    cluster.input(UNITS[2], Input::Found { after_term: Term(0) });
     cluster.wait(5 * SECOND);
     cluster.start(UNITS[1]);
     cluster.quiesce();

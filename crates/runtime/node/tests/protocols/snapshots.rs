@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use becalm_node::{SECOND, Time};
+use becalm_node::{Micros, SECOND};
 
 use crate::cluster::{Cluster, Data, UNITS};
 
@@ -27,7 +27,7 @@ fn a_replaced_member_catches_up_although_the_snapshot_outlasts_the_retained_log(
 }
 
 /// The other members got their first state as a snapshot, and for a while the leader keeps its log from there.
-const FOUNDING_PINS: Time = 6 * SECOND;
+const FOUNDING_PINS: Micros = 6 * SECOND;
 
 #[test]
 fn the_log_in_memory_keeps_what_fits_its_budget() {

@@ -5,12 +5,12 @@
 //! too, because the operator chooses the next command by it.
 
 use becalm_cluster::{AdminAnswer, AdminRequest, Key, nonce};
-use becalm_node::{Request, SECOND, Time};
+use becalm_node::{Micros, Request, SECOND, Time};
 
 use crate::http::Response;
 
 /// A challenge expires after this long, which limits how long someone on the path can hold a signed command back.
-const CHALLENGE_LIFETIME: Time = 30 * SECOND;
+const CHALLENGE_LIFETIME: Micros = 30 * SECOND;
 
 pub struct Guard {
     key: Key,
@@ -22,7 +22,7 @@ pub struct Guard {
 
 impl Guard {
     pub fn new(key: Key, node: String) -> Guard {
-        Guard { key, node, challenge: String::new(), expires_at: 0 }
+        Guard { key, node, challenge: String::new(), expires_at: Time::MIN }
     }
 
     /// Returns a challenge that has at least half of its lifetime left. Anyone may ask for it, so asking does not
@@ -44,7 +44,7 @@ impl Guard {
         let signed = AdminRequest { node: &self.node, challenge: &self.challenge, method, target, body };
         let admitted = now < self.expires_at && self.key.has_signed(&signed.parts(), signature);
         if admitted && method != "GET" {
-            self.expires_at = 0;
+            self.expires_at = Time::MIN;
         }
         admitted
     }
@@ -66,12 +66,12 @@ mod tests {
     fn a_signature_is_good_for_one_command_to_one_node() {
         let key = Key("key".into());
         let mut guard = Guard::new(key.clone(), "a".into());
-        let challenge = guard.challenge(0).to_owned();
+        let challenge = guard.challenge(Time::MIN).to_owned();
         let signed = || AdminRequest { node: "a", challenge: &challenge, method: "POST", target: "/x", body: b"1" };
         let mut admits = |key: &Key, signed: AdminRequest| {
             let header = format!("Bearer {}", key.sign(&signed.parts()));
             let authorization = Some(header.as_bytes());
-            guard.admits(0, &Request { method: "POST", target: "/x", authorization, body: Some(b"1") })
+            guard.admits(Time::MIN, &Request { method: "POST", target: "/x", authorization, body: Some(b"1") })
         };
         for other in [
             AdminRequest { node: "b", ..signed() },
@@ -91,12 +91,12 @@ mod tests {
     fn a_request_that_was_held_back_is_refused_once_its_challenge_has_expired() {
         let key = Key("key".into());
         let mut guard = Guard::new(key.clone(), "a".into());
-        let challenge = &guard.challenge(SECOND).to_owned();
+        let challenge = &guard.challenge(Time(SECOND)).to_owned();
         let signed = AdminRequest { node: "a", challenge, method: "GET", target: "/x", body: b"" };
         let header = format!("Bearer {}", key.sign(&signed.parts()));
         let request = Request { method: "GET", target: "/x", authorization: Some(header.as_bytes()), body: Some(b"") };
-        let expiry = SECOND + CHALLENGE_LIFETIME;
-        assert_eq!([expiry - 1, expiry].map(|now| guard.admits(now, &request)), [true, false]);
+        let expiry = Time(SECOND) + CHALLENGE_LIFETIME;
+        assert_eq!([Time(expiry.0 - 1), expiry].map(|now| guard.admits(now, &request)), [true, false]);
         assert_ne!(guard.challenge(expiry), challenge);
         assert!(!guard.admits(expiry, &request));
     }
@@ -105,6 +105,6 @@ mod tests {
     #[test]
     fn no_two_starts_begin_with_one_challenge() {
         let [mut first, mut second] = [(); 2].map(|()| Guard::new(Key("key".into()), "a".into()));
-        assert_ne!(first.challenge(0), second.challenge(0));
+        assert_ne!(first.challenge(Time::MIN), second.challenge(Time::MIN));
     }
 }

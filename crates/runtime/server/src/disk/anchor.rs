@@ -9,7 +9,7 @@ use std::fs;
 use std::io;
 use std::path::Path;
 
-use becalm_node::Anchor;
+use becalm_node::{Anchor, Incarnation, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::BlockFile;
@@ -65,8 +65,15 @@ impl AnchorFile {
 
     pub(super) fn write(&mut self, anchor: Anchor, Patch { segment, offset, bytes }: &Patch) -> io::Result<()> {
         let writes = self.writes + 1;
-        let numbers =
-            [writes, anchor.incarnation, anchor.position, segment.first, segment.salt, *offset, bytes.len() as u64];
+        let numbers = [
+            writes,
+            anchor.incarnation.0,
+            anchor.position.0,
+            segment.first.0,
+            segment.salt,
+            *offset,
+            bytes.len() as u64,
+        ];
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
         self.file.write(writes % 2 * COPY_BYTES as u64, &[&checksum, numbers.as_flattened(), bytes], 0)?;
@@ -83,9 +90,13 @@ fn decode(copy: &[u8], owner: u64) -> Option<Found> {
     let [writes, incarnation, position, first, salt, offset, length] =
         <[_; 7]>::try_from(numbers).ok()?.map(u64::from_le_bytes);
     let bytes = rest.get(..length as usize)?;
-    let patch = Patch { segment: Segment { first, salt }, offset, bytes: bytes.into() };
+    let patch = Patch { segment: Segment { first: Position(first), salt }, offset, bytes: bytes.into() };
     let intact = checksum(owner, numbers.as_flattened(), bytes) == *expected;
-    intact.then_some(Found { writes, anchor: Anchor { incarnation, position }, patch })
+    intact.then_some(Found {
+        writes,
+        anchor: Anchor { incarnation: Incarnation(incarnation), position: Position(position) },
+        patch,
+    })
 }
 
 fn checksum(owner: u64, numbers: &[u8], bytes: &[u8]) -> [u8; 8] {
@@ -101,12 +112,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("anchor"), "").unwrap();
         let open = || AnchorFile::open(&folder.path().join("anchor"), 1).unwrap();
-        let mut log = Log::recover(&folder.path().join("log"), 0, 64 << 20).unwrap();
+        let mut log = Log::recover(&folder.path().join("log"), Position(0), 64 << 20).unwrap();
         // The first commit begins the segment. The log adds a few bytes to each batch, so the rest start well short.
         for (size, position) in [1].into_iter().chain(COPY_BYTES - HEADER - 32..=COPY_BYTES).zip(1..) {
-            log.append(position, &vec![1; size]).unwrap();
-            open().0.commit(&mut log, Anchor { incarnation: 1, position }).unwrap();
-            assert_eq!(open().1.map(|found| found.anchor.position), Some(position), "after {size} bytes");
+            log.append(Position(position), &vec![1; size]).unwrap();
+            open().0.commit(&mut log, Anchor { incarnation: Incarnation(1), position: Position(position) }).unwrap();
+            assert_eq!(open().1.map(|found| found.anchor.position), Some(Position(position)), "after {size} bytes");
         }
     }
 }

@@ -77,7 +77,7 @@ impl Log {
                 if records == 0 || segment.first + records <= checkpoint {
                     break;
                 }
-                (kept, last, offset) = (index + 1, segment.first + records - 1, end);
+                (kept, last, offset) = (index + 1, Position(segment.first.0 + records - 1), end);
             }
         }
         for segment in found.drain(kept..).rev() {
@@ -119,11 +119,11 @@ impl Log {
     pub fn replay(&self, checkpoint: Position) -> impl Iterator<Item = io::Result<Vec<u8>>> + use<> {
         let (folder, segments) = (self.folder.clone(), self.segments.clone());
         let (mut open, mut bytes, mut offset) = (None, Vec::new(), 0);
-        (checkpoint + 1..=self.last).map(move |position| {
+        checkpoint.after_through(self.last).map(move |position| {
             let segment = segments[segments.partition_point(|segment| segment.first <= position) - 1];
             if open.replace(segment) != Some(segment) {
                 bytes = fs::read(segment.path(&folder))?;
-                let before = segment.records(&bytes).take((position - segment.first) as usize);
+                let before = segment.records(&bytes).take((position.0 - segment.first.0) as usize);
                 offset = before.map(|batch| HEADER + batch.len()).sum();
             }
             let batch =
@@ -206,7 +206,7 @@ impl Patch {
 impl Segment {
     fn parse(name: &str) -> Option<Segment> {
         let (first, salt) = name.strip_suffix(".log")?.split_once('-')?;
-        Some(Segment { first: first.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? })
+        Some(Segment { first: Position(first.parse().ok()?), salt: u64::from_str_radix(salt, 16).ok()? })
     }
 
     fn path(&self, folder: &Path) -> PathBuf {
@@ -224,7 +224,7 @@ impl Segment {
     }
 
     fn records(self, mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-        (self.first..).map_while(move |position| {
+        (self.first.0..).map(Position).map_while(move |position| {
             let batch = self.record(bytes, position)?;
             bytes = &bytes[HEADER + batch.len()..];
             Some(batch)
@@ -238,6 +238,6 @@ impl Segment {
     }
 
     fn checksum(&self, position: Position, batch: &[u8]) -> [u8; 8] {
-        xxh3_64_with_seed(batch, self.salt.wrapping_add(position)).to_le_bytes()
+        xxh3_64_with_seed(batch, self.salt.wrapping_add(position.0)).to_le_bytes()
     }
 }

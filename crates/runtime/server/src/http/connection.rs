@@ -3,18 +3,18 @@
 use std::io;
 use std::net::Shutdown;
 
-use becalm_node::{MILLISECOND, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, SECOND, Time};
 
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::{Caller, Handler, Response};
 use crate::net::Socket;
 
-const IDLE_LIMIT: Time = 300 * SECOND;
+const IDLE_LIMIT: Micros = 300 * SECOND;
 /// A connection counts as idle only after this long, because a client that has just connected, or just been answered,
 /// is about to send.
-const IDLE_AFTER: Time = 100 * MILLISECOND;
+const IDLE_AFTER: Micros = 100 * MILLISECOND;
 /// The time limit for a whole request to arrive, or for the client to take a whole response.
-const TRANSFER_LIMIT: Time = 10 * SECOND;
+const TRANSFER_LIMIT: Micros = 10 * SECOND;
 
 /// The most that is read from a connection in one iteration. Nearly every request fits in `SHORT_READ`. One that does
 /// not is a long upload, and is then read by `LONG_READ`.

@@ -7,13 +7,13 @@
 //! - A connection is evicted from the most numerous [`Activity`], oldest first, as fair queueing drops from the longest queue.
 //!   A flood must be most of the connections to be a flood, so it displaces only its own kind.
 
-use becalm_node::{MILLISECOND, Time};
+use becalm_node::{MILLISECOND, Micros, Time};
 use slab::Slab;
 
 use super::connection::{Activity, Connection};
 
 /// A search takes a look at every connection, so its result is used for this long.
-pub const SEARCH_EVERY: Time = 10 * MILLISECOND;
+pub const SEARCH_EVERY: Micros = 10 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Eviction {
@@ -40,7 +40,7 @@ impl Eviction {
         remembered.filter(|_| now < self.next_memory_search).or_else(|| {
             let blame = |(connection_id, connection): (usize, &Connection)| {
                 let since = connection.holding_since()?;
-                let time = now.saturating_sub(since) + MILLISECOND;
+                let time = now.since(since) + MILLISECOND;
                 Some(Candidate { blame: time.saturating_mul(connection.held as u64), connection_id, since })
             };
             self.for_memory = shortlist(connections.iter().filter_map(blame).collect());

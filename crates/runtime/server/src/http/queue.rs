@@ -9,26 +9,26 @@
 
 use std::collections::VecDeque;
 
-use becalm_node::{MILLISECOND, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, SECOND, Time};
 
 /// Between two looks at the answers that have come.
 pub const PER_ITERATION: usize = 256;
 /// At most this many requests are unanswered and younger than [`IN_FLIGHT_WINDOW`]. Older ones wait for something other
 /// than a core, such as an external call or a shard that is down, and must not hold up the rest.
 const WINDOW: usize = 1024;
-const IN_FLIGHT_WINDOW: Time = 25 * MILLISECOND;
+const IN_FLIGHT_WINDOW: Micros = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
-const OVERLOAD_AFTER: Time = 500 * MILLISECOND;
+const OVERLOAD_AFTER: Micros = 500 * MILLISECOND;
 /// And a short queue is better than a second's wait, however long it stands.
-const LONG_QUEUE: Time = 50 * MILLISECOND;
+const LONG_QUEUE: Micros = 50 * MILLISECOND;
 /// An overload is over when nobody has had to be refused for this long.
-const CALM: Time = 200 * MILLISECOND;
+const CALM: Micros = 200 * MILLISECOND;
 /// How long a request may wait during an overload, and at any time.
-const OVERLOAD_TIMEOUT: Time = 10 * MILLISECOND;
-const LONGEST_WAIT: Time = SECOND;
+const OVERLOAD_TIMEOUT: Micros = 10 * MILLISECOND;
+const LONGEST_WAIT: Micros = SECOND;
 /// Early refusals stop when they have failed to clear the queue for this long.
-const FUTILE: Time = 2 * SECOND;
-const LONGEST_RETRY_AFTER: Time = 60 * SECOND;
+const FUTILE: Micros = 2 * SECOND;
+const LONGEST_RETRY_AFTER: Micros = 60 * SECOND;
 
 #[derive(Default)]
 pub struct Queue {
@@ -41,7 +41,7 @@ pub struct Queue {
     last_iteration: Time,
     /// Since when every iteration has left someone waiting for longer than [`OVERLOAD_TIMEOUT`].
     behind_since: Option<Time>,
-    peak_wait: Time,
+    peak_wait: Micros,
     overload: Option<Overload>,
 }
 
@@ -83,7 +83,7 @@ impl Queue {
             .map(|(since, connection_id)| (since, connection_id, false))
             .collect();
 
-        let waited = |limit: Time| self.waiting.partition_point(|&(since, _)| now > since + limit);
+        let waited = |limit: Micros| self.waiting.partition_point(|&(since, _)| now > since + limit);
         let (late, mut refused) = (waited(OVERLOAD_TIMEOUT), waited(LONGEST_WAIT));
         if let Some(overload) = self.overload.as_mut().filter(|_| late > 0) {
             // A refusal costs a third of an answer, so one for each leaves three quarters of the time for serving.
@@ -125,7 +125,7 @@ impl Queue {
     pub fn next_iteration(&self) -> Time {
         match (self.waiting.is_empty(), self.in_flight < WINDOW) {
             (true, _) => Time::MAX,
-            (false, true) => 0,
+            (false, true) => Time::MIN,
             (false, false) => self.last_iteration + MILLISECOND,
         }
     }
@@ -138,7 +138,7 @@ mod tests {
     #[derive(Debug, Default, PartialEq)]
     struct Fates {
         count: usize,
-        longest_wait: Time,
+        longest_wait: Micros,
         first: Option<Time>,
     }
 
@@ -146,7 +146,7 @@ mod tests {
     /// for that time. Returns the served and the refused; their number and wait are those of the last second.
     fn offer(rate: usize, capacity: impl Fn(Time) -> usize) -> [Fates; 2] {
         let (mut queue, mut inside, mut fates) = (Queue::new(PER_ITERATION), VecDeque::new(), <[Fates; 2]>::default());
-        for now in (0..4 * SECOND).step_by(MILLISECOND as usize) {
+        for now in (0..4 * SECOND).step_by(MILLISECOND as usize).map(Time) {
             inside.drain(..capacity(now).min(inside.len())).for_each(|admitted| queue.answered(admitted));
             (0..rate).for_each(|_| queue.push(now, 0));
             for (arrived, _, late) in queue.take(now) {
@@ -156,7 +156,7 @@ mod tests {
                 }
                 let fates = &mut fates[usize::from(late)];
                 fates.first.get_or_insert(now);
-                if now >= 3 * SECOND {
+                if now >= Time(3 * SECOND) {
                     fates.count += 1;
                     fates.longest_wait = fates.longest_wait.max(now - arrived);
                 }
@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_stall_is_sat_out() {
-        let [served, refused] = offer(30, |now| if now < 200 * MILLISECOND { 0 } else { 45 });
+        let [served, refused] = offer(30, |now| if now < Time(200 * MILLISECOND) { 0 } else { 45 });
         assert_eq!((served.count, served.longest_wait, refused.first), (30_000, 0, None));
     }
 
@@ -183,7 +183,7 @@ mod tests {
             let [served, refused] = offer(rate, |_| 100);
             assert_eq!((served.count, served.longest_wait), (100_000, 0));
             assert_eq!((refused.count, refused.longest_wait), ((rate - 100) * 1000, OVERLOAD_TIMEOUT + MILLISECOND));
-            assert!(refused.first.unwrap() < SECOND * 3 / 4);
+            assert!(refused.first.unwrap() < Time(SECOND * 3 / 4));
         }
     }
 

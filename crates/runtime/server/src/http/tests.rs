@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use becalm_node::{MAX_BODY, MILLISECOND};
+use becalm_node::{MAX_BODY, MILLISECOND, Time};
 use mio::{Events, Poll};
 
 use super::eviction::SEARCH_EVERY;
@@ -113,7 +113,7 @@ impl Rig {
     fn new(connections: usize, buffered_bytes: usize) -> Rig {
         let (poll, limits) = (Poll::new().unwrap(), Limits { connections, buffered_bytes });
         let server = Server::listen(([127, 0, 0, 1], 0).into(), limits, poll.registry(), Source::Gateway).unwrap();
-        Rig { server, poll, now: 0, later: Vec::new() }
+        Rig { server, poll, now: Time::MIN, later: Vec::new() }
     }
 
     fn client(&self, wire: &str) -> TcpStream {
@@ -161,7 +161,7 @@ fn a_pipeline_is_answered_in_order() {
     let client =
         rig.client("GET /later HTTP/1.1\r\n\r\nHEAD /b HTTP/1.1\r\nConnection: close\r\n\r\nGET /c HTTP/1.1\r\n\r\n");
     rig.run_until(|rig| !rig.later.is_empty());
-    rig.server.respond(0, rig.later[0], &Response::json(503, &b"{}"[..]));
+    rig.server.respond(Time::MIN, rig.later[0], &Response::json(503, &b"{}"[..]));
     let expected = "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\
         Content-Length: 2\r\nRetry-After: 1\r\n\r\n{}\
         HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 8\r\nConnection: close\r\n\r\n";
@@ -216,11 +216,11 @@ fn a_full_server_closes_the_longest_idle_or_refuses_at_once() {
 #[test]
 fn a_handler_is_told_how_long_a_request_was_queued() {
     let mut rig = Rig::new(8, 1 << 20);
-    rig.server.queue.admitted(0, usize::MAX);
+    rig.server.queue.admitted(Time::MIN, usize::MAX);
     let _client = rig.client("GET /later HTTP/1.1\r\n\r\n");
     rig.run_until(|rig| rig.server.connections.iter().any(|(_, it)| it.listed && it.socket.is_readable()));
     let mut waits = Vec::new();
-    rig.server.receive(300 * MILLISECOND, rig.poll.registry(), &mut |caller, _| {
+    rig.server.receive(Time(300 * MILLISECOND), rig.poll.registry(), &mut |caller, _| {
         waits.push(caller.waited);
         None
     });
@@ -317,8 +317,8 @@ fn a_response_reaches_only_the_client_that_asked() {
     rig.run_until(|rig| rig.later.len() == 2);
     assert_eq!(rig.later[0] as u32, rig.later[1] as u32, "the two have had the same connection id");
 
-    rig.server.respond(0, rig.later[0], &Response::json(200, &b"[1]"[..]));
-    rig.server.respond(0, rig.later[1], &Response::json(200, &b"[2]"[..]));
+    rig.server.respond(Time::MIN, rig.later[0], &Response::json(200, &b"[1]"[..]));
+    rig.server.respond(Time::MIN, rig.later[1], &Response::json(200, &b"[2]"[..]));
     let received = rig.read(&next, "]");
     assert!(received.ends_with("[2]") && !received.contains("[1]"), "{received}");
 }

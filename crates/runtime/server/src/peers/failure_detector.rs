@@ -4,17 +4,17 @@
 //! probed, and is lost when the probes go unanswered too. Only use moves this on: it has no timer, an idle cluster sends
 //! no probes, and a node that was itself paused does not blame the others.
 
-use becalm_node::{MILLISECOND, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, SECOND, Time};
 
 /// The time between probes, for one link to or from a hub.
-pub const LINK: Time = 100 * MILLISECOND;
+pub const LINK: Micros = 100 * MILLISECOND;
 /// The same for the whole way through the hubs. It outlasts a change of hub, which would otherwise set off a dial for
 /// each peer. But a direct fallback must be open before a gateway, after 900 ms, refuses a request for want of a
 /// majority.
-pub const PATH: Time = 180 * MILLISECOND;
+pub const PATH: Micros = 180 * MILLISECOND;
 /// When this many have gone unanswered and another is due, the way is lost.
 const PROBES: u8 = 2;
-const STALE_AFTER: Time = 2 * SECOND;
+const STALE_AFTER: Micros = 2 * SECOND;
 
 #[derive(Clone, Copy, Default)]
 pub enum FailureDetector {
@@ -31,7 +31,7 @@ pub enum FailureDetector {
 
 impl FailureDetector {
     /// Notes that there is something to send this way, and says whether a probe should go too.
-    pub fn used(&mut self, now: Time, probe_interval: Time) -> bool {
+    pub fn used(&mut self, now: Time, probe_interval: Micros) -> bool {
         let (next, probe) = match *self {
             FailureDetector::Healthy => {
                 (FailureDetector::Waiting { probes: 0, next_probe: now + probe_interval }, false)
@@ -62,7 +62,7 @@ impl FailureDetector {
     /// For when there is better evidence than silence.
     pub fn give_up(&mut self) {
         if !self.is_lost() {
-            *self = FailureDetector::Lost { next_probe: 0 };
+            *self = FailureDetector::Lost { next_probe: Time::MIN };
         }
     }
 

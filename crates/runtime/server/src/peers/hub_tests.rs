@@ -19,8 +19,8 @@ const B1: NodeId = 5;
 const B2: NodeId = 6;
 const NODES: NodeId = 7;
 
-const STEP: Time = 20 * MILLISECOND;
-const BATCH: Time = 4 * MILLISECOND;
+const STEP: Micros = 20 * MILLISECOND;
+const BATCH: Micros = 4 * MILLISECOND;
 const QUESTION: &[u8] = b"?";
 
 struct Net {
@@ -51,7 +51,7 @@ impl Net {
         let mut hosts: Vec<_> = (0..NODES).map(host).collect();
         let endpoints: Vec<_> = hosts.iter().map(|host| host.0.listener.local_addr().unwrap().to_string()).collect();
         hosts.iter_mut().zip(0..).for_each(|(host, id)| host.0.directory = directory(id, &endpoints));
-        let mut net = Net { now: SECOND, hosts, paused: vec![], muted: vec![], received: vec![] };
+        let mut net = Net { now: Time(SECOND), hosts, paused: vec![], muted: vec![], received: vec![] };
         assert_eq!(net.until_answered(), STEP);
         net
     }
@@ -78,7 +78,7 @@ impl Net {
         busy || peers.counts().writes > writes
     }
 
-    fn step(&mut self, time: Time) {
+    fn step(&mut self, time: Micros) {
         self.now += time;
         let running: Vec<_> = (0..NODES).filter(|id| !self.paused.contains(id)).collect();
         let mut quiet_rounds = 0;
@@ -94,7 +94,7 @@ impl Net {
     }
 
     /// `A` asks `B` at every step for so long. Returns how many answers came.
-    fn ask_for(&mut self, time: Time) -> u64 {
+    fn ask_for(&mut self, time: Micros) -> u64 {
         self.received.clear();
         for _ in 0..time / STEP {
             self.send(A, B, QUESTION);
@@ -103,7 +103,7 @@ impl Net {
         self.received.len() as u64
     }
 
-    fn until_answered(&mut self) -> Time {
+    fn until_answered(&mut self) -> Micros {
         STEP * (1..500).find(|_| self.ask_for(STEP) > 0).expect("no answer came")
     }
 

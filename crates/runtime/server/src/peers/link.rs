@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use socket2::{Domain, SockRef, Type};
@@ -18,11 +18,11 @@ use crate::net::Socket;
 
 const MAX_HELLO: usize = 4096;
 /// TCP would send its SYN again after this long, and then ever more slowly. A fresh attempt does better.
-const CONNECT_LIMIT: Time = SECOND;
-const GREETING_LIMIT: Time = SECOND;
+const CONNECT_LIMIT: Micros = SECOND;
+const GREETING_LIMIT: Micros = SECOND;
 /// A link is dropped when what it sent has gone unacknowledged for this long, and some round trips. Otherwise TCP
 /// would back off during a partition, stay silent long after it, and then deliver what nobody is waiting for.
-const SILENCE_LIMIT: Time = 500 * MILLISECOND;
+const SILENCE_LIMIT: Micros = 500 * MILLISECOND;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stage {

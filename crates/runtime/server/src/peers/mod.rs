@@ -24,7 +24,7 @@ mod token_bucket;
 
 use std::io::{self, ErrorKind};
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
 use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpListener;
@@ -42,15 +42,15 @@ use token_bucket::TokenBucket;
 
 /// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are expensive.
 const DIAL_BURST: u64 = 64;
-const DIAL_GAP: Time = 3 * MILLISECOND;
+const DIAL_GAP: Micros = 3 * MILLISECOND;
 /// A leaf that has been quiet writes to its hub this many times without waiting for company.
 const HUB_BURST: u64 = 4;
 /// A link between two leaves of different shards is closed when it has carried nothing for one whole such period.
-const SWEEP_EVERY: Time = 5 * SECOND;
+const SWEEP_EVERY: Micros = 5 * SECOND;
 /// The most that is read from a link in one iteration, and about the most that is written in one call.
 const BUFFER_BYTES: usize = 256 << 10;
 /// Each reason for refusing a peer is logged this often. One limit for all would let one stranger hide another.
-const WARN_EVERY: Time = 30 * SECOND;
+const WARN_EVERY: Micros = 30 * SECOND;
 const MOST_WARNINGS: usize = 32;
 
 pub type Deliver<'a> = dyn FnMut(NodeId, &[u8]) + 'a;
@@ -109,10 +109,15 @@ impl Peers {
             setup.cluster.nodes.iter().zip(0..).filter(|(node, _)| !setup.cluster.uses_hubs(setup.node(), node));
         let direct = direct.map(|(_, id)| id).collect();
         let map = Map { hubs: setup.cluster.hubs(), shard: setup.shard().to_vec(), direct };
-        Peers::listen(PeerDirectory::new(setup)?, map, Time::from(setup.cluster.hub_batch_ms()) * MILLISECOND, registry)
+        Peers::listen(
+            PeerDirectory::new(setup)?,
+            map,
+            Micros::from(setup.cluster.hub_batch_ms()) * MILLISECOND,
+            registry,
+        )
     }
 
-    fn listen(directory: PeerDirectory, map: Map, hub_batch: Time, registry: &Registry) -> anyhow::Result<Peers> {
+    fn listen(directory: PeerDirectory, map: Map, hub_batch: Micros, registry: &Registry) -> anyhow::Result<Peers> {
         let (own, nodes) = (directory.hello.id, directory.members.len());
         let router = Router::new(own, nodes, map);
         let peer = |id: NodeId| {
@@ -167,7 +172,7 @@ impl Peers {
 
     /// When there is work even if no socket stirs.
     pub fn next_iteration(&self) -> Time {
-        if self.ready.is_empty() { self.next_attempt.min(self.next_sweep) } else { 0 }
+        if self.ready.is_empty() { self.next_attempt.min(self.next_sweep) } else { Time::MIN }
     }
 
     pub fn receive(&mut self, now: Time, registry: &Registry, deliver: &mut Deliver) {
@@ -262,7 +267,7 @@ impl Peers {
 
     fn next_dial(&self, to: NodeId) -> Time {
         let kind = self.router.contacts[to as usize].kind;
-        let next_token = if let PeerKind::Direct | PeerKind::ViaHub = kind { self.dials.next() } else { 0 };
+        let next_token = if let PeerKind::Direct | PeerKind::ViaHub = kind { self.dials.next() } else { Time::MIN };
         self.peers[to as usize].redial.next(kind, self.unreached).max(next_token)
     }
 
@@ -361,7 +366,7 @@ impl Peers {
         if error.kind() == ErrorKind::InvalidData {
             self.router.counts.links_refused += 1;
             let reason = error.to_string();
-            self.warnings.retain(|(logged, _)| now < logged + WARN_EVERY);
+            self.warnings.retain(|(logged, _)| now < *logged + WARN_EVERY);
             if self.warnings.len() < MOST_WARNINGS && self.warnings.iter().all(|(_, known)| *known != reason) {
                 tracing::error!(address = %link.remote, "refused a peer that {reason}");
                 self.warnings.push((now, reason));
@@ -402,7 +407,7 @@ impl WriteLimit {
         match self {
             WriteLimit::SendBackoff(send_backoff) => send_backoff.next_write(),
             WriteLimit::Batch(token_bucket) => token_bucket.next(),
-            WriteLimit::Free => 0,
+            WriteLimit::Free => Time::MIN,
         }
     }
 

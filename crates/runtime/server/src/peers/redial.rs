@@ -3,12 +3,12 @@
 //! Attempts overlap, so that a healed network is noticed soon however long its round trip. But the more peers are out
 //! of reach, the longer each waits, so a node makes about 100 attempts a second at most, whatever has failed.
 
-use becalm_node::{MILLISECOND, Time};
+use becalm_node::{MILLISECOND, Micros, Time};
 
 use super::router::PeerKind;
 
-const SHORTEST_GAP: Time = 100 * MILLISECOND;
-const GAP_FOR_EACH: Time = 10 * MILLISECOND;
+const SHORTEST_GAP: Micros = 100 * MILLISECOND;
+const GAP_FOR_EACH: Micros = 10 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Redial {
@@ -28,9 +28,9 @@ impl Redial {
 
     /// `unreached` is how many peers this node is trying to reach.
     pub fn next(&self, kind: PeerKind, unreached: usize) -> Time {
-        let share = GAP_FOR_EACH * unreached as Time;
+        let share = GAP_FOR_EACH * unreached as Micros;
         let gap = match kind {
-            _ if self.attempts == 0 => return 0,
+            _ if self.attempts == 0 => return Time::MIN,
             PeerKind::SameShard => SHORTEST_GAP,
             PeerKind::Direct | PeerKind::HubLink => SHORTEST_GAP.max(share),
             // Most likely it is dead or cut off, and when that ends the hubs will be the first to know.

@@ -110,8 +110,8 @@ fn tls(folder: &Path, name: &str) -> Option<Tls> {
 fn a_packet_as_large_as_a_huge_key_arrives() {
     let mut b = Host::new(1, None, ClusterIdentity::default(), None);
     let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), None);
-    a.peers.send(0, 1, vec![1; 70 << 20]);
-    run_until(0, &mut a, &mut b, |_, b| b.received.len() == 1);
+    a.peers.send(Time::MIN, 1, vec![1; 70 << 20]);
+    run_until(Time::MIN, &mut a, &mut b, |_, b| b.received.len() == 1);
     assert_eq!(b.received[0].1.len(), 70 << 20);
 }
 
@@ -122,11 +122,11 @@ fn one_connection_carries_packets_both_ways() {
         let mut b = Host::new(1, None, ClusterIdentity::default(), tls_b);
         let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), tls_a);
         let packets = [vec![1], vec![], vec![2; 3 << 20], vec![3; 100]];
-        packets.iter().for_each(|packet| a.peers.send(0, 1, packet.clone()));
-        run_until(0, &mut a, &mut b, |_, b| b.received.len() == 4);
+        packets.iter().for_each(|packet| a.peers.send(Time::MIN, 1, packet.clone()));
+        run_until(Time::MIN, &mut a, &mut b, |_, b| b.received.len() == 4);
         assert!(b.received == packets.map(|packet| (0, packet)));
-        b.peers.send(0, 0, vec![4]);
-        run_until(0, &mut a, &mut b, |a, _| a.received == [(1, vec![4])]);
+        b.peers.send(Time::MIN, 0, vec![4]);
+        run_until(Time::MIN, &mut a, &mut b, |a, _| a.received == [(1, vec![4])]);
         assert_eq!((a.peers.links.len(), b.peers.links.len()), (1, 1));
     }
 }
@@ -148,8 +148,8 @@ fn strangers_are_refused() {
     ] {
         let mut b = Host::new(1, None, ClusterIdentity::default(), tls_b);
         let mut a = Host::new(0, Some(&b), cluster_identity, tls_a);
-        a.peers.send(0, 1, vec![1]);
-        run_until(0, &mut a, &mut b, |a, b| {
+        a.peers.send(Time::MIN, 1, vec![1]);
+        run_until(Time::MIN, &mut a, &mut b, |a, b| {
             a.peers.counts().links_refused + b.peers.counts().links_refused > 0 && b.peers.links.is_empty()
         });
         assert_eq!((b.received.len(), b.peers.counts().links_opened), (0, 0));
@@ -162,8 +162,10 @@ fn a_node_without_the_key_is_refused_whichever_side_calls() {
         let mut b = Host::new(1, None, ClusterIdentity::default(), None);
         let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), None);
         [&mut a, &mut b][stranger].peers.directory.key = Key("theirs".into());
-        a.peers.send(0, 1, vec![1]);
-        run_until(0, &mut a, &mut b, |a, b| a.peers.counts().links_refused + b.peers.counts().links_refused > 0);
+        a.peers.send(Time::MIN, 1, vec![1]);
+        run_until(Time::MIN, &mut a, &mut b, |a, b| {
+            a.peers.counts().links_refused + b.peers.counts().links_refused > 0
+        });
         assert_eq!((b.received.len(), a.peers.counts().links_opened, b.peers.counts().links_opened), (0, 0, 0));
     }
 }
@@ -180,7 +182,7 @@ fn a_stranger_who_repeats_what_it_is_told_is_refused() {
     stranger.write_all(&hello).and_then(|()| stranger.set_nonblocking(true)).unwrap();
     let mut heard = Vec::new();
     let proof = loop {
-        b.iteration(0);
+        b.iteration(Time::MIN);
         let _ = stranger.read_to_end(&mut heard);
         let mut rest = &heard[..];
         if frame::take(&mut rest, 4096).unwrap().is_some() && frame::take(&mut &*rest, 4096).unwrap().is_some() {
@@ -190,7 +192,7 @@ fn a_stranger_who_repeats_what_it_is_told_is_refused() {
     };
     stranger.write_all(proof).unwrap();
     while !b.peers.links.is_empty() {
-        b.iteration(0);
+        b.iteration(Time::MIN);
         assert_eq!(b.peers.counts().links_opened, 0);
     }
 }
@@ -230,10 +232,10 @@ fn a_restarted_peer_replaces_its_old_connection() {
     // The first never closes its socket, as after a power cut.
     let mut lives = [(); 2].map(|()| Host::new(0, Some(&b), ClusterIdentity::default(), None));
     for (a, count) in lives.iter_mut().zip(1..) {
-        a.peers.send(0, 1, vec![]);
-        run_until(0, a, &mut b, |_, b| b.received.len() == count);
-        b.peers.send(0, 0, vec![]);
-        run_until(0, a, &mut b, |a, _| a.received.len() == 1);
+        a.peers.send(Time::MIN, 1, vec![]);
+        run_until(Time::MIN, a, &mut b, |_, b| b.received.len() == count);
+        b.peers.send(Time::MIN, 0, vec![]);
+        run_until(Time::MIN, a, &mut b, |a, _| a.received.len() == 1);
     }
     assert_eq!(b.peers.links.len(), 1);
 }
@@ -248,34 +250,34 @@ fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
     let mut peers = Peers::listen(directory, Map::default(), 0, poll.registry()).unwrap();
     // It is never told what became of an attempt, as if the network had swallowed it.
     for now in (0..500).map(|step| step * 20 * MILLISECOND) {
-        (1..400).for_each(|to| peers.send(now, to, vec![]));
-        peers.receive(now, poll.registry(), &mut |_, _| {});
-        peers.flush(now, poll.registry());
+        (1..400).for_each(|to| peers.send(Time(now), to, vec![]));
+        peers.receive(Time(now), poll.registry(), &mut |_, _| {});
+        peers.flush(Time(now), poll.registry());
         assert!(peers.links.len() < 400);
     }
     assert!(peers.counts().dials < 1500);
-    assert!(peers.peers[1..].iter().all(|peer| peer.redial.next(PeerKind::SameShard, 0) > 5 * SECOND));
+    assert!(peers.peers[1..].iter().all(|peer| peer.redial.next(PeerKind::SameShard, 0) > Time(5 * SECOND)));
 }
 
 #[test]
 fn a_short_packet_finds_room_behind_long_ones() {
     let mut a = Host::new(0, None, ClusterIdentity::default(), None);
-    (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
+    (0..20).for_each(|_| a.peers.send(Time::MIN, 1, vec![0; QUEUE_BYTES / 8]));
     let dropped = a.peers.counts().packets_dropped;
-    a.peers.send(0, 1, vec![0; 100]);
+    a.peers.send(Time::MIN, 1, vec![0; 100]);
     assert_eq!(a.peers.counts().packets_dropped, dropped);
 }
 
 #[test]
 fn nothing_waits_for_ever_or_without_bound() {
     let mut a = Host::new(0, None, ClusterIdentity::default(), None);
-    (0..20).for_each(|_| a.peers.send(0, 1, vec![0; QUEUE_BYTES / 8]));
+    (0..20).for_each(|_| a.peers.send(Time::MIN, 1, vec![0; QUEUE_BYTES / 8]));
     assert_eq!(a.peers.counts().packets_dropped, 12);
     let _silent = TcpStream::connect(a.address()).unwrap();
     while !a.peers.links.iter().any(|(_, link)| link.stage == Stage::Greeting) {
-        a.iteration(0);
+        a.iteration(Time::MIN);
     }
-    a.iteration(10 * SECOND);
-    a.iteration(20 * SECOND);
+    a.iteration(Time(10 * SECOND));
+    a.iteration(Time(20 * SECOND));
     assert_eq!((a.peers.counts().packets_dropped, a.peers.links.len(), a.peers.next_iteration()), (20, 0, Time::MAX));
 }

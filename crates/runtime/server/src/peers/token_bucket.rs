@@ -1,9 +1,9 @@
 //! Lets something happen at once while it is rare, and at a steady rate when it is not.
 
-use becalm_node::Time;
+use becalm_node::{Micros, Time};
 
 pub struct TokenBucket {
-    gap: Time,
+    gap: Micros,
     burst: u64,
     /// When all that was taken will have been earned again.
     whole_at: Time,
@@ -11,12 +11,12 @@ pub struct TokenBucket {
 
 impl TokenBucket {
     /// One in each `gap`, of which `burst` can be saved up.
-    pub fn new(gap: Time, burst: u64) -> TokenBucket {
-        TokenBucket { gap, burst, whole_at: 0 }
+    pub fn new(gap: Micros, burst: u64) -> TokenBucket {
+        TokenBucket { gap, burst, whole_at: Time::MIN }
     }
 
     pub fn next(&self) -> Time {
-        self.whole_at.saturating_sub((self.burst - 1) * self.gap)
+        Time(self.whole_at.0.saturating_sub((self.burst - 1) * self.gap))
     }
 
     pub fn take(&mut self, now: Time) {
@@ -31,8 +31,10 @@ mod tests {
     #[test]
     fn a_burst_is_followed_by_a_steady_rate() {
         let mut token_bucket = TokenBucket::new(10, 3);
-        let taken: Vec<_> =
-            (100..135).filter(|&now| (now >= token_bucket.next()).then(|| token_bucket.take(now)).is_some()).collect();
-        assert_eq!(taken, [100, 101, 102, 110, 120, 130]);
+        let taken: Vec<_> = (100..135)
+            .map(Time)
+            .filter(|&now| (now >= token_bucket.next()).then(|| token_bucket.take(now)).is_some())
+            .collect();
+        assert_eq!(taken, [100, 101, 102, 110, 120, 130].map(Time));
     }
 }

@@ -1,6 +1,6 @@
 //! The faults of a scenario. Each seed uses only some kinds, so that one kind does not always mask another.
 
-use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Shard, Time};
+use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Shard};
 
 use super::{Request, Scenario};
 use crate::random::Random;
@@ -10,8 +10,8 @@ use crate::release::Release;
 pub struct Fault {
     pub number: usize,
     /// Since the storm began.
-    pub at: Time,
-    pub lasts: Time,
+    pub at: Micros,
+    pub lasts: Micros,
     pub kind: FaultKind,
 }
 
@@ -46,7 +46,7 @@ pub enum FaultKind {
         one_way: bool,
         treatment: Treatment,
     },
-    ClockJump(Victim, Time),
+    ClockJump(Victim, Micros),
     /// Writes fail. When it is over, the node is restarted.
     DiskFails(Victim),
     DiskStalls(Victim),
@@ -62,7 +62,7 @@ pub enum FaultKind {
     /// The whole machine goes back to a snapshot that was made this long before, anchor and all.
     RollBack {
         node: NodeId,
-        age: Time,
+        age: Micros,
         with_memory: bool,
         /// The replicas that know better, and are in its reach.
         witnesses: Vec<NodeId>,
@@ -88,9 +88,9 @@ pub enum Volume {
 pub enum ClockError {
     /// The clock runs at this many thousandths of the right rate.
     Rate(u64),
-    Ahead(Time),
+    Ahead(Micros),
     /// A node's time never goes back while it runs, so this comes with a restart.
-    Behind(Time),
+    Behind(Micros),
     /// The machine is suspended, and its clock goes on from where it stopped.
     Suspended,
 }
@@ -106,7 +106,7 @@ pub enum Victim {
 pub enum Damage {
     Empty,
     /// A copy that was made this long before.
-    Old(Time),
+    Old(Micros),
     /// The log has lost up to this many synced batches.
     Truncated(usize),
 }
@@ -122,7 +122,7 @@ pub enum Treatment {
 /// How likely each arm of [`kind`] is, in the seeds that use it.
 const WEIGHTS: [usize; 11] = [8, 8, 2, 1, 4, 10, 4, 1, 1, 2, 1];
 
-pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], storm: Time) -> Vec<Fault> {
+pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], storm: Micros) -> Vec<Fault> {
     let mut weights = WEIGHTS.map(|weight| if random.chance(0.6) { weight } else { 0 });
     weights[0] += 1;
     if random.chance(0.4) {
@@ -144,7 +144,7 @@ pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], stor
 }
 
 /// Most faults strike while some request is under way, or while something is getting over the last fault.
-pub fn moment(random: &mut Random, requests: &[Request], last: Option<&Fault>, storm: Time) -> Time {
+pub fn moment(random: &mut Random, requests: &[Request], last: Option<&Fault>, storm: Micros) -> Micros {
     let at = match (random.below(10), last) {
         (0..3, Some(last)) => (last.at + last.lasts + random.span(MILLISECOND, SECOND)) % storm,
         (..9, _) if !requests.is_empty() => {

@@ -7,7 +7,7 @@ mod traffic;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use becalm_node::{Layout, MILLISECOND, NodeId, SECOND, Time, Tuning};
+use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Tuning};
 
 pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim, Volume};
 pub use traffic::{Http, Request};
@@ -39,7 +39,7 @@ pub struct Scenario<'s> {
 pub struct Storm {
     pub climate: Climate,
     /// Requests and faults fall within this time.
-    pub lasts: Time,
+    pub lasts: Micros,
     pub requests: Vec<Request>,
     pub faults: Vec<Fault>,
 }
@@ -48,19 +48,19 @@ pub struct Storm {
 #[derive(Clone, Debug)]
 pub struct Climate {
     /// A packet takes between one and four times this, so packets pass each other.
-    pub latency: Time,
+    pub latency: Micros,
     pub drop_rate: f64,
     pub duplicate_rate: f64,
     /// Of packets that are held up for as much as 20 seconds.
     pub straggler_rate: f64,
-    pub disk_latency: Time,
+    pub disk_latency: Micros,
     /// How long a node lets inputs build up before it flushes.
-    pub batching: Time,
+    pub batching: Micros,
     /// The longest that a node takes to start, from when it is told the time until its first input.
-    pub start_latency: Time,
+    pub start_latency: Micros,
     /// The most by which a clock is wrong when its node starts.
-    pub skew: Time,
-    pub service_latency: Time,
+    pub skew: Micros,
+    pub service_latency: Micros,
     pub service_failure_rate: f64,
     /// Of requests that are sent twice at once.
     pub resend_rate: f64,
@@ -177,7 +177,7 @@ fn tuning(random: &mut Random) -> Tuning {
     };
     // These follow from what has been drawn, so that a seed keeps the requests and faults that it had without them.
     let suspend_after =
-        if drawn.retained_bytes == 500 { usual.suspend_after } else { drawn.bucket_bits as Time * 30_000 };
+        if drawn.retained_bytes == 500 { usual.suspend_after } else { drawn.bucket_bits as Micros * 30_000 };
     let is_tight = (drawn.cache_bytes, drawn.log_bytes, drawn.chunk_bytes) == (600, 200, 16);
     let flow_bytes = if is_tight { 10_000 } else { usual.flow_bytes };
     Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, suspend_after, ..drawn }

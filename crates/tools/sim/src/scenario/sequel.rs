@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Shard, Time};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard};
 
 use super::traffic::{self, Names};
 use super::{
@@ -17,7 +17,7 @@ use crate::release::Release;
 
 const STREAM: u64 = 2;
 /// A run is too short to outlast a longer `retry for`.
-const LONGEST_RETRY: Time = 30 * SECOND;
+const LONGEST_RETRY: Micros = 30 * SECOND;
 
 struct Plot<'p> {
     random: Random,
@@ -206,7 +206,7 @@ impl Plot<'_> {
         self.storm.climate.latency = self.random.span(2 * MILLISECOND, 10 * MILLISECOND);
         // Late copies of a snapshot's pieces then arrive among the later pieces.
         self.storm.climate.duplicate_rate = self.random.pick(&[0.0, 1.0, 1.0]);
-        let gap = self.storm.lasts / self.storm.requests.len().max(1) as Time;
+        let gap = self.storm.lasts / self.storm.requests.len().max(1) as Micros;
         self.storm.requests.iter_mut().zip(0..).for_each(|(request, index)| request.at = index * gap);
         let node = self.some_replicas()[0];
         self.add(0, 10 * MILLISECOND, FaultKind::Replace(node));
@@ -275,7 +275,7 @@ impl Plot<'_> {
         }
     }
 
-    fn read_again(&mut self, from: Time, within: Time) {
+    fn read_again(&mut self, from: Micros, within: Micros) {
         let reads = self.storm.requests.iter().filter(|request| request.http.method == "GET");
         let reads: BTreeMap<_, _> = reads.map(|read| (read.http.target.clone(), read.clone())).collect();
         let again = |read| Request { at: from + self.random.between(0, within), ..read };
@@ -283,7 +283,7 @@ impl Plot<'_> {
     }
 
     /// Also decides how long the storm lasts.
-    fn requests(&mut self, shortest: Time, longest: Time, count: Option<usize>) {
+    fn requests(&mut self, shortest: Micros, longest: Micros, count: Option<usize>) {
         self.storm.lasts = self.random.span(shortest, longest);
         (self.storm.requests, _) =
             traffic::generate(&mut self.random, self.subject, self.storm.lasts, count, Names::Fresh);
@@ -308,16 +308,16 @@ impl Plot<'_> {
         replicas
     }
 
-    fn moment(&mut self) -> Time {
+    fn moment(&mut self) -> Micros {
         faults::moment(&mut self.random, &self.storm.requests, None, self.storm.lasts)
     }
 
-    fn isolate(&mut self, at: Time, until: Time, node: NodeId, from: &[NodeId]) {
+    fn isolate(&mut self, at: Micros, until: Micros, node: NodeId, from: &[NodeId]) {
         let (victim, from, treatment) = (Victim::Node(node), from.to_vec(), Treatment::Drop);
         self.add(at, until - at, FaultKind::Isolate { victim, from, outward: true, inward: true, treatment });
     }
 
-    fn add(&mut self, at: Time, lasts: Time, kind: FaultKind) {
+    fn add(&mut self, at: Micros, lasts: Micros, kind: FaultKind) {
         self.storm.faults.push(Fault { number: 0, at, lasts, kind });
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use becalm_interpret::Value;
 use becalm_ir::{self as ir, Expr, ExprKind, Op, Program, Segment, StateKind, TextRule, Type};
-use becalm_node::{MAX_BODY, MILLISECOND, Time};
+use becalm_node::{MAX_BODY, MILLISECOND, Micros};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value as Json, json};
 
@@ -20,7 +20,7 @@ use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 pub struct Request {
     pub number: usize,
     /// Since the storm, or the encore, began.
-    pub at: Time,
+    pub at: Micros,
     pub http: Http,
     /// Whether the client retries until it has an answer. One that does not leaves its refusals there to be checked.
     pub persistent: bool,
@@ -71,7 +71,7 @@ struct Domains<'s> {
 pub fn generate(
     random: &mut Random,
     subject: &Subject,
-    storm: Time,
+    storm: Micros,
     count: Option<usize>,
     names: Names,
 ) -> (Vec<Request>, Vec<Request>) {
@@ -84,7 +84,7 @@ pub fn generate(
     let weigh = |request| random.pick(&[1, 2, 4]) * if merges(program, request, true) { 2 } else { 1 };
     let weights: Vec<_> = program.requests.iter().map(weigh).collect();
     let persistence = random.pick(&[0.3, 0.8, 1.0]);
-    let make = |random: &mut Random, domains: &Domains, request: &ir::Request, at: Time| {
+    let make = |random: &mut Random, domains: &Domains, request: &ir::Request, at: Micros| {
         let mut http = http(random, domains, subject, request);
         if random.chance(0.03) {
             spoil(random, &mut http);
@@ -104,7 +104,7 @@ pub fn generate(
     }
     domains.key = None;
 
-    let mut wave = |random: &mut Random, times: Vec<Time>, progress: &dyn Fn(usize) -> f64| -> Vec<Request> {
+    let mut wave = |random: &mut Random, times: Vec<Micros>, progress: &dyn Fn(usize) -> f64| -> Vec<Request> {
         let request = |(index, at)| {
             domains.progress = progress(index);
             let request = &program.requests[random.weighted(&weights)];
@@ -120,7 +120,7 @@ pub fn generate(
 }
 
 /// Ascending times, most of them close behind another so that requests race.
-fn bursts(random: &mut Random, count: usize, within: Time) -> Vec<Time> {
+fn bursts(random: &mut Random, count: usize, within: Micros) -> Vec<Micros> {
     let (together, gap) = (random.pick(&[0.3, 0.7, 0.9]), random.span(MILLISECOND, 60 * MILLISECOND));
     let mut at = within / 10;
     let mut next = |_| {

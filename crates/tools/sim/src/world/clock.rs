@@ -1,6 +1,6 @@
 //! Machines' clocks, and the ways in which they go wrong. A process's time never goes back.
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::World;
 use super::machine::Machine;
@@ -8,54 +8,54 @@ use crate::random::Random;
 use crate::scenario::ClockError;
 
 /// What a clock that is right shows when the run begins.
-const EPOCH: Time = 1_700_000_000 * SECOND;
+const EPOCH: Micros = 1_700_000_000 * SECOND;
 /// The most by which a sound clock runs fast or slow, in thousandths.
 pub const DRIFT: u64 = 100;
 
 /// It showed `reading` at the time `since`, and has run at a rate of its own from then on.
 #[derive(Clone, Copy)]
 pub struct Clock {
-    since: Time,
-    reading: Time,
+    since: Micros,
+    reading: Micros,
     per_mille: u64,
 }
 
 impl Clock {
     pub const RIGHT: Clock = Clock { since: 0, reading: EPOCH, per_mille: 1000 };
 
-    pub fn roughly_right(random: &mut Random, skew: Time) -> Clock {
+    pub fn roughly_right(random: &mut Random, skew: Micros) -> Clock {
         let per_mille = if skew == 0 { 1000 } else { random.between(1000 - DRIFT, 1000 + DRIFT) };
         Clock { since: 0, reading: EPOCH - skew + random.between(0, 2 * skew), per_mille }
     }
 
-    pub fn read(&self, now: Time) -> Time {
+    pub fn read(&self, now: Micros) -> Micros {
         self.reading + (now - self.since) * self.per_mille / 1000
     }
 
-    pub fn when_it_shows(&self, time: Time) -> Time {
+    pub fn when_it_shows(&self, time: Micros) -> Micros {
         match time.saturating_sub(self.reading) {
             0 => self.since,
-            _ if self.per_mille == 0 => Time::MAX,
+            _ if self.per_mille == 0 => Micros::MAX,
             left => self.since.saturating_add(left.saturating_mul(1000).div_ceil(self.per_mille)),
         }
     }
 
-    pub fn ahead(self, by: Time) -> Clock {
+    pub fn ahead(self, by: Micros) -> Clock {
         Clock { reading: self.reading + by, ..self }
     }
 
-    fn behind(self, by: Time) -> Clock {
+    fn behind(self, by: Micros) -> Clock {
         Clock { reading: self.reading - by, ..self }
     }
 
-    fn at_rate(self, now: Time, per_mille: u64) -> Clock {
+    fn at_rate(self, now: Micros, per_mille: u64) -> Clock {
         Clock { since: now, reading: self.read(now), per_mille }
     }
 }
 
 impl Machine {
     /// Gives a new process its clock: this one, unless a fault keeps the machine's wrong.
-    pub fn set_clock(&mut self, now: Time, sound: Clock) {
+    pub fn set_clock(&mut self, now: Micros, sound: Clock) {
         self.clock = self.wrong_clock.unwrap_or(sound);
         if self.wrong_clock.is_none() {
             self.clock_wrong_until = self.clock_wrong_until.min(now);
@@ -77,7 +77,7 @@ impl World<'_> {
         random: &mut Random,
         node: NodeId,
         error: ClockError,
-        until: Time,
+        until: Micros,
     ) -> &'static str {
         let (now, clock) = (self.now, self.machines[node as usize].clock);
         let (wrong, name) = match error {
@@ -96,14 +96,14 @@ impl World<'_> {
             }
         };
         let machine = &mut self.machines[node as usize];
-        (machine.clock, machine.wrong_clock, machine.clock_wrong_until) = (wrong, Some(wrong), Time::MAX);
+        (machine.clock, machine.wrong_clock, machine.clock_wrong_until) = (wrong, Some(wrong), Micros::MAX);
         self.wake(node, now);
         name
     }
 
     /// No protocol can help a process that is stopped between its decision to call and the call, so the node first
     /// acts on what it has heard. Its connections do not outlast the suspension, and take a moment to come back.
-    fn suspend(&mut self, random: &mut Random, node: NodeId, until: Time) {
+    fn suspend(&mut self, random: &mut Random, node: NodeId, until: Micros) {
         if self.machines[node as usize].paused_until <= self.now {
             self.flush(node);
         }

@@ -41,11 +41,11 @@ impl Disk {
     }
 
     pub fn synced(&self) -> Position {
-        self.checkpoint + self.log.len() as Position
+        self.checkpoint + self.log.len() as u64
     }
 
     pub fn written(&self) -> Position {
-        self.synced() + self.unsynced.len() as Position
+        self.synced() + self.unsynced.len() as u64
     }
 
     pub fn append(&mut self, anchor: Anchor, batch: Vec<u8>) {
@@ -54,7 +54,7 @@ impl Disk {
     }
 
     pub fn sync(&mut self, through: Position) {
-        for (anchor, batch) in self.unsynced.drain(..(through - self.synced()) as usize) {
+        for (anchor, batch) in self.unsynced.drain(..(through.0 - self.synced().0) as usize) {
             self.log.push_back(batch);
             self.anchor = Some(anchor);
         }
@@ -72,15 +72,15 @@ impl Disk {
     pub fn finish_checkpoint(&mut self) {
         let Some(checkpoint) = self.unfinished.take() else { return };
         self.store.borrow_mut().extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
-        self.log.drain(..(checkpoint.position - self.checkpoint) as usize);
+        self.log.drain(..(checkpoint.position.0 - self.checkpoint.0) as usize);
         self.checkpoint = checkpoint.position;
     }
 
     /// Any number of the unsynced batches survive, with the anchor of any of those; the log ends at the first that is
     /// torn. Says how many were lost.
     pub fn crash(&mut self, random: &mut Random) -> usize {
-        let surviving = random.between(self.synced(), self.written());
-        self.sync(random.between(self.synced(), surviving));
+        let surviving = Position(random.between(self.synced().0, self.written().0));
+        self.sync(Position(random.between(self.synced().0, surviving.0)));
         let anchor = self.anchor;
         self.sync(surviving);
         self.anchor = anchor;

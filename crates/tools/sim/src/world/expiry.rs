@@ -3,7 +3,7 @@
 //!
 //! The runtime promises neither if two clocks of the call's shard were wrong while it was under way.
 
-use becalm_node::{Call, NodeId, Op, Run, SECOND, Shard, Time, Trace};
+use becalm_node::{Call, Micros, NodeId, Op, Run, SECOND, Shard, Trace};
 
 use super::World;
 use super::clock::DRIFT;
@@ -14,7 +14,7 @@ use crate::Violation;
 use crate::trace::name;
 
 /// Enough for a shard to replace its leader twice, and for a call to be made and answered.
-const FAIR_CHANCE: Time = 10 * SECOND;
+const FAIR_CHANCE: Micros = 10 * SECOND;
 
 #[derive(Clone, Copy)]
 struct Replica {
@@ -38,7 +38,7 @@ fn shard_of(call: &BegunCall) -> Shard {
 
 impl World<'_> {
     /// Whether the service no longer knows the key under which this call first `arrived`.
-    pub(super) fn is_forgotten(&self, call: &Call, arrived: Time) -> bool {
+    pub(super) fn is_forgotten(&self, call: &Call, arrived: Micros) -> bool {
         // Two workflows may make equal calls, and then the key could be that of either.
         self.flows.calls.iter().filter(|begun| begun.call == *call).all(|begun| {
             let margin = self.clock_error(begun).saturating_add(LATEST_ARRIVAL);
@@ -97,7 +97,7 @@ impl World<'_> {
     }
 
     pub(super) fn incarnation_of(&self, node: NodeId) -> Option<u64> {
-        self.machines[node as usize].disk.anchor.map(|anchor| anchor.incarnation)
+        self.machines[node as usize].disk.anchor.map(|anchor| anchor.incarnation.0)
     }
 
     /// A clock can show that a call is young only if it saw the call begin, and its replica has kept its disk since.
@@ -117,7 +117,7 @@ impl World<'_> {
     /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two sound ones are in reach, a
     /// call may look older by as much as a clock has jumped. That does not go for a call that began after the storm,
     /// when every jump was known.
-    fn unopposed_jumps(&self, call: &BegunCall) -> Time {
+    fn unopposed_jumps(&self, call: &BegunCall) -> Micros {
         let in_reach = || self.replicas_of(call).filter(|node| !self.stranded.contains(node));
         let is_outvoted = in_reach().filter(|&node| !self.was_wrong(node, call)).count() >= 2;
         if is_outvoted || call.at > self.storm_ends + SECOND {
@@ -135,9 +135,9 @@ impl World<'_> {
     }
 
     /// The most by which the shard may be mistaken about the call's age, given how good its sound clocks are.
-    fn clock_error(&self, call: &BegunCall) -> Time {
+    fn clock_error(&self, call: &BegunCall) -> Micros {
         if self.replicas_of(call).filter(|&node| self.was_wrong(node, call)).count() > 1 {
-            return Time::MAX;
+            return Micros::MAX;
         }
         // A restart swaps one sound clock for another, which has been drifting since the run began.
         let skew = self.storm.climate.skew;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Call, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Time, Trace};
+use becalm_node::{Call, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace};
 
 use super::limits::Limits;
 use crate::scenario::Scenario;
@@ -28,8 +28,8 @@ pub struct BegunCall {
     pub run: Run,
     pub step: StepId,
     pub call: Call,
-    pub at: Time,
-    pub retry_for: Time,
+    pub at: Micros,
+    pub retry_for: Micros,
     pub is_sent: bool,
     /// The replicas whose clocks saw it begin, each with the incarnation that it had then.
     pub timekeepers: Option<Vec<(NodeId, u64)>>,
@@ -37,7 +37,7 @@ pub struct BegunCall {
 
 impl Flows {
     /// Says whether the trace is news: every replica reports what it finds in the log, and again after a restart.
-    pub fn follow(&mut self, now: Time, node: NodeId, trace: &Trace, is_stranded: bool) -> bool {
+    pub fn follow(&mut self, now: Micros, node: NodeId, trace: &Trace, is_stranded: bool) -> bool {
         // A leader that is cut off runs its workflows for a while longer, but its successor decides where they stand.
         if !is_stranded {
             self.limits.follow(node, trace);
@@ -66,7 +66,7 @@ impl Flows {
         true
     }
 
-    fn began(&mut self, now: Time, run: Run, step: StepId, op: &Op) {
+    fn began(&mut self, now: Micros, run: Run, step: StepId, op: &Op) {
         if matches!(run, Run::Request(_)) && self.waiting.get(&run) != Some(&step) {
             self.waiting.remove(&run);
         }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{CallId, Config, Effect, Input, Node, NodeId, Position, Program, RequestId, Run, Status, Time};
+use becalm_node::{
+    CallId, Config, Effect, Input, Micros, Node, NodeId, Position, Program, RequestId, Run, Status, Time,
+};
 
 use super::clock::Clock;
 use super::disk::Disk;
@@ -23,20 +25,20 @@ pub struct Machine {
     pub clock: Clock,
     /// The clock that a new process would find, while a fault keeps it wrong.
     pub wrong_clock: Option<Clock>,
-    /// `Time::MAX` if its process's clock is wrong now.
-    pub clock_wrong_until: Time,
+    /// `Micros::MAX` if its process's clock is wrong now.
+    pub clock_wrong_until: Micros,
     /// All that faults have made it jump ahead by.
-    pub clock_jumped: Time,
+    pub clock_jumped: Micros,
     /// Packets wait for a node that is paused, and are lost on one that is deaf.
-    pub paused_until: Time,
-    pub deaf_until: Time,
-    pub stalled_until: Time,
+    pub paused_until: Micros,
+    pub deaf_until: Micros,
+    pub stalled_until: Micros,
     pub disk_fails: bool,
     /// By sender: when the latest packet that has reached this process was sent, and in which incarnation.
-    pub heard: BTreeMap<NodeId, (Time, Option<u64>)>,
+    pub heard: BTreeMap<NodeId, (Micros, Option<u64>)>,
     syncing: bool,
     /// When it is next flushed. A `Wake` for any other time is stale.
-    wakes: Time,
+    wakes: Micros,
     /// Kept only if some fault will need the process's memory as it once was.
     pub recording: Option<Recording>,
     pub revived_in_a_step: BTreeSet<Run>,
@@ -71,7 +73,7 @@ impl Machine {
             disk_fails: false,
             heard: BTreeMap::new(),
             syncing: false,
-            wakes: Time::MAX,
+            wakes: Micros::MAX,
             recording: None,
             revived_in_a_step: BTreeSet::new(),
         }
@@ -81,11 +83,11 @@ impl Machine {
         self.node.is_some()
     }
 
-    pub fn status(&self, now: Time) -> Option<Status> {
-        Some(self.node.as_ref()?.status(self.clock.read(now)))
+    pub fn status(&self, now: Micros) -> Option<Status> {
+        Some(self.node.as_ref()?.status(Time(self.clock.read(now))))
     }
 
-    fn record(&mut self, now: Time, step: impl FnOnce() -> Step) {
+    fn record(&mut self, now: Micros, step: impl FnOnce() -> Step) {
         if let Some(recording) = &mut self.recording {
             recording.steps.push((self.clock.read(now), step()));
         }
@@ -127,7 +129,7 @@ impl World<'_> {
             .any(|fault| matches!(fault.kind, FaultKind::RollBack { node, with_memory: true, .. } if node == id))
             .then(|| Recording::begin(now, program, config.clone(), &machine.disk));
         let disk = (!scenario.gateways.contains(&id)).then(|| machine.disk.recover());
-        machine.node = Some(Node::start(now, program, config, disk));
+        machine.node = Some(Node::start(Time(now), program, config, disk));
         self.perform_effects(id);
         self.wake(id, self.now);
     }
@@ -139,7 +141,7 @@ impl World<'_> {
         machine.process.starts += 1;
         machine.heard.clear();
         (machine.deaf_until, machine.recording, machine.revived_in_a_step) = Default::default();
-        (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Time::MAX);
+        (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Micros::MAX);
         let (process, lost) = (machine.process, machine.disk.crash(random));
         self.counts.add("world: unsynced batches lost", lost as u64);
         self.break_connections(id);
@@ -161,7 +163,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.record(self.now, || Step::of(&input));
         let Some(node) = &mut machine.node else { return };
-        node.handle(machine.clock.read(self.now), input);
+        node.handle(Time(machine.clock.read(self.now)), input);
         self.perform_effects(id);
         self.wake(id, self.now + self.storm.climate.batching);
     }
@@ -170,15 +172,15 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.record(self.now, || Step::Flush);
         let Some(node) = &mut machine.node else { return };
-        node.flush(machine.clock.read(self.now));
-        let next = machine.clock.when_it_shows(node.next_timer());
-        machine.wakes = Time::MAX;
+        node.flush(Time(machine.clock.read(self.now)));
+        let next = machine.clock.when_it_shows(node.next_timer().0);
+        machine.wakes = Micros::MAX;
         self.perform_effects(id);
         self.wake(id, next.max(self.now));
     }
 
     /// Has the node flushed by then, at the latest.
-    pub(super) fn wake(&mut self, id: NodeId, at: Time) {
+    pub(super) fn wake(&mut self, id: NodeId, at: Micros) {
         let machine = &mut self.machines[id as usize];
         if machine.is_up() && at < machine.wakes {
             machine.wakes = at;
@@ -186,7 +188,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn later(&mut self, id: NodeId, at: Time, local: Local) {
+    pub(super) fn later(&mut self, id: NodeId, at: Micros, local: Local) {
         self.schedule(at, Happening::Local(self.machines[id as usize].process, local));
     }
 

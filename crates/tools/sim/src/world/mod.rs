@@ -20,7 +20,7 @@ mod volumes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use becalm_node::{Anchor, NodeId, Shard, Time};
+use becalm_node::{Anchor, Micros, NodeId, Shard};
 
 pub use inspect::inspection_route;
 
@@ -43,9 +43,9 @@ pub struct World<'s> {
     scenario: &'s Scenario<'s>,
     /// The one that rages, or that last did.
     storm: &'s Storm,
-    now: Time,
+    now: Micros,
     /// By time, then by the order of scheduling; with a slot of `happenings`.
-    queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    queue: BinaryHeap<Reverse<(Micros, u64, usize)>>,
     happenings: slab::Slab<Happening>,
     scheduled: u64,
     machines: Vec<Machine>,
@@ -54,11 +54,11 @@ pub struct World<'s> {
     service: Service,
     /// Whether the climate's rates apply.
     stormy: bool,
-    storm_ends: Time,
+    storm_ends: Micros,
     /// From this time on nothing is amiss, as far as is known, but for clocks.
-    fair_from: Time,
+    fair_from: Micros,
     /// When each shard was last seen with too few voters to have a leader.
-    lacked_voters_at: BTreeMap<Shard, Time>,
+    lacked_voters_at: BTreeMap<Shard, Micros>,
     barriers: Vec<Barrier>,
     /// Cut off from everyone, beyond the end of the storm.
     stranded: BTreeSet<NodeId>,
@@ -82,7 +82,7 @@ enum Happening {
         from: NodeId,
         to: NodeId,
         /// When it was sent, and in which incarnation of its sender.
-        sent: (Time, Option<u64>),
+        sent: (Micros, Option<u64>),
         bytes: Vec<u8>,
     },
     /// Lost if the process has ended by then.
@@ -135,12 +135,12 @@ impl<'s> World<'s> {
         }
     }
 
-    fn schedule(&mut self, at: Time, happening: Happening) {
+    fn schedule(&mut self, at: Micros, happening: Happening) {
         self.scheduled += 1;
         self.queue.push(Reverse((at.max(self.now), self.scheduled, self.happenings.insert(happening))));
     }
 
-    fn advance(&mut self, by: Time) -> Result<(), Violation> {
+    fn advance(&mut self, by: Micros) -> Result<(), Violation> {
         let (until, mut at_this_instant) = (self.now + by, 0);
         while let Some(&Reverse((at, _, slot))) = self.queue.peek().filter(|next| next.0.0 <= until) {
             self.queue.pop();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::{Happening, World};
 use crate::random::Random;
@@ -13,7 +13,7 @@ pub struct Barrier {
     pub from: BTreeSet<NodeId>,
     pub to: BTreeSet<NodeId>,
     pub treatment: Treatment,
-    pub until: Time,
+    pub until: Micros,
 }
 
 impl World<'_> {

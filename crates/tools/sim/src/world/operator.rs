@@ -1,6 +1,6 @@
 //! The operator, who reads each node's status and does what the manual says.
 
-use becalm_node::{Input, NodeId, Run, Status, StuckCall};
+use becalm_node::{Input, NodeId, Run, Status, StuckCall, Time};
 
 use super::World;
 use super::strike::Mending;
@@ -37,7 +37,7 @@ impl World<'_> {
                 let after_term = self.nodes().filter_map(|node| Some(self.status(node)?.highest_term)).max();
                 self.remark(format!("the operator founds the shard of node {node}"));
                 self.counts.add("operator: forced recovery", u64::from(!status.blank));
-                self.handle(node, Input::Found { after_term: after_term.unwrap_or(0) });
+                self.handle(node, Input::Found { after_term: after_term.unwrap_or_default() });
             }
         }
     }
@@ -45,7 +45,7 @@ impl World<'_> {
     pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {
         let machine = &mut self.machines[node as usize];
         let (clock, is_awake) = (machine.clock.read(self.now), machine.paused_until <= self.now);
-        let page = machine.node.as_mut().filter(|_| is_awake).and_then(|node| node.workflows(clock, 0, 100));
+        let page = machine.node.as_mut().filter(|_| is_awake).and_then(|node| node.workflows(Time(clock), 0, 100));
         for listed in page.into_iter().flat_map(|page| page.workflows).filter(|_| random.chance(0.5)) {
             self.handle(node, Input::Cancel { workflow: listed.workflow });
         }

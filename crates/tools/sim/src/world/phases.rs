@@ -3,18 +3,18 @@
 
 use std::cmp::Reverse;
 
-use becalm_node::{MILLISECOND, Node, NodeId, SECOND, Shard, Status, Time};
+use becalm_node::{MILLISECOND, Micros, Node, NodeId, SECOND, Shard, Status};
 
 use super::{Happening, Purpose, World};
 use crate::Violation;
 use crate::history::Entry;
 
 /// How often the world looks at how the nodes are doing.
-const GLANCE: Time = 100 * MILLISECOND;
+const GLANCE: Micros = 100 * MILLISECOND;
 /// For anything that must happen in the end. An expired call is not shown to the operator for a minute.
-const PATIENCE: Time = 150 * SECOND;
+const PATIENCE: Micros = 150 * SECOND;
 /// For a workflow that waits at a threshold to read again, and for a shard to choose a leader.
-const LULL: Time = 3 * SECOND;
+const LULL: Micros = 3 * SECOND;
 
 impl World<'_> {
     pub fn run(&mut self, measure_idling: bool) -> Result<(), Violation> {
@@ -96,7 +96,7 @@ impl World<'_> {
     }
 
     /// Lets time pass, and then sees whether shards have mended.
-    fn glance(&mut self, after: Time) -> Result<(), Violation> {
+    fn glance(&mut self, after: Micros) -> Result<(), Violation> {
         self.advance(after)?;
         self.found_shards();
         let mended: Vec<_> = self.mending.keys().copied().filter(|&shard| self.unsettled(shard).is_none()).collect();
@@ -108,7 +108,7 @@ impl World<'_> {
     pub(super) fn wait(
         &mut self,
         promise: &'static str,
-        limit: Time,
+        limit: Micros,
         lacking: impl Fn(&World) -> Option<String>,
     ) -> Result<(), Violation> {
         let began = self.now;

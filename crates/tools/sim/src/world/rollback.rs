@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use becalm_node::{
-    Anchor, CallId, Config, Effect, Input, MILLISECOND, Node, NodeId, Position, Program, Run, Time, Trace,
+    Anchor, CallId, Config, Effect, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, Run, Term, Time, Trace,
 };
 
 use super::disk::{Backup, Disk};
@@ -15,7 +15,7 @@ use crate::history::Entry;
 use crate::random::Random;
 
 /// A witness's next heartbeat must have arrived by then.
-const NEXT_HEARTBEAT: Time = 400 * MILLISECOND;
+const NEXT_HEARTBEAT: Micros = 400 * MILLISECOND;
 
 pub struct Snapshot {
     data: Backup,
@@ -26,12 +26,12 @@ pub struct Snapshot {
 /// All that has gone into one process, with the time that it was told.
 #[derive(Clone)]
 pub struct Recording {
-    began: Time,
+    began: Micros,
     program: &'static Program,
     config: Config,
     data: Backup,
     anchor: Option<Anchor>,
-    pub steps: Vec<(Time, Step)>,
+    pub steps: Vec<(Micros, Step)>,
 }
 
 #[derive(Clone)]
@@ -43,7 +43,7 @@ pub enum Step {
     Synced(Position),
     Checkpointed,
     DiskFailed,
-    Found(u64),
+    Found(Term),
     Called(CallId, Option<(u16, Vec<u8>)>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
@@ -64,17 +64,17 @@ struct Revived {
 pub struct Unaware {
     node: NodeId,
     witnesses: Vec<NodeId>,
-    until: Time,
+    until: Micros,
 }
 
 impl Unaware {
-    pub fn packet_is_sent(&mut self, from: NodeId, to: NodeId, arrives: Time) {
+    pub fn packet_is_sent(&mut self, from: NodeId, to: NodeId, arrives: Micros) {
         if to == self.node && self.witnesses.contains(&from) {
             self.until = self.until.min(arrives);
         }
     }
 
-    pub fn misses(&self, now: Time, from: NodeId, to: NodeId) -> bool {
+    pub fn misses(&self, now: Micros, from: NodeId, to: NodeId) -> bool {
         to == self.node && now <= self.until && !self.witnesses.contains(&from)
     }
 }
@@ -120,7 +120,7 @@ impl Step {
 }
 
 impl Recording {
-    pub fn begin(began: Time, program: &'static Program, config: Config, disk: &Disk) -> Recording {
+    pub fn begin(began: Micros, program: &'static Program, config: Config, disk: &Disk) -> Recording {
         Recording { began, program, config, data: disk.backup(), anchor: disk.anchor, steps: Vec::new() }
     }
 
@@ -129,14 +129,14 @@ impl Recording {
         let (mut disk, mut calls, mut checkpointing) = (Disk::default(), BTreeSet::new(), false);
         disk.restore(self.data);
         disk.anchor = self.anchor;
-        let mut node = Node::start(self.began, self.program, self.config, Some(disk.recover()));
+        let mut node = Node::start(Time(self.began), self.program, self.config, Some(disk.recover()));
         for (now, step) in self.steps {
             match step {
                 Step::Called(id, _) => _ = calls.remove(&id),
                 Step::Checkpointed => checkpointing = false,
                 _ => {}
             }
-            step.repeat(now, &mut node, &mut disk);
+            step.repeat(Time(now), &mut node, &mut disk);
             while let Some(effect) = node.poll_effect() {
                 match effect {
                     Effect::Append { anchor, batch } => disk.append(anchor, batch),
@@ -179,7 +179,7 @@ impl World<'_> {
 
     /// The runtime promises nothing unless a peer knows better. So the node must have written something since the
     /// snapshot by now, and it goes back only when the fault is over, by when it has had time to tell its peers.
-    pub(super) fn begin_rollback(&mut self, index: usize, node: NodeId, until: Time) -> &'static str {
+    pub(super) fn begin_rollback(&mut self, index: usize, node: NodeId, until: Micros) -> &'static str {
         let anchor = self.machines[node as usize].disk.anchor;
         let Some(snapshot) = self.snapshot.as_ref().filter(|snapshot| snapshot.anchor != anchor) else {
             return "fault: none, since no peer would know of it";

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use becalm_interpret::{Outcome, OutsideCall};
 use becalm_ir::{self as ir, TextRule};
-use becalm_node::{Call, CallId, MILLISECOND, SECOND, Time};
+use becalm_node::{Call, CallId, MILLISECOND, Micros, SECOND};
 
 use super::machine::Local;
 use super::{Happening, Purpose, World};
@@ -17,13 +17,13 @@ use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 type Response = (u16, Vec<u8>);
 
 /// The longest that a call takes to arrive.
-pub const LATEST_ARRIVAL: Time = 4 * SECOND;
+pub const LATEST_ARRIVAL: Micros = 4 * SECOND;
 
 #[derive(Default)]
 pub struct Service {
     /// By idempotency key: the call, its response, and when it first arrived.
-    served: BTreeMap<String, (Call, Response, Time)>,
-    pub down_until: Time,
+    served: BTreeMap<String, (Call, Response, Micros)>,
+    pub down_until: Micros,
 }
 
 pub struct Delivery {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Anchor, Input, NodeId, SECOND, Shard, Time};
+use becalm_node::{Anchor, Input, Micros, NodeId, SECOND, Shard};
 
 use super::disk::Backup;
 use super::network::Barrier;
@@ -91,7 +91,7 @@ impl World<'_> {
         }
     }
 
-    fn strike_node(&mut self, random: &mut Random, index: usize, node: NodeId, until: Time) -> &'static str {
+    fn strike_node(&mut self, random: &mut Random, index: usize, node: NodeId, until: Micros) -> &'static str {
         let machine = &mut self.machines[node as usize];
         match &self.storm.faults[index].kind {
             FaultKind::BadDisk { damage, restored, .. } => {
@@ -109,7 +109,7 @@ impl World<'_> {
             }
             FaultKind::ClockJump(_, by) => {
                 machine.clock = machine.clock.ahead(*by);
-                machine.clock_wrong_until = Time::MAX;
+                machine.clock_wrong_until = Micros::MAX;
                 machine.clock_jumped += by;
                 self.wake(node, self.now);
                 "fault: clock jump"
@@ -161,7 +161,7 @@ impl World<'_> {
         }
     }
 
-    fn strike_all(&mut self, random: &mut Random, index: usize, until: Time) -> &'static str {
+    fn strike_all(&mut self, random: &mut Random, index: usize, until: Micros) -> &'static str {
         let everyone = 0..self.machines.len() as NodeId;
         match &self.storm.faults[index].kind {
             FaultKind::Unmount(nodes, volume) => self.unmount(random, index, nodes, *volume, until),
@@ -204,7 +204,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn crash_until(&mut self, random: &mut Random, node: NodeId, until: Time) {
+    pub(super) fn crash_until(&mut self, random: &mut Random, node: NodeId, until: Micros) {
         let process = self.crash(random, node);
         self.schedule(until, Happening::Restart(process));
     }
@@ -263,7 +263,7 @@ impl World<'_> {
         to: BTreeSet<NodeId>,
         one_way: bool,
         treatment: Treatment,
-        until: Time,
+        until: Micros,
     ) -> &'static str {
         if !one_way {
             self.barriers.push(Barrier { from: to.clone(), to: from.clone(), treatment, until });

@@ -1,7 +1,7 @@
 //! Replicas that start without their data, their anchors or both. The real thing does not start then, so these are
 //! started as if a unit file had made blanks of whatever was missing, which is the worst that can be done to them.
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::disk::Backup;
 use super::strike::Mending;
@@ -16,7 +16,7 @@ impl World<'_> {
         index: usize,
         nodes: &[NodeId],
         volume: Volume,
-        until: Time,
+        until: Micros,
     ) -> &'static str {
         let Some(spared) = self.stop_replicas(random, nodes, Mending::Unmounted, until) else { return UNAFFORDABLE };
         for &node in nodes {
@@ -55,7 +55,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn lose_anchors(&mut self, random: &mut Random, nodes: &[NodeId], until: Time) -> &'static str {
+    pub(super) fn lose_anchors(&mut self, random: &mut Random, nodes: &[NodeId], until: Micros) -> &'static str {
         if self.stop_replicas(random, nodes, Mending::AnchorsLost, until).is_none() {
             return UNAFFORDABLE;
         }
@@ -65,7 +65,7 @@ impl World<'_> {
 
     /// Stops the nodes for a part of the time until then, if their shard has no other trouble with its disks. Gives the
     /// number of its replicas that are spared.
-    fn stop_replicas(&mut self, random: &mut Random, nodes: &[NodeId], why: Mending, until: Time) -> Option<usize> {
+    fn stop_replicas(&mut self, random: &mut Random, nodes: &[NodeId], why: Mending, until: Micros) -> Option<usize> {
         let (shard, _) = self.scenario.layout.shard_and_index(nodes[0]).expect("a replica has a shard");
         if self.mending.contains_key(&shard) {
             return None;

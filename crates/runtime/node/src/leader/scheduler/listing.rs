@@ -6,10 +6,10 @@ use super::Scheduler;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::suspended::MAX_REPORTED;
-use crate::{SECOND, Status, Time, WaitsFor, WorkflowPage};
+use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowPage};
 
 /// A caller whose version is missing asks again far more often than this.
-const LACK_SHOWN_FOR: Time = 5 * SECOND;
+const LACK_SHOWN_FOR: Micros = 5 * SECOND;
 
 impl Scheduler {
     pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {

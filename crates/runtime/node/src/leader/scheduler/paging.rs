@@ -8,23 +8,23 @@ use crate::consensus::Resident;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::workflow::Footprint;
-use crate::{MILLISECOND, SECOND, Time, WorkflowId};
+use crate::{MILLISECOND, Micros, SECOND, Time, WorkflowId};
 
 /// Resident journals are copied whole into each checkpoint and each snapshot's base.
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
 /// With memory this many percent full, workflows are suspended as soon as they wait.
 const BACKPRESSURE_PERCENT: usize = 75;
 /// Otherwise each is looked at this many times in the time that it may wait, so it stays only a little longer than that.
-const LOOKS: Time = 8;
+const LOOKS: Micros = 8;
 /// The retry scan visits this many indexes, or this much of journals, and then pauses. That is a few percent of a core.
 const SCAN_WORKFLOWS: usize = 16;
 const SCAN_BYTES: usize = 128 << 10;
-const SCAN_PAUSE: Time = 10 * MILLISECOND;
+const SCAN_PAUSE: Micros = 10 * MILLISECOND;
 /// It also waits while this many are back from the suspended set, which bounds the retries that a slow service has in
 /// hand.
 const MAX_RESUMED: usize = 1024;
 /// Workflows that wait at thresholds read this many bytes a second between them: those in memory, and those visited.
-const POLL_RATE: Time = 16 << 20;
+const POLL_RATE: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct Paging {
@@ -76,7 +76,7 @@ impl Scheduler {
     /// A workflow has read so much, and may have to read it again. Those in memory get equal shares of the rate, so
     /// waiting on a large key holds up none that waits on a small one.
     pub(super) fn throttle_reads(&mut self, now: Time, id: WorkflowId, bytes: usize) {
-        let (time, sharers) = (bytes as Time * SECOND / POLL_RATE, self.running.len() as Time);
+        let (time, sharers) = (bytes as u64 * SECOND / POLL_RATE, self.running.len() as u64);
         let Some(workflow) = self.running.get_mut(&id).filter(|_| time > 0) else { return };
         workflow.wait.least_pause = time * sharers;
         if workflow.journal.suspended {

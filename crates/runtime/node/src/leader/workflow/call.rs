@@ -18,12 +18,12 @@ use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Call, CallId, Effect, MILLISECOND, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
+use crate::{Call, CallId, Effect, MILLISECOND, Micros, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
 
-const FIRST_BACKOFF: Time = 50 * MILLISECOND;
+const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a round is out of date.
-const ROUND_LIMIT: Time = SECOND;
-const STUCK_AFTER: Time = 60 * SECOND;
+const ROUND_LIMIT: Micros = SECOND;
+const STUCK_AFTER: Micros = 60 * SECOND;
 /// A call in flight takes far more memory than a workflow, so the window has one place for this many of those.
 const WORKFLOWS_PER_RETRY: usize = 64;
 const LEAST_RETRY_WINDOW: usize = 16;
@@ -42,7 +42,7 @@ pub struct Calling {
     pub since: ClockReadings,
     /// The readings that this leader had when it last asked for a round.
     pub asked: ClockReadings,
-    pub retry_for: Time,
+    pub retry_for: Micros,
     pub attempt: Attempt,
 }
 
@@ -53,9 +53,25 @@ pub enum Attempt {
         timer_restarted: bool,
     },
     /// Waiting to hear the clocks, in this round or a later one.
-    Timing(u64),
+    Timing {
+        round: u64,
+        until: Time,
+    },
+    /// An earlier leader, or this one before it suspended the workflow, may have made one.
+    Inherited,
     Sent,
-    BackingOff,
+    BackingOff {
+        until: Time,
+    },
+}
+
+impl Attempt {
+    pub(super) fn deadline(self) -> Time {
+        match self {
+            Attempt::Timing { until, .. } | Attempt::BackingOff { until } => until,
+            Attempt::First { .. } | Attempt::Inherited | Attempt::Sent => Time::MAX,
+        }
+    }
 }
 
 impl Workflow {
@@ -94,8 +110,8 @@ impl Workflow {
             covered("call expired");
             self.back_off(env);
         } else {
-            covered(if calling.attempt == Attempt::BackingOff { "retry timed" } else { "first attempt timed" });
-            (calling.attempt, self.wake_at) = (Attempt::Timing(cx.read_index.request()), env.now + ROUND_LIMIT);
+            covered(if let Attempt::First { .. } = calling.attempt { "first attempt timed" } else { "retry timed" });
+            calling.attempt = Attempt::Timing { round: cx.read_index.request(), until: env.now + ROUND_LIMIT };
             calling.asked = env.clocks.latest(env.now);
             shared.timing.push(self.id);
         }
@@ -104,12 +120,12 @@ impl Workflow {
     /// Whether it is still waiting for the clocks.
     pub fn handle_clocks(&mut self, cx: &mut Context, shared: &mut SchedulerState) -> bool {
         let State::Calling(_, calling) = &mut self.state else { return false };
-        let Attempt::Timing(round) = calling.attempt else { return false };
+        let Attempt::Timing { round, until } = calling.attempt else { return false };
         let (clocks, now) = (&cx.env.clocks, cx.env.now);
         let age = clocks.age_at_most(clocks.with_own(now, cx.read_index.readings_since(round)), &calling.since);
         // A clock whose start is stale must not be the only one to answer, or that start would never be corrected.
         let expected = clocks.age_at_most(clocks.reachable(now), &calling.since).min(age);
-        if now >= self.wake_at || age >= calling.retry_for || age > expected + slack(expected) {
+        if now >= until || age >= calling.retry_for || age > expected + slack(expected) {
             return true;
         }
         // The age was bounded after the round was asked for, so it holds for readings from before then, and no others.
@@ -134,7 +150,7 @@ impl Workflow {
             self.back_off(cx.env);
         } else {
             covered("call retried");
-            self.wake_at = Time::MAX;
+
             calling.send(cx.env, shared, InFlight { workflow: self.id, step: *step, in_window });
         }
     }
@@ -163,8 +179,7 @@ impl Workflow {
     pub(super) fn back_off(&mut self, env: &Env) {
         let State::Calling(_, calling) = &mut self.state else { return };
         let longest = (env.clocks.latest(env.now).agreed_age(&calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
-        calling.attempt = Attempt::BackingOff;
-        self.wake_at = env.now + self.wait.next_pause(FIRST_BACKOFF, longest);
+        calling.attempt = Attempt::BackingOff { until: env.now + self.wait.next_pause(FIRST_BACKOFF, longest) };
     }
 }
 
@@ -222,7 +237,7 @@ impl SchedulerState {
 
     /// A step has one attempt in flight at a time. An attempt from an earlier term may be too, so the id differs by term.
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
-        xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term)
+        xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0)
     }
 }
 

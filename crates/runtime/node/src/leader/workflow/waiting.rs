@@ -8,7 +8,7 @@ use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Next, SECOND, Time, WaitsFor, WorkflowSummary};
+use crate::{Micros, Next, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
 /// The time since a workflow last got anywhere.
 #[derive(Clone, Copy)]
@@ -17,7 +17,7 @@ pub struct WaitHistory {
     /// Attempts in that time that came to nothing.
     failures: u32,
     /// What the last of them cost the shard.
-    pub least_pause: Time,
+    pub least_pause: Micros,
     /// The next retry of a call needs no place in the shard's window of retries.
     pub(super) has_earned_retry: bool,
 }
@@ -25,7 +25,7 @@ pub struct WaitHistory {
 /// Enough to take any backoff to its limit.
 const MANY_FAILURES: u32 = 16;
 /// A read that takes longer than this is waiting for a shard that is down.
-const TIME_TO_READ: Time = 3 * SECOND;
+const TIME_TO_READ: Micros = 3 * SECOND;
 
 impl WaitHistory {
     pub(super) fn new(now: Time, is_long: bool) -> WaitHistory {
@@ -34,7 +34,7 @@ impl WaitHistory {
     }
 
     /// Exponential backoff.
-    pub(super) fn next_pause(&mut self, first: Time, longest: Time) -> Time {
+    pub(super) fn next_pause(&mut self, first: Micros, longest: Micros) -> Micros {
         let pause = (first << self.failures).min(longest);
         self.failures = MANY_FAILURES.min(self.failures + 1);
         pause.max(self.least_pause)
@@ -49,10 +49,10 @@ impl Workflow {
     /// longer than a visit would never end.
     pub fn may_be_suspended(&self, now: Time) -> bool {
         let only_waits = match &self.state {
-            State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing(_)),
-            State::BetweenPolls(_) | State::Blocked => true,
-            State::Working(..) => {
-                self.obligations.pending.is_none() && self.wake_at == Time::MAX && now >= self.wait.since + TIME_TO_READ
+            State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
+            State::BetweenPolls { .. } | State::Blocked => true,
+            State::Working { give_up_at: None, .. } => {
+                self.obligations.pending.is_none() && now >= self.wait.since + TIME_TO_READ
             }
             _ => false,
         };
@@ -66,8 +66,8 @@ impl Workflow {
     /// Whether its last attempt has come to nothing, and no client is waiting for the next.
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
-            State::Calling(_, calling) => calling.attempt == Attempt::BackingOff,
-            state => matches!(state, State::BetweenPolls(_) | State::Blocked),
+            State::Calling(_, calling) => matches!(calling.attempt, Attempt::BackingOff { .. }),
+            state => matches!(state, State::BetweenPolls { .. } | State::Blocked),
         };
         between_attempts && self.waiters.is_empty()
     }
@@ -81,7 +81,7 @@ impl Workflow {
             covered("workflow suspended");
             shared.suspended.put(cx, self.id, &self.name, journal, self.obligations.frozen());
         }
-        let retry_at = if let State::Working(..) = self.state { cx.env.now } else { self.wake_at };
+        let retry_at = if let State::Working { .. } = self.state { cx.env.now } else { self.wake_at() };
         shared.suspended.expect(cx.env, retry_at, self.summary(cx.env, cx.env.now));
     }
 
@@ -96,9 +96,15 @@ impl Workflow {
     /// Nothing can undo an external call, so a workflow that has made one is left to finish unless it never can. Any
     /// other effect that has begun is finished first, which takes no operator.
     fn may_be_cancelled(&self) -> bool {
-        (self.obligations.calls.is_empty() || matches!(self.body, Body::Errored))
-            && self.obligations.pending.is_none()
-            && matches!(self.state, State::Working(..) | State::Queued { .. } | State::BetweenPolls(_) | State::Blocked)
+        let is_waiting = matches!(
+            self.state,
+            State::Working { .. } | State::Queued { .. } | State::BetweenPolls { .. } | State::Blocked
+        );
+        is_waiting && self.has_nothing_to_finish()
+    }
+
+    fn has_nothing_to_finish(&self) -> bool {
+        (self.obligations.calls.is_empty() || matches!(self.body, Body::Errored)) && self.obligations.pending.is_none()
     }
 
     pub fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
@@ -106,7 +112,7 @@ impl Workflow {
             covered("workflow cancelled");
             self.stop_work(cx);
             self.log(cx, shared, &encode(&JournalEntry::Cancelled));
-            (self.body, self.wake_at) = (Body::cancelled(&self.obligations), Time::MAX);
+            (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
             let next = self.body.resume(&self.obligations, None);
             self.perform(cx, shared, next);
         }
@@ -127,10 +133,20 @@ impl Workflow {
             }
             _ if matches!(self.body, Body::Errored) => (WaitsFor::Operator, None),
             State::Blocked | State::Logging(AfterCommit::Block) => (WaitsFor::Program, None),
-            State::BetweenPolls(_) => (WaitsFor::Data, None),
-            State::Working(..) if self.obligations.pending.is_none() => (WaitsFor::Data, None),
+            State::BetweenPolls { .. } => (WaitsFor::Data, None),
+            State::Working { .. } if self.obligations.pending.is_none() => (WaitsFor::Data, None),
             _ => (WaitsFor::Shard, None),
         };
+        self.summary_of(env, waits_for, stuck_call, self.may_be_cancelled())
+    }
+
+    fn summary_of(
+        &self,
+        env: &Env,
+        waits_for: WaitsFor,
+        stuck_call: Option<StuckCall>,
+        may_be_cancelled: bool,
+    ) -> WorkflowSummary {
         let (key, identity) = Name::of_answer(&self.name);
         WorkflowSummary {
             workflow: self.id.0,
@@ -146,7 +162,7 @@ impl Workflow {
                 .map(|&step| idempotency_key(&env.config.cluster, &self.name, step))
                 .collect(),
             suspended: self.journal.suspended,
-            may_be_cancelled: self.may_be_cancelled(),
+            may_be_cancelled,
             stuck_call,
         }
     }
@@ -154,14 +170,19 @@ impl Workflow {
 
 impl ReplayedWorkflow {
     /// For one suspended, which stays there.
-    pub fn summary(mut self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
-        self.workflow.state = match self.next {
-            Some(Next::Perform(_, op)) if self.workflow.obligations.pending.is_some() => {
-                State::Logging(self.workflow.action_for_pending(env, shared, Some(op), false))
+    pub fn summary(self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
+        let workflow = &self.workflow;
+        let (waits_for, stuck_call) = match self.next {
+            Some(Next::Perform(_, op)) if workflow.obligations.pending.is_some() => {
+                match workflow.action_for_pending(env, shared, Some(op), false) {
+                    AfterCommit::Call(_, calling) => (WaitsFor::Call, calling.stuck(env, now, workflow.id)),
+                    _ => (WaitsFor::Shard, None),
+                }
             }
-            Some(Next::Perform(step, _)) => State::BetweenPolls(step),
-            _ => State::Blocked,
+            Some(_) => (WaitsFor::Data, None),
+            None if matches!(workflow.body, Body::Errored) => (WaitsFor::Operator, None),
+            None => (WaitsFor::Program, None),
         };
-        self.workflow.summary(env, now)
+        workflow.summary_of(env, waits_for, stuck_call, workflow.has_nothing_to_finish())
     }
 }

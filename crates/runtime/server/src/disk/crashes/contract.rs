@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_node::{Anchor, Position, Recovered, Store};
+use becalm_node::{Anchor, Incarnation, Position, Recovered, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::DiskEvent;
@@ -29,11 +29,11 @@ pub struct Checkpoint(Position, BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl Contract {
     pub fn new() -> Contract {
-        Contract { checkpoints: vec![0], ..Contract::default() }
+        Contract { checkpoints: vec![Position(0)], ..Contract::default() }
     }
 
     pub fn last(&self) -> Position {
-        self.runs.len() as Position
+        Position(self.runs.len() as u64)
     }
 
     pub fn is_synced(&self) -> bool {
@@ -51,7 +51,10 @@ impl Contract {
 
     pub fn checkpoint(&mut self) -> Checkpoint {
         self.checkpoints.push(self.synced);
-        Checkpoint(self.synced, (self.checkpoints[0] + 1..=self.synced).flat_map(|at| self.entries(at)).collect())
+        Checkpoint(
+            self.synced,
+            self.checkpoints[0].after_through(self.synced).flat_map(|at| self.entries(at)).collect(),
+        )
     }
 
     /// What the disk says is a promise from the moment that it is said.
@@ -73,13 +76,13 @@ impl Contract {
         }
         assert!(self.is_damaged || !was_set_aside, "sound data was set aside");
         assert!(anchor >= self.anchor, "the anchor is {anchor:?}, and not {:?}", self.anchor);
-        if !(self.is_damaged && last == 0) {
+        if !(self.is_damaged && last == Position(0)) {
             assert!(self.checkpoints.contains(&checkpoint), "checkpoint {checkpoint}, not {:?}", self.checkpoints);
             assert!(last >= self.synced, "the log ends at {last}, but {} was synced", self.synced);
             let is_covered = |it: Anchor| it.position <= last && it == self.anchor_at(it.position);
             assert!(self.is_damaged || anchor.is_none_or(is_covered), "the log ends at {last}, before {anchor:?}");
         }
-        let runs = self.runs[..last as usize].to_vec();
+        let runs = self.runs[..last.0 as usize].to_vec();
         Contract {
             runs,
             checkpoints: vec![checkpoint],
@@ -92,7 +95,8 @@ impl Contract {
 
     /// While no checkpoint is being written.
     pub fn check_store(&self, store: &dyn Store) {
-        let expected: BTreeMap<_, _> = (1..=self.checkpoints[0]).flat_map(|at| self.entries(at)).collect();
+        let expected: BTreeMap<_, _> =
+            Position(0).after_through(self.checkpoints[0]).flat_map(|at| self.entries(at)).collect();
         for key in (0..=KEYS as u8).map(|key| vec![key]) {
             assert!(store.get(&key).as_ref() == expected.get(&key), "the store is wrong about {key:?}");
         }
@@ -105,20 +109,23 @@ impl Contract {
     }
 
     fn anchor_at(&self, position: Position) -> Anchor {
-        Anchor { incarnation: self.runs[position as usize - 1], position }
+        Anchor { incarnation: Incarnation(self.runs[position.0 as usize - 1]), position }
     }
 
     /// Some share a sector, some span blocks, and one is too large for the anchor to carry.
     fn batch(&self, position: Position) -> Vec<u8> {
-        self.noise(position, if position == 7 { 140_000 } else { [9, 2500, 100, 5000, 700][position as usize % 5] })
+        self.noise(
+            position,
+            if position == Position(7) { 140_000 } else { [9, 2500, 100, 5000, 700][position.0 as usize % 5] },
+        )
     }
 
     /// As with a node, every checkpoint writes the least and the greatest key, so that tables overlap. One value is
     /// larger than the library's buffer.
     fn entries(&self, position: Position) -> [(Vec<u8>, Vec<u8>); 3] {
-        let size = if position == 3 { 70_000 } else { 40 };
+        let size = if position == Position(3) { 70_000 } else { 40 };
         let entry = |key: u64, size| (vec![key as u8], self.noise(position, size));
-        [entry(0, 8), entry(1 + position % (KEYS - 2), size), entry(KEYS - 1, 8)]
+        [entry(0, 8), entry(1 + position.0 % (KEYS - 2), size), entry(KEYS - 1, 8)]
     }
 
     fn noise(&self, position: Position, size: usize) -> Vec<u8> {

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
-use becalm_node::Status;
+use becalm_node::{Position, Status};
 
 use super::super::Disk;
 use super::super::tests::{scratch, snapshot};
@@ -47,7 +47,7 @@ fn rot(node: &Node, path: &str, percent: usize) {
 /// The next start must be an empty one that shows in the metrics, wherever it is interrupted.
 fn assert_starts_over(from: &CrashPoint) -> Vec<CrashPoint> {
     let run = scenario(3, MOUNT).live(from, |node| {
-        assert_eq!(node.world().contract.last(), 0, "the damaged data is still in use");
+        assert_eq!(node.world().contract.last(), Position(0), "the damaged data is still in use");
         node.wait(|node| metric(node, "disk_damaged") == 1);
     });
     assert_eq!(run.ending, None);
@@ -235,7 +235,7 @@ fn the_anchor_is_refused_inside_the_data_folder_and_erased_if_restored() {
     let options = options(folder.path());
     options.storage.erase_anchor().unwrap();
     let (_running, recovered) = Disk::start(&options, &mailbox).unwrap();
-    assert!(recovered.anchor.is_none() && recovered.checkpoint > 0);
+    assert!(recovered.anchor.is_none() && recovered.checkpoint > Position(0));
     assert!(options.storage.erase_anchor().unwrap_err().to_string().contains("stop it first"));
 }
 
@@ -263,7 +263,7 @@ fn nothing_is_touched_without_both_the_data_folder_and_the_anchor() {
         assert!(before.iter().all(|(path, bytes)| after[path] == *bytes), "preparing changed what was there");
         let (_, recovered) = Disk::start(&options, &mailbox).unwrap();
         assert_eq!(recovered.anchor.is_none(), unmounted.contains(&"anchors"));
-        assert_eq!(recovered.checkpoint == 0, unmounted.contains(&"data"));
+        assert_eq!(recovered.checkpoint == Position(0), unmounted.contains(&"data"));
     }
 }
 
