@@ -1,4 +1,4 @@
-//! The one lattice that the runtime knows.
+//! The one lattice that the runtime knows: a state-based map CRDT.
 //!
 //! Every lattice of the language is compiled to a map from *paths* to values, in which the greater value wins. An
 //! element of a set is a path with an empty value, a maximum is one path, and a map or a record puts a prefix on the
@@ -85,7 +85,7 @@ impl Facts {
 }
 
 impl<'a> FactsRef<'a> {
-    /// For bytes that this node wrote itself.
+    /// Wraps bytes without checking them, which is safe for those that this node wrote itself.
     pub(crate) fn trusted(bytes: &'a [u8]) -> FactsRef<'a> {
         FactsRef(bytes)
     }
@@ -176,7 +176,8 @@ impl<'a> FactsRef<'a> {
     }
 }
 
-/// The lowest bit of the path's length says whether a value follows, so an element of a set costs one byte more.
+/// Appends one fact. The lowest bit of the path's length says whether a value follows, so an element of a set costs one
+/// byte more.
 fn put_fact(out: &mut Vec<u8>, (path, value): Fact) {
     put_varint(out, (path.len() as u64) << 1 | u64::from(!value.is_empty()));
     out.extend_from_slice(path);

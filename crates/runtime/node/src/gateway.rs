@@ -1,7 +1,7 @@
 //! The gateway: runs each request's flow up to its answer, or up to its `once`. It stores nothing.
 //!
-//! Its one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has answered
-//! lately, and a request that has sent a write is never refused, since a late copy may still land.
+//! The gateway's one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has
+//! answered recently, and a request that has sent a write is never refused, since a late copy may still land.
 
 use std::rc::Rc;
 
@@ -16,7 +16,7 @@ use crate::{
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
 const DURABLE_TIME_LIMIT: Micros = 9500 * MILLISECOND;
-/// How long a write waits for a sign of life from a majority before it is refused.
+/// How long a write waits for a majority to answer a ping before it is refused.
 const PROBE_LIMIT: Micros = 900 * MILLISECOND;
 const TICK: Micros = 25 * MILLISECOND;
 /// After this long a gateway is ready even if some shards are down: it can serve the others.
@@ -25,12 +25,12 @@ const START_LIMIT: Micros = 15 * SECOND;
 pub struct Gateway {
     route: RouteFn,
     settings: Rc<Settings>,
-    /// Each with its deadline, so that a tick need not look into them.
+    /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
     bulkheads: Bulkheads,
-    /// Tasks that are waiting for a sign of life.
+    /// The tasks that are waiting for a shard to answer a ping.
     probing: Vec<RequestId>,
-    /// And those that are waiting for the next tick.
+    /// The tasks that are waiting for the next tick.
     polling: Vec<RequestId>,
     tick_at: Time,
     started_at: Time,
@@ -43,7 +43,7 @@ struct Task {
     step: StepId,
     deadline: Time,
     wrote: bool,
-    /// Whether it has read, and found too little to go on. That is no refusal: the answer is not known yet.
+    /// Whether the flow has read, and found too little to go on. That is no refusal: the answer is not known yet.
     waited: bool,
     waits: TaskWait,
 }
@@ -54,7 +54,7 @@ enum TaskWait {
         work: Box<Work>,
         until: Time,
     },
-    /// For the next tick, to read again.
+    /// The task waits for the next tick, to read again.
     Tick,
 }
 
@@ -208,7 +208,7 @@ impl Gateway {
         }
     }
 
-    /// Whether the gateway is ready. Until it is, it calls on the shards that it has not heard from.
+    /// Whether the gateway is ready. Until it is, it pings the shards that it has not heard from.
     fn look_around(&self, env: &mut Env, caller: &mut Caller) -> bool {
         let shards = env.config.layout.shards();
         let (reached, missing): (Vec<_>, Vec<_>) = shards.partition(|&shard| caller.peers.ever_reached(env, shard));

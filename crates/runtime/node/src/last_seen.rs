@@ -1,4 +1,5 @@
-//! Every node is an observer of how far each replica's log had got, which exposes one that has been rolled back.
+//! Rollback detection: every node remembers how far each replica's log had got, which exposes one that has been rolled
+//! back.
 //!
 //! A replica that is restored from a VM image of its whole machine has an anchor that agrees with its data, and perhaps
 //! even its memory. But each packet that it sent said how far it had got, and each packet to it says so back. So it
@@ -12,10 +13,10 @@ use crate::{Incarnation, NodeId, Position};
 /// How far a replica's log is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LogProgress {
-    /// Tells one process from another. One that has been paused for a while counts as new.
+    /// The boot id, which tells one process from another. A process that has been paused for a while takes a new one.
     #[serde(with = "postcard::fixint::le")]
     pub boot_id: u32,
-    /// Where that process found the log.
+    /// The position that the log had reached when this boot id was taken.
     pub start: Position,
     pub position: Position,
 }
@@ -29,7 +30,7 @@ pub struct LastSeen {
     position: Position,
 }
 
-/// By node.
+/// The furthest log position seen from each node, by node id.
 pub struct RollbackDetector(Vec<LastSeen>);
 
 impl LastSeen {

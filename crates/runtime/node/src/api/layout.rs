@@ -15,14 +15,15 @@ pub const PARTITIONS: usize = 1 << 14;
 /// node. So a node has two peers however large the cluster is, and everything that it replicates goes in one batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Nodes that differ in this do not talk to each other.
+    /// The layout's version. Nodes whose versions differ do not talk to each other.
     pub version: u64,
-    /// Of the hashes that place keys. It is a secret, so that no client can aim its keys at one shard or bucket.
+    /// The seed of the hashes that place keys. It is a secret, so that no client can aim its keys at one shard or
+    /// bucket.
     pub seed: u64,
-    /// By role, then by shard: its replicas. Every role has a shard, and a node is in at most one. The rest are
-    /// gateways.
+    /// The replicas of each shard, by role and then by shard. Every role has a shard, and a node is in at most one. The
+    /// rest are gateways.
     pub roles: Vec<Vec<Vec<NodeId>>>,
-    /// Ids run from 0 up to this.
+    /// The number of nodes. Their ids run from 0 to one less than this.
     pub nodes: usize,
 }
 
@@ -51,7 +52,7 @@ impl Layout {
         roles.flat_map(|(shards, role)| (0..shards.len() as u16).map(move |index| Shard { role, index }))
     }
 
-    /// A node's shard, and its place among the replicas; `None` for a gateway.
+    /// A node's shard, and its replica index there; `None` for a gateway.
     pub fn shard_and_index(&self, node: NodeId) -> Option<(Shard, usize)> {
         self.shards().find_map(|shard| Some((shard, self.replicas(shard).iter().position(|&id| id == node)?)))
     }

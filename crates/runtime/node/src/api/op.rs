@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bytes, Facts, Flow, Reply, RoleId, Settings, StepId, TableId, Version};
 
-/// Keys within one operation are distinct, and there may be none. Those from `Seal` on are for workflows only.
+/// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
+/// The variants from `Seal` on are for workflows only.
 ///
-/// It is encoded only by the simulator, to compare two of them.
+/// An operation is encoded only by the simulator, to compare two of them.
 #[derive(Clone, Debug, Serialize)]
 pub enum Op {
-    /// Gives `Done`, `Sealed` or `Full`.
+    /// Merges facts into lattices (CRDTs). Gives `Done`, `Sealed` or `Full`.
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
     /// Reads a lattice. Gives `Facts`; `Final` if a key is sealed; or `Unavailable` if it `may_give_up`.
     /// Like `LeaderRead`, it gives `RuntimeError` if it has several keys, and they hold too much.
@@ -27,13 +28,13 @@ pub enum Op {
     LeaderRead { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Hands the event to the workflow of this step. At the gateway only. Gives `Answer`.
     Once { role: RoleId, version: Version, key: Bytes, identity: Bytes, event: Bytes },
-    /// Gives `SealedValue`, which is a hold; or `Busy`, `Sealed` or `Unavailable`.
+    /// Freezes a key and reads its value. Gives `SealedValue`, which is a hold; or `Busy`, `Sealed` or `Unavailable`.
     Seal { table: TableId, key: Bytes },
-    /// Gives `Done`, which is a hold; or `Short`, `Busy` or `Unavailable`.
+    /// Reserves units of bounded counters. Gives `Done`, which is a hold; or `Short`, `Busy` or `Unavailable`.
     Take { table: TableId, amounts: Vec<(Bytes, u64)> },
     /// Applies the update of this step, exactly once. Gives `Folded` or `RuntimeError`.
     Fold { table: TableId, key: Bytes, event: Bytes },
-    /// Calls until a response `resolves` it. Gives `Response`.
+    /// Calls an external service, and retries until a response `resolves` the call. Gives `Response`.
     Call {
         call: Box<Call>,
         retry_seconds: u64,
@@ -44,7 +45,8 @@ pub enum Op {
     Settle { holds: Vec<(StepId, Verdict)> },
 }
 
-/// The same identity and amount, on one key, are the same increment. Here a key may come more than once.
+/// An addition to a bounded counter. Increments with the same key, identity and amount are duplicates, and count once.
+/// One operation may have several increments for a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Increment {
     pub key: Bytes,
@@ -66,7 +68,7 @@ pub enum Verdict {
 pub struct Call {
     pub method: &'static str,
     pub url: String,
-    /// A secret is never logged, and may be changed while a call is in flight.
+    /// The bearer token. It is a secret, so it is never logged, and it may be changed while a call is in flight.
     #[serde(skip)]
     pub bearer: Option<String>,
     pub content_type: &'static str,
@@ -80,7 +82,7 @@ impl std::fmt::Debug for Call {
     }
 }
 
-/// Lists are in the order of the operation's keys.
+/// The result of an [`Op`]. Lists are in the order of the operation's keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Done,
@@ -94,9 +96,9 @@ pub enum Outcome {
         facts: Facts,
         payload: Bytes,
     },
-    /// Neither taken nor held; at most the largest `Int`.
+    /// The units of each counter that are neither taken nor held, capped at the largest `Int`.
     Units(Vec<i64>),
-    /// `None` for a key that was never folded.
+    /// The ordered values, with `None` for a key that was never folded.
     Values(Vec<Option<Bytes>>),
     Answer(Reply),
     SealedValue(Facts),
@@ -121,7 +123,7 @@ impl Outcome {
     }
 }
 
-/// A flow's way to the runtime.
+/// The handle through which a flow reads its settings and asks the runtime to perform operations.
 #[derive(Clone)]
 pub struct Cx(Rc<Mailbox>);
 
@@ -129,7 +131,8 @@ struct Mailbox {
     settings: Rc<Settings>,
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
-    /// The parts of the flow's weight: the size of its inputs, and the most that it has built or read in one go.
+    /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
+    /// go.
     given: Cell<usize>,
     gained: Cell<usize>,
 }
@@ -158,7 +161,7 @@ impl Cx {
     }
 }
 
-/// About how many times larger stored data is as values.
+/// Roughly how many times more memory stored data takes once it is decoded.
 const DECODED: usize = 2;
 
 /// A flow as a coroutine. There is no executor: whoever has an outcome for it resumes it.
@@ -176,12 +179,12 @@ pub enum Next {
 }
 
 impl Coroutine {
-    /// `flow` was made with a clone of `cx`.
+    /// Wraps a flow, which must have been made with a clone of `cx`.
     pub fn new(cx: Cx, flow: Flow) -> Coroutine {
         Coroutine { cx, flow }
     }
 
-    /// An estimate of the memory that it holds, in bytes.
+    /// An estimate of the memory that the flow holds, in bytes.
     pub fn memory_estimate(&self) -> usize {
         self.cx.0.given.get() + self.cx.0.gained.get()
     }

@@ -31,7 +31,8 @@ pub struct Schema {
 #[derive(Debug)]
 pub struct Setting {
     pub name: &'static str,
-    /// Says what the value must be, if it is not that. It never quotes the value, which may be a secret.
+    /// Checks a value, and if it is invalid says what it must be. The message never quotes the value, which may be a
+    /// secret.
     pub check: fn(&str) -> Result<(), String>,
     pub default: Option<&'static str>,
     pub reader: Reader,
@@ -40,11 +41,11 @@ pub struct Setting {
 /// What reads a setting from its own node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reader {
-    /// Only a gateway does, which sends the value along with each event that needs it.
+    /// Only a gateway reads the setting, and sends the value along with each event that needs it.
     Gateway,
-    /// An external call does: this is a service's secret.
+    /// An external call reads the setting, which is a service's secret.
     Call,
-    /// A rule does, so stored facts depend on the value.
+    /// A rule reads the setting, so stored facts depend on the value.
     Rule,
 }
 
@@ -54,7 +55,7 @@ pub type Settings = [String];
 #[derive(Debug)]
 pub struct Role {
     pub name: &'static str,
-    /// Whether each shard runs a consensus group: the role has a workflow, or a table that is not a lattice.
+    /// Whether each shard runs a Raft group: the role has a workflow, or a table that is not a lattice.
     pub coordinated: bool,
     pub replicas: usize,
 }
@@ -133,13 +134,13 @@ pub type Flow = Pin<Box<dyn Future<Output = Result<Reply, Reply>>>>;
 
 /// Finds a request's stream, checks its token and validates it; or else refuses it.
 pub type RouteFn = fn(Cx, &Request) -> Result<Routed, Reply>;
-/// Takes the `event` of [`Op::Once`](crate::Op::Once).
+/// Starts a workflow's flow from the `event` of [`Op::Once`](crate::Op::Once).
 pub type WorkflowFn = fn(Cx, &[u8]) -> Flow;
-/// From the value so far (`None` at first) and the `event` of [`Op::Fold`](crate::Op::Fold), the next value; or
-/// `None` for a fault.
+/// Computes a fold's next value from the value so far (`None` at first) and the `event` of
+/// [`Op::Fold`](crate::Op::Fold). Returns `None` for a runtime error.
 pub type FoldFn = fn(Option<&[u8]>, &[u8]) -> Option<Bytes>;
-/// Everything that follows from one key's facts. More facts never give less, unless the rule goes over its budget,
-/// which gives `None`.
+/// Derives everything that follows from one key's facts. More facts never give less, unless the rule goes over its
+/// budget, which gives `None`.
 pub type RuleFn = fn(&Settings, &[u8], &Facts) -> Option<Vec<Derived>>;
 
 pub struct Routed {
@@ -161,13 +162,13 @@ pub struct Request<'a> {
     /// The path and query, as sent.
     pub target: &'a str,
     pub authorization: Option<&'a [u8]>,
-    /// `None` if it was over [`MAX_BODY`].
+    /// The body, or `None` if it was over [`MAX_BODY`].
     pub body: Option<&'a [u8]>,
 }
 
 pub const MAX_BODY: usize = 64 * 1024;
 
-/// JSON if the status is 2xx, and otherwise a problem document.
+/// An HTTP answer. The body is JSON if the status is 2xx, and otherwise a problem document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
     pub status: u16,
@@ -175,12 +176,12 @@ pub struct Reply {
 }
 
 impl Reply {
-    /// This attempt stored nothing, and never will.
+    /// The 503 answer, which promises that this attempt stored nothing, and never will.
     pub fn refused(detail: &str) -> Reply {
         Reply::plain_problem(503, "refused", detail)
     }
 
-    /// This attempt may yet take effect.
+    /// The 504 answer, which says that this attempt may yet take effect.
     pub fn unknown() -> Reply {
         Reply::plain_problem(504, "unknown", "The request could not be settled in time. Send it again.")
     }
@@ -196,7 +197,7 @@ impl Reply {
         Reply::plain_problem(500, "abandoned", detail)
     }
 
-    /// `detail` needs no escaping.
+    /// Builds a problem document. `detail` is inserted as it is, so it must need no JSON escaping.
     fn plain_problem(status: u16, code: &str, detail: &str) -> Reply {
         let body = format!(r#"{{"status":{status},"code":"{code}","detail":"{detail}"}}"#);
         Reply { status, body: body.into_bytes().into() }

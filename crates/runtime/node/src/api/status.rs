@@ -6,19 +6,21 @@ use crate::{NodeId, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
-    /// A replica: it counts towards majorities. A gateway: it has heard from a majority of every shard, since it
-    /// started, and from a leader in each that needs one.
+    /// Whether the node is ready. A replica is when it counts towards majorities. A gateway is once it has heard from a
+    /// majority of every shard, and of a leader in each that needs one; or after 15 s, if that holds for some shard.
     pub ready: bool,
     pub disk_failed: bool,
-    /// Its disk is nearly full, so it asks not to be sent new writes.
+    /// Whether the node's disk is nearly full, so that it asks not to be sent new writes.
     pub disk_low: bool,
-    /// Its data is blank, old or contradicted, and it writes nothing until its peers say that they can do without it.
+    /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
+    /// say that they can do without what it had.
     pub data_missing: bool,
-    /// Two peers agree that its clock has all but stopped. It does not lead meanwhile.
+    /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
     pub clock_is_slow: bool,
-    /// Since it started, a rule has gone over its budget on some key, so what follows from that key is incomplete.
+    /// Whether a rule has gone over its budget on some key since the node started. What follows from that key is then
+    /// incomplete.
     pub rules_stopped: bool,
-    /// It leads, and has no room for new workflows.
+    /// Whether this node leads, and has no capacity for new workflows.
     pub full: bool,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
@@ -27,19 +29,19 @@ pub struct Status {
     pub leader: bool,
     /// The shard can go on only if an operator founds it, and this replica is the one that would lose the least.
     pub needs_founding: bool,
-    /// Neither its data nor its anchor shows that it was ever part of a working shard.
+    /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
-    /// The highest Raft term that it has heard of, in any shard.
+    /// The highest Raft term that this node has heard of, in any shard.
     pub highest_term: Term,
-    /// The term and index of the last entry in its Raft log.
+    /// The term and index of the last entry in this node's Raft log.
     pub log_end: (Term, u64),
     /// Nothing is in flight, and nothing is known to differ from a peer.
     pub quiescent: bool,
     /// A digest of all lattice state, equal on replicas that have converged.
     pub digest: u64,
-    /// Peers that have been silent, or whose consensus log is far behind this leader's.
+    /// Peers that have been silent, or whose Raft log is far behind this leader's.
     pub lagging: Vec<NodeId>,
-    /// The first thousand, like `awaiting_version`.
+    /// The stuck external calls. Like `awaiting_version`, the list stops at 1,000.
     pub stuck_calls: Vec<StuckCall>,
     /// Workflows whose version this leader lacks.
     pub awaiting_version: Vec<u64>,
@@ -47,7 +49,7 @@ pub struct Status {
     pub errored: Vec<u64>,
     /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
     pub lacks_version: Option<Version>,
-    /// The counters that this leader has lately been asked for most: table, key as hex, and takes a second.
+    /// The counters with the most takes at this leader in the last second: table, key as hex, and takes a second.
     pub hot_keys: Vec<(String, String, u64)>,
     /// Totals since the start, by name.
     pub counters: Vec<(String, u64)>,
@@ -79,8 +81,8 @@ pub struct StuckCall {
     pub workflow: u64,
     pub idempotency_key: String,
     pub seconds: u64,
-    /// Retries have stopped, because no two reachable clocks can say that the call is young. They go on if a replica
-    /// comes back whose clock can; otherwise an operator must resolve it.
+    /// Whether retries have stopped, because no two reachable clocks can say that the call is young. They go on if a
+    /// replica comes back whose clock can; otherwise an operator must resolve it.
     pub expired: bool,
 }
 
@@ -88,7 +90,7 @@ pub struct StuckCall {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkflowPage {
     pub workflows: Vec<WorkflowSummary>,
-    /// Where the list goes on.
+    /// The position at which the next page begins, or `None` on the last page.
     pub next: Option<u64>,
 }
 
@@ -97,16 +99,16 @@ pub struct WorkflowSummary {
     pub workflow: u64,
     /// The version of the workflow's code that its gateway named.
     pub version: Version,
-    /// Of its `once`, encoded, as hex.
+    /// The key of the workflow's `once`, encoded, as hex. `identity` has the same form.
     pub key: String,
     pub identity: String,
     pub waits_for: WaitsFor,
     pub holds: usize,
-    /// It has left memory, and is brought back from time to time.
+    /// Whether the workflow has been moved from memory to the store, from which it is resumed for each retry.
     pub suspended: bool,
-    /// The idempotency keys of the external calls that it has begun.
+    /// The idempotency keys of the external calls that the workflow has begun.
     pub calls: Vec<String>,
-    /// It is waiting, and either has made no external call or has errored.
+    /// Whether an operator may cancel the workflow: it is waiting, and either has made no external call or has errored.
     pub may_be_cancelled: bool,
     pub stuck_call: Option<StuckCall>,
 }
@@ -117,10 +119,10 @@ pub enum WaitsFor {
     /// A read, most likely one with a threshold or a manifest.
     Data,
     Call,
-    /// Its own shard or another, to store something.
+    /// The workflow's own shard or another, to store something.
     Shard,
-    /// The version that admitted it: it is awaiting its version.
+    /// The version of the program that admitted the workflow, which this leader lacks.
     Program,
-    /// An operator, because it met a runtime error after an external call.
+    /// An operator, because the workflow met a runtime error after an external call.
     Operator,
 }

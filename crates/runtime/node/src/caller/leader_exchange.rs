@@ -15,7 +15,7 @@ pub struct LeaderExchange {
     pub need: Need,
     /// The leader that was last asked.
     asked: Option<NodeId>,
-    /// Resends in a row with the leader silent.
+    /// The number of resends in a row for which the leader has been silent.
     unanswered_attempts: u32,
 }
 
@@ -39,7 +39,7 @@ impl LeaderExchange {
         self.send(env, correlation_id, leader);
     }
 
-    /// A replica has said that it does not lead; its header may say who does.
+    /// Handles a replica's reply that it does not lead. The reply's header may say who does.
     pub fn redirect(
         &mut self,
         env: &mut Env,
@@ -57,8 +57,8 @@ impl LeaderExchange {
         }
     }
 
-    /// With no leader to name, asks every replica. If that does not help, the leader may be out of this node's reach
-    /// alone, so followers are asked to pass the request on.
+    /// Sends the request to `leader`, or to every replica if that is `None`. If that does not help, the leader may be
+    /// unreachable from this node alone, so followers are asked to forward the request.
     fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>) {
         self.asked = leader;
         let replicas = env.config.layout.replicas(self.shard);

@@ -21,25 +21,26 @@ pub struct Quorum {
     stage: Stage,
     /// What is being written; for a read or a fence, the union of the replies so far.
     facts: Facts,
-    /// The latest open phase that a replica has been in, and its replica index as a mask.
+    /// The latest open phase that any replica has reported, and that replica's index as a mask.
     open: (Phase, u8),
     /// The latest incarnations that any reply has named. A vote from an earlier incarnation counts for nothing.
     incarnations: Incarnations,
-    /// The incarnations that this node had heard of when it began.
+    /// The incarnations that this node had heard of when the exchange began.
     first_incarnations: Incarnations,
-    /// Masks of replica indexes.
+    /// The replicas that have been asked, as a mask of replica indexes. The next three fields are such masks too.
     asked: u8,
     votes: u8,
-    /// For a merge, those that are full; for a read, those that hold all of `facts`.
+    /// The replicas that are full, for a merge; or that hold all of `facts`, for a read.
     flagged: u8,
-    /// Those that said they were frozen, and have not been unfrozen since.
+    /// The replicas that said they were frozen, and have not been unfrozen since.
     frozen: u8,
     frozen_at: Phase,
-    /// The replica that was asked to do all this instead.
+    /// The replica that was asked to gather the quorum on this node's behalf.
     coordinator: Option<NodeId>,
-    /// This is that replica's sub-request. It may be one of several, so what to do at a limit is left to the owner.
+    /// Whether this node is the coordinator of another's sub-request. That may be one of several, so what to do at a
+    /// size limit is left to its owner.
     as_coordinator: bool,
-    /// The owner is a gateway, which can answer that it does not know what became of a merge.
+    /// Whether the owner is a gateway, which can answer that it does not know what became of a merge.
     pub may_stay_unknown: bool,
 }
 
@@ -48,7 +49,8 @@ pub enum Stage {
         repair: bool,
     },
     Read,
-    /// A read whose replies differed may show their union only once a majority holds it.
+    /// Read repair: a read whose replies differed writes their union back, and may show it only once a majority holds
+    /// it.
     ReadRepair,
     Fence {
         token: FencingToken,
@@ -82,7 +84,7 @@ impl Quorum {
         }
     }
 
-    /// For a request that another node has handed over.
+    /// Builds the exchange for a request that another node has asked this one to coordinate.
     pub fn as_coordinator(env: &Env, key: KeyRef, request: ToReplica) -> Option<Quorum> {
         let (stage, facts) = match request {
             ToReplica::Merge { facts, repair } => (Stage::Merge { repair }, facts),
@@ -122,11 +124,12 @@ impl Quorum {
         self.send(env, correlation_id, replica_mask);
     }
 
-    /// A coordinator gets one chance. After that nothing depends on any one replica, or on their reaching each other.
+    /// Resends the request to the replicas that have not voted. A coordinator is not tried twice, so that from now on
+    /// nothing depends on any one replica, or on the replicas' reaching each other.
     pub fn retry(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
         if let Some(coordinator) = self.coordinator.take() {
             covered("went around a coordinator");
-            // If it is finishing other sub-requests, this one is more likely waiting for a frozen key.
+            // If the coordinator is finishing other sub-requests, this one is more likely waiting for a frozen key.
             if !peers.is_working(env, coordinator) {
                 peers.lagged(env, coordinator);
             }
@@ -215,7 +218,8 @@ impl Quorum {
         })
     }
 
-    /// Whether the reply's own incarnation is the latest.
+    /// Records the incarnations in a reply's header, and drops the votes of those that have ended. Returns whether the
+    /// reply's own incarnation is the latest.
     fn learn_incarnations(&mut self, from: &Responder) -> bool {
         for (replica_index, (known, &incarnation)) in
             self.incarnations.iter_mut().zip(&from.header.incarnations).enumerate()
@@ -265,8 +269,9 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
             }
             Stage::Merge { .. } if self.as_coordinator => {}
-            // Anything less than all of them, and a late copy could still land. And an incarnation that has ended may
-            // have stored the facts, and shown them to a read that is about to write them back.
+            // `Full` needs every replica to be full, or a late copy could still land. It also needs the same
+            // incarnations throughout: one that has ended may have stored the facts, and shown them to a read that is
+            // about to write them back.
             Stage::Merge { repair: false } if self.flagged.count_ones() == replicas && !self.outlived() => {
                 return SubRequestStatus::Done(Outcome::Full);
             }
@@ -297,13 +302,14 @@ impl Quorum {
         }
     }
 
-    /// A merge that has outlived a replica cannot be called full. A gateway leaves it unknown, since any number of
-    /// clients' merges may be waiting. A workflow or a rule has no such outcome, and so passes the limit.
+    /// Whether a merge must ignore the size limit. One during which an incarnation may have ended cannot be called
+    /// full. A gateway leaves it unknown, since any number of clients' merges may be waiting. A workflow or a rule has
+    /// no such outcome, and so exceeds the limit.
     fn must_force(&self) -> bool {
         self.outlived() && !self.may_stay_unknown
     }
 
-    /// Whether an incarnation may have ended since this began.
+    /// Whether an incarnation may have ended since this exchange began.
     fn outlived(&self) -> bool {
         self.first_incarnations != self.incarnations
     }

@@ -1,25 +1,25 @@
 //! The RPCs in flight, and when each is next due.
 //!
-//! Nearly every RPC is over in a few milliseconds, long before it is due. So an RPC goes in the place that was last
-//! freed, which is still near the processor, and those that are due at the same moment share one timer.
+//! Nearly every RPC is over in a few milliseconds, long before it is due. So an RPC goes in the table entry that was
+//! last freed, which is still in the CPU's cache, and those that are due at the same moment share one timer.
 
 use std::collections::BTreeMap;
 
 use super::{Rpc, RpcId};
 use crate::Time;
 
-/// An RPC's id is a serial number, and below that its place.
+/// An RPC's id is a serial number, followed by this many low bits for its index in the table.
 const INDEX_BITS: u32 = 24;
 
 pub struct Rpcs {
-    /// The id of the RPC in each place, if there is one. Most lookups are for RPCs that have ended, and stop here.
+    /// The id of the RPC at each index, if there is one. Most lookups are for RPCs that have ended, and stop here.
     ids: Vec<Option<RpcId>>,
     entries: Vec<Option<Rpc>>,
     free: Vec<usize>,
     pub serial: u64,
-    /// The sum of what they have `buffered_bytes`.
+    /// The sum of the `buffered_bytes` of all RPCs in flight.
     pub buffered_bytes: isize,
-    /// Holds stale entries too: an RPC's `retry_at` is the truth.
+    /// The RPCs that are due at each time. An entry is stale unless it matches its RPC's `retry_at`.
     timers: BTreeMap<Time, Vec<RpcId>>,
 }
 
@@ -54,7 +54,7 @@ impl Rpcs {
         }
     }
 
-    /// An id that no RPC will ever have.
+    /// Uses up an id, for work that is finished at once and so never enters the table.
     pub fn spend_id(&mut self) -> RpcId {
         let id = self.next_id();
         self.serial = self.serial.wrapping_add(1);
@@ -85,12 +85,13 @@ impl Rpcs {
         }
     }
 
-    /// For an RPC whose `retry_at` has just been set.
+    /// Sets the timer of an RPC whose `retry_at` has just been set to `at`.
     pub fn remind(&mut self, at: Time, id: RpcId) {
         self.timers.entry(at).or_default().push(id);
     }
 
-    /// Also drops the stale timers before the first that is not, so that [`Rpcs::next_timer`] wakes nobody in vain.
+    /// Takes the next RPC that is due, if any. Stale timers before the first live one are dropped, so that
+    /// [`Rpcs::next_timer`] wakes nobody in vain.
     pub fn take_due(&mut self, now: Time) -> Option<RpcId> {
         loop {
             let (at, mut ids) = self.timers.pop_first()?;

@@ -8,8 +8,9 @@ use crate::incarnation::Lifecycle;
 use crate::storage::{Disk, GroupRecord, Record};
 use crate::wire::{RaftEntry, RaftHardState, SnapshotMeta};
 
-/// Operation ids and fencing tokens follow from the term, and a lost leader's last packets may still be on their way
-/// from a term that nobody has heard of. Each term took an election, so this is far more than can have passed unseen.
+/// How many terms a founder skips. Operation ids and fencing tokens follow from the term, and a lost leader's last
+/// packets may still be on their way from a term that nobody has heard of. Each term took an election, so this is far
+/// more than can have passed unseen.
 const TERMS_SKIPPED: u64 = 1 << 10;
 
 impl Group {

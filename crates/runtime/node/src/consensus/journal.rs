@@ -20,9 +20,9 @@ pub enum JournalEntry {
     Admitted(Admission),
     /// Committed before anything of the step leaves the node.
     Began(StepId, Intent),
-    /// A step that only looked has no `Began`.
+    /// A step's outcome. A step that only read has no `Began`.
     Ended(StepId, Outcome),
-    /// By an operator. The flow goes no further, and what it holds is released.
+    /// An operator cancelled the workflow. The flow goes no further, and what it holds is released.
     Cancelled,
     /// The pending call's age counts from here: it had not been sent yet, or some clock's start has been corrected.
     TimerRestarted(ClockReadings),
@@ -51,14 +51,15 @@ pub enum Intent {
         key: Bytes,
         event: Bytes,
     },
-    ///  Only the flow can judge a response, so it may as well make the request too.
+    /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
+    /// response, so it may as well rebuild the request too.
     Call {
         since: ClockReadings,
     },
     Settle(Vec<(StepId, Verdict)>),
 }
 
-/// One round of sealing one key, which the workflow has to itself.
+/// One attempt to seal one key, under a fencing token that no other attempt has.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fence {
     pub table: TableId,

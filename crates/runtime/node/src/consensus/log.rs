@@ -1,4 +1,4 @@
-//! The consensus log as raft-rs reads it. It is all in memory; the node's own log and checkpoints make it durable.
+//! The Raft log as raft-rs reads it. It is all in memory; the node's own log and checkpoints make it durable.
 
 use std::collections::VecDeque;
 
@@ -13,7 +13,7 @@ const ENTRY_OVERHEAD: usize = 160;
 #[derive(Default)]
 pub struct Log {
     pub hard_state: RaftHardState,
-    /// As of `applied`. None before the first base.
+    /// The voters as of `applied`. The list is empty until the first snapshot metadata is installed.
     pub voters: Vec<u64>,
     pub applied: u64,
     /// The index and term just before `entries`.
@@ -43,7 +43,7 @@ impl Log {
         self.hard_state = hard_state;
     }
 
-    /// Replaces any entries from its index on.
+    /// Appends an entry, replacing any from its index on.
     pub fn append(&mut self, entry: Entry) {
         assert!(entry.index > self.applied, "an applied entry is never replaced");
         let keep = (entry.index - self.before.0 - 1) as usize;
@@ -67,7 +67,7 @@ impl Log {
         self.entries.range((self.applied - self.before.0) as usize..)
     }
 
-    /// `None` if some have been trimmed, or that index has not been applied.
+    /// The applied entries after `index`, or `None` if some have been trimmed, or `index` has not been applied.
     pub fn applied_after(&self, index: u64) -> Option<impl Iterator<Item = &Entry>> {
         let offsets = (index.checked_sub(self.before.0)? as usize)..(self.applied - self.before.0) as usize;
         (index <= self.applied).then(|| self.entries.range(offsets))
@@ -130,7 +130,7 @@ impl raft::Storage for Log {
         Ok(self.before.0 + self.entries.len() as u64)
     }
 
-    /// Only an offer: the follower then fetches the state chunk by chunk.
+    /// Returns only a snapshot offer, without data. The follower then fetches the state chunk by chunk.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
         snapshot.mut_metadata().index = self.applied;

@@ -1,4 +1,4 @@
-//! What a consensus group replicates.
+//! What a Raft group replicates.
 //!
 //! Log entries are *changes* that the leader has already worked out, not commands. So followers run no program code
 //! and read nothing, a thousand takes from one counter are one write, and applying an entry twice to stored keys does
@@ -15,19 +15,19 @@ use crate::{Bytes, OperationNumber, Shard, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
-    /// A stored key. An empty value stands for none.
+    /// Writes a stored key. An empty value stands for none.
     Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
     /// Adds to a workflow's resident journal.
     Journal(WorkflowId, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// Drops that journal.
+    /// Drops a workflow's resident journal.
     End(WorkflowId),
     Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
     Watermark(Shard, Watermark),
     Suspended(SuspendedSize),
 }
 
-/// The part that comes and goes. It is bounded by the work in progress, and lives in memory, so that only a
-/// workflow that waits for long leaves a tombstone in the store.
+/// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
+/// a workflow that waits for long leaves a tombstone in the store.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Resident {
     pub journals: BTreeMap<WorkflowId, Bytes>,
@@ -35,7 +35,7 @@ pub struct Resident {
     pub suspended: SuspendedSize,
 }
 
-/// Of the workflows that have left memory for the store.
+/// The size of the suspended set: the workflows that have left memory for the store.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SuspendedSize {
     pub indexes: u64,
@@ -51,7 +51,7 @@ pub struct DedupTable {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Sender {
     watermark: Watermark,
-    /// By the number of the operation id.
+    /// The records, by the number of the operation id.
     dedup_records: BTreeMap<OperationNumber, Bytes>,
 }
 
@@ -90,8 +90,9 @@ impl DedupTable {
         self.senders.get(&operation_id.sender).is_some_and(|sender| sender.watermark.has_passed(operation_id.number))
     }
 
-    /// A deduplication record behind the watermark has two uses left. It turns duplicates away, which the watermark
-    /// does from now on. And if it is a hold it has yet to be settled, so the leader has first moved it to the store.
+    /// Raises a sender's low watermark, and drops the deduplication records behind it. Such a record had two uses left.
+    /// It turned duplicates away, which the watermark does from now on. And if it is a hold it has yet to be settled,
+    /// so the leader has first moved it to the store.
     pub fn raise(&mut self, sender: Shard, mut watermark: Watermark) {
         let sender = self.senders.entry(sender).or_default();
         if watermark.below >= sender.watermark.below {

@@ -21,7 +21,7 @@ pub enum Name<'a> {
     },
     /// The deduplication record of a take whose workflow is suspended.
     Hold(OperationId),
-    /// The last three make up this shard's own suspended set.
+    /// A suspended workflow's journal. This variant and the next two make up the shard's suspended set.
     Journal(WorkflowId),
     SuspendedAt(u64),
     Lock(&'a Bytes),
@@ -35,7 +35,7 @@ pub enum Answer {
 }
 
 impl Name<'_> {
-    /// The first bytes of those variants.
+    /// The first byte of each of these variants when it is encoded.
     pub const VALUE: u8 = 0;
     pub const ANSWER: u8 = 2;
     pub const HOLD: u8 = 3;
@@ -55,9 +55,9 @@ impl Name<'_> {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Counter {
-    /// Delivered, and not taken permanently.
+    /// The units that have been added, less those of committed takes.
     pub units: u128,
-    /// Never more than `units`.
+    /// The units that uncommitted takes are holding. There are never more than `units`.
     pub held: u128,
 }
 
@@ -65,7 +65,7 @@ pub struct Counter {
 #[derive(Serialize, Deserialize)]
 pub enum DedupRecord {
     Held(TableId, Vec<(Bytes, u64)>),
-    /// Also left by a release that overtook its take.
+    /// The hold was committed or released. A release that overtook its take leaves this record too.
     Settled,
     Folded(Outcome),
 }

@@ -27,17 +27,18 @@ const RESEND: Micros = 500 * MILLISECOND;
 const PAUSE: Micros = 2 * MILLISECOND;
 /// How long the leader keeps its log for a follower that has got no further.
 const PIN_TIMEOUT: Micros = 5 * SECOND;
-/// Writes may take this many times the room of new keys in a chunk, so that the copy gains on a busy leader.
+/// Writes may take this many times the space of new keys in a chunk, so that the copy gains on a busy leader.
 const WRITES_PER_CHUNK: usize = 16;
 
 pub struct Transfer {
-    /// Changes with each chunk.
+    /// The id of the current fetch, which changes with each chunk.
     request: u64,
-    /// The latest leader to invite this member, and its term.
+    /// The latest leader to offer this member a snapshot, and its term.
     leader: u64,
     term: u64,
     copied: Copied,
-    /// An entry applied since could have set a fetched key back, so the transfer ends if this changes.
+    /// The applied index when the transfer began. An entry applied since could have set a fetched key back, so the
+    /// transfer ends if this changes.
     applied: u64,
     pub send_at: Time,
 }
@@ -53,7 +54,7 @@ impl Group {
     pub(super) fn handle_snapshot_offer(&mut self, env: &mut Env, snapshot_offer: &Message) {
         let (index, term, log) = (snapshot_offer.index, snapshot_offer.log_term, &self.raft.raft.raft_log);
         if index < log.committed || log.match_term(index, term) {
-            // Raft only needs to tell the leader how far it is.
+            // This member has the snapshot's entries already, so Raft only needs to tell the leader how far it is.
             let snapshot_meta =
                 SnapshotMeta { index, term, voters: vec![self.raft.raft.id], resident: Default::default() };
             return self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
@@ -118,7 +119,8 @@ impl Group {
         env.outbox.send(node, &wire::Message::Peer(PeerMessage::Fetched { request, chunk }));
     }
 
-    /// What brings a copy up to date, or about `budget` bytes nearer. `None` if there is none, or the log cannot tell.
+    /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer. `None` if nothing has been
+    /// copied yet, or the log cannot tell.
     fn writes_since(&self, disk: &Disk, mut copied: Copied, budget: usize) -> Option<(Entries, Copied)> {
         let (mut writes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), 0);
         for entry in self.raft.store().applied_after(copied.index).filter(|_| copied.end > 0)? {
@@ -139,7 +141,7 @@ impl Group {
         Some((writes.into_iter().map(|(key, value)| (Bytes::from(key), Bytes::from(value))).collect(), copied))
     }
 
-    /// The last index that no transfer needs the log up to.
+    /// The highest index up to which the log may be trimmed without harming a transfer.
     pub(super) fn unpinned(&self, now: Time) -> u64 {
         self.pins.iter().filter(|pin| now < pin.until).map(|pin| pin.copied.index).min().unwrap_or(u64::MAX)
     }

@@ -19,7 +19,7 @@ const RESEND: Micros = 300 * MILLISECOND;
 
 #[derive(Default)]
 pub struct CatchUp {
-    /// An index into the incarnation's peers.
+    /// The peer that is being pulled from, as an index into `Lifecycle::peers`.
     peer: usize,
     bucket: u32,
     pub send_at: Time,
@@ -35,7 +35,7 @@ impl CatchUp {
         }
     }
 
-    /// From one peer at least.
+    /// Whether this bucket has been pulled from at least one peer.
     pub(super) fn has_pulled(&self, bucket: u32) -> bool {
         self.peer > 0 || bucket < self.bucket
     }
@@ -59,8 +59,8 @@ impl CatchUp {
 }
 
 impl Replica {
-    /// The entries of the first buckets that differ, and the bucket after them. Given even while this replica is
-    /// catching up itself, or a new cluster could never start.
+    /// The entries of the first buckets that differ, and the bucket after them. They are given even while this replica
+    /// is catching up itself, or a new cluster could never start.
     pub fn pull(&self, env: &mut Env, disk: &Disk, first: u32, theirs: &[u64]) -> (u32, Entries) {
         let Some(mine) = self.digests.get(first as usize..first as usize + theirs.len()) else {
             return (first, Entries::new());

@@ -1,4 +1,4 @@
-//! Merging one fact into a large stored value, at a cost that hardly depends on the stored value's size.
+//! Merging one fact into a large stored value, at a cost that hardly depends on its size.
 //!
 //! The stored value stays one buffer, which reads send as it is. Beside it is an index of where its facts begin, and
 //! its digest is a sum over its facts. So a merge is a binary search, a move of the bytes behind, and a hash of the new
@@ -61,7 +61,8 @@ impl Index {
     }
 }
 
-/// Only an open stored value takes single facts, so only for that is the slower digest worth it.
+/// Whether a stored value is indexed, and digested fact by fact. Only an open one takes single facts, so only for that
+/// is the slower digest worth it.
 pub fn is_large(stored: &[u8], large_bytes: usize) -> bool {
     stored.len() >= large_bytes && StoredValue::decode(stored).phase.is_open()
 }

@@ -21,7 +21,7 @@ use crate::{Bytes, MILLISECOND, Micros, NodeId, SECOND, Time};
 
 const OFFER_EVERY: Micros = 200 * MILLISECOND;
 const MAX_OFFER: usize = 8192;
-/// Between bulk messages, so that they leave most of both nodes' time to requests.
+/// The pause between bulk messages, which leaves most of both nodes' time to requests.
 pub const BULK_PAUSE: Micros = 3 * MILLISECOND;
 const GIVE_UP: Micros = SECOND;
 /// Looking a bucket up costs about as much as reading this many bytes.
@@ -31,7 +31,7 @@ const NEAR: u32 = 4;
 const MAX_COMPARE: usize = 512;
 
 pub struct Repair {
-    /// By replica index.
+    /// What each peer may lack, by replica index.
     peers: Vec<Option<PeerBacklog>>,
     next_number: u64,
 }
@@ -60,7 +60,7 @@ enum Push {
 }
 
 impl Repair {
-    /// What the peers had agreed to is not kept across a restart, so everything is offered once.
+    /// Starts with every bucket that is not empty queued. What the peers had agreed to is not kept across a restart.
     pub(super) fn new(env: &Env, digests: &[u64]) -> Repair {
         let (shard, own) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
         let peers = (0..env.replicas(shard).len())
@@ -156,7 +156,7 @@ impl Replica {
         env.outbox.send_durably(from, &Message::Peer(PeerMessage::Differ { number, buckets }));
     }
 
-    /// Answers for as many of the buckets as it has time for.
+    /// Replies with the fingerprints of the first of `buckets`, as many as the read budget allows.
     pub fn handle_compare(&self, env: &mut Env, disk: &Disk, from: NodeId, number: u64, buckets: &[u32]) {
         let mut fingerprints = Vec::new();
         let exist = buckets.iter().take_while(|&&bucket| bucket < disk.keys.buckets()).count();
@@ -230,7 +230,8 @@ impl PeerBacklog {
         (self.push, self.push_at) = (Some(Push::Comparing(number, buckets)), env.now + GIVE_UP);
     }
 
-    /// Each bucket is then offered again, so a lost repair is noticed.
+    /// Sends the stored values whose fingerprints the peer lacks. Each bucket is then offered again, so a lost repair
+    /// is noticed.
     fn push(&mut self, env: &mut Env, disk: &Disk, to: NodeId, number: u64, buckets: &[u32], theirs: &[Fingerprints]) {
         let mut entries = Entries::new();
         for ((stored_values, &bucket), theirs) in stored_values(env, disk, buckets).into_iter().zip(buckets).zip(theirs)
@@ -248,7 +249,7 @@ impl PeerBacklog {
     }
 }
 
-/// The stored values of each of the first buckets: of one at least, and of as many as there is time for.
+/// The stored values of each of the first buckets: of one at least, and of as many as the read budget allows.
 fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
     let (mut found, mut budget) = (Vec::new(), env.config.tuning.chunk_bytes);
     for run in buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR) {
@@ -272,7 +273,8 @@ fn size(entries: &Entries) -> usize {
     entries.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
-/// It depends on the exchange, so stored values that collide in one are told apart in the next.
+/// A 3-byte hash of one stored value. It is seeded with the exchange's number, so values that collide in one exchange
+/// are told apart in the next.
 fn fingerprint(disk: &Disk, number: u64, key: &[u8], value: &[u8]) -> [u8; 3] {
     let [prefix @ .., _, _, _, _, _] =
         xxh3_64_with_seed(&disk.keys.digest(key, value).to_le_bytes(), number).to_le_bytes();
@@ -286,7 +288,7 @@ impl Bits {
         Bits(vec![0; count.div_ceil(64)])
     }
 
-    /// Gives the old value.
+    /// Sets a bit, and returns its old value.
     fn replace(&mut self, index: u32, value: bool) -> bool {
         let (word, bit) = (&mut self.0[index as usize / 64], 1 << (index % 64));
         let old = *word & bit != 0;

@@ -20,7 +20,7 @@ const MAX_BACKLOG: usize = 200_000;
 
 pub struct RuleEvaluator {
     rules: &'static [(TableId, RuleFn)],
-    /// By stored key: facts whose consequences are all saved.
+    /// The keys whose rules have yet to be run or saved, each with the facts whose consequences are all saved already.
     listed: HashMap<Bytes, Facts>,
     /// The listed keys that are not in flight.
     queue: VecDeque<Bytes>,

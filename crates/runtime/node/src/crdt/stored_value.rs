@@ -4,11 +4,11 @@ use crate::FactsRef;
 use crate::bytes::{put_varint, take_varint};
 use crate::wire::Phase;
 
-/// Replicas that agree have the same bytes. A key that was never written has none.
+/// One key's phase and facts. Replicas that agree have the same bytes. A key that was never written has none.
 #[derive(Clone, Copy, Default)]
 pub struct StoredValue<'a> {
     pub phase: Phase,
-    /// Only when sealed.
+    /// The seal's payload, which is empty unless the key is sealed.
     pub payload: &'a [u8],
     pub facts: FactsRef<'a>,
 }

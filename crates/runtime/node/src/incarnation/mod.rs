@@ -1,4 +1,4 @@
-//! Incarnations: how a replica that has lost data is kept from vouching for what it no longer has.
+//! Incarnations: how a replica that has lost data is kept from acknowledging what it no longer has.
 //!
 //! A replica keeps its *incarnation* for as long as its data and its anchor agree, and no observer contradicts them. An
 //! incarnation is also a member id in the Raft group, so none is ever used twice.
@@ -35,7 +35,8 @@ pub struct Lifecycle {
     is_anchored: bool,
     /// The position at which this process found the log.
     start: Position,
-    /// Tells this unbroken stretch of running from others, and where the log was when it began.
+    /// The boot id, which tells this unbroken run of the process from others, and the log position at which the run
+    /// began.
     boot: (u32, Position),
     /// The position that makes this incarnation durable. Until then the replica sends nothing, since a peer that learnt
     /// of an incarnation which a crash then undid would count on a member that never comes.
@@ -104,7 +105,7 @@ impl Lifecycle {
         self.offer().is_some()
     }
 
-    /// Until a replica is trusted, it only exchanges heartbeats.
+    /// Whether the replica is neither waiting nor on probation. Until then it only exchanges heartbeats.
     pub fn is_trusted(&self) -> bool {
         matches!(self.startup_state, StartupState::Trusted)
     }
@@ -148,12 +149,13 @@ impl Lifecycle {
         known > self.own() || is_rolled_back && !planted(Bug::TrustOldDisk)
     }
 
-    /// Takes in what any packet says of this replica. Gives true if that ends its incarnation, so that it now waits.
+    /// Compares what a packet says of this replica with its own log. Returns true if that ends its incarnation, so that
+    /// it now waits.
     pub fn check_for_rollback(&mut self, env: &mut Env, disk: &mut Disk, header: &Header, is_peer: bool) -> bool {
         let known = self.known_to(header, is_peer);
         let has_ended = !self.is_waiting() && self.is_contradicted(disk, known, &header.last_seen);
         if has_ended {
-            // The observer may not be there after a restart.
+            // The end is logged, because the observer may not be there after a restart.
             self.identity.stage = Stage::Ended;
             self.save(disk);
         }
