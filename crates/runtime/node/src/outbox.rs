@@ -14,7 +14,7 @@ const FULL_PACKET: usize = 1 << 20;
 const MAX_QUEUED: usize = 16 << 20;
 const BULK: usize = 16 << 10;
 
-/// Its destination, and its messages.
+/// A packet's destination, and its encoded messages.
 type Packet = (NodeId, Vec<u8>);
 
 pub struct Outbox {
@@ -22,9 +22,9 @@ pub struct Outbox {
     /// Long answers to reads. Any client can ask for more of them than a link can carry, and they must not take votes
     /// and heartbeats with them when they are dropped.
     bulk: Packets,
-    /// Waiting for the log batch that is being built.
+    /// The messages that wait for the log batch that is being built.
     held: Packets,
-    /// Waiting for the batch at this position.
+    /// The packets that wait for a log batch to be synced, by the batch's position.
     waiting: VecDeque<(Position, Vec<Packet>)>,
     pub messages_sent: u64,
 }
@@ -48,7 +48,7 @@ impl Outbox {
         if is_bulk(message) { self.bulk.put(to, message) } else { self.ready.put(to, message) }
     }
 
-    /// Sends once everything logged so far is durable. Whatever vouches for this node's state goes this way.
+    /// Sends once everything logged so far is durable. Every message that acknowledges this node's state goes this way.
     pub fn send_durably(&mut self, to: NodeId, message: &Message) {
         if planted(Bug::AckBeforeSync) {
             return self.send(to, message);
@@ -57,7 +57,7 @@ impl Outbox {
         self.held.put(to, message);
     }
 
-    /// Everything logged so far is in the batches up to `position`.
+    /// Makes the held messages wait for `position`, the batch that completes everything logged so far.
     pub fn end_batch(&mut self, position: Position) {
         if !self.held.list.is_empty() {
             self.waiting.push_back((position, std::mem::take(&mut self.held.list)));
@@ -79,7 +79,8 @@ impl Outbox {
         packets
     }
 
-    /// What an ended incarnation was about to say must not go out under the next one's header.
+    /// Drops every queued message. What an ended incarnation was about to say must not go out under the next one's
+    /// header.
     pub fn clear(&mut self) {
         self.take_ready();
         self.held.list.clear();

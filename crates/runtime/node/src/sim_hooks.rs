@@ -73,7 +73,7 @@ mod enabled {
         static COVERAGE: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
     }
 
-    /// Applies to every node on this thread.
+    /// Plants a bug, or none, in every node on this thread.
     pub fn plant(bug: Option<Bug>) {
         PLANTED.set(bug);
     }

@@ -1,4 +1,4 @@
-//! A node with a disk: one replica of a shard's lattices and, if the role needs one, a member of its consensus group.
+//! A node with a disk: one replica of a shard's lattices and, if the role needs one, a member of its Raft group.
 
 use crate::bytes::decode_all;
 use crate::caller::{Caller, Owner, Responder, Work};
@@ -58,7 +58,7 @@ impl StorageNode {
         let catch_up = (identity.stage != Stage::CaughtUp).then(CatchUp::default);
         let mut storage_node = StorageNode { program, disk, lifecycle, replica, catch_up, group: None, leader: None };
         if !storage_node.is_waiting() {
-            // The data may be ahead of the anchor. Nothing is vouched for until a new batch has moved the anchor up.
+            // The data may be ahead of the anchor. Nothing is acknowledged until a new batch has moved the anchor up.
             storage_node.disk.log(&Record::Nothing);
         } else if storage_node.lifecycle.is_blank() {
             env.notice("the data is blank; it waits for its peers, or for `becalm init` if they are blank too");
@@ -76,7 +76,8 @@ impl StorageNode {
         env.schema.roles[self.lifecycle.shard.role as usize].coordinated
     }
 
-    /// A replica that waits does not run its group, but may be asked to found the shard from it.
+    /// Builds this replica's Raft member, if it has one. A replica that waits does not run it, but may be asked to
+    /// found the shard from it.
     fn start_group(&mut self, env: &Env, saved: Saved) {
         let is_member = self.is_coordinated(env) && self.lifecycle.own() != Incarnation::NONE;
         self.group = is_member.then(|| Group::start(env, &self.lifecycle, saved));
@@ -144,7 +145,7 @@ impl StorageNode {
         }
     }
 
-    /// Whether to read the packet that bears this header.
+    /// Learns what a packet's header says, and returns whether to read the packet's messages.
     pub fn handle_header(&mut self, env: &mut Env, caller: &mut Caller, from: NodeId, header: &Header) -> bool {
         let peer = env.shard_and_index(from).filter(|place| place.0 == self.lifecycle.shard).map(|place| place.1);
         if self.lifecycle.check_for_rollback(env, &mut self.disk, header, peer.is_some()) {
@@ -178,7 +179,7 @@ impl StorageNode {
         !self.disk.has_input_backpressure()
     }
 
-    /// Readies the cache for messages that are about to be heard.
+    /// Readies the cache for messages that are about to be handled.
     pub fn expect(&self, messages: &[Message]) {
         self.disk.cache.warm(messages.iter().filter_map(|message| match message {
             Message::ToReplica(_, key, _) => Some(self.disk.keys.hash(key.key)),
@@ -331,7 +332,7 @@ impl StorageNode {
         }
     }
 
-    /// Does nothing unless this node leads.
+    /// Runs `act` on this node's leader state. Returns `None`, and does nothing, unless this node leads.
     pub fn lead<T>(
         &mut self,
         env: &mut Env,
@@ -385,7 +386,7 @@ impl StorageNode {
         }
     }
 
-    /// The second half: one consensus entry and one log batch, for all that has built up.
+    /// The second half of a flush: makes one Raft entry and one log batch of all that has built up.
     pub fn end_batch(&mut self, env: &mut Env) {
         if let Some(group) = self.group.as_mut().filter(|_| self.lifecycle.is_trusted()) {
             if let Some(leader) = &mut self.leader {

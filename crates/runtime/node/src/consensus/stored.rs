@@ -57,7 +57,7 @@ impl Name<'_> {
 pub struct Counter {
     /// The units that have been added, less those of committed takes.
     pub units: u128,
-    /// The units that uncommitted takes are holding. There are never more than `units`.
+    /// The units that takes are holding until they are settled. There are never more than `units`.
     pub held: u128,
 }
 

@@ -1,9 +1,9 @@
-//! Rounds in which a leader asks its peers whether it still leads, and what their clocks say. They need no log entry
-//! and wait for no disk, and one does for a whole batch.
+//! Raft's ReadIndex: rounds in which a leader asks its peers whether it still leads, and what their clocks say. They
+//! need no log entry and wait for no disk, and one round serves a whole batch.
 //!
-//! A read of a counter or an ordered value waits for one, as in Raft's read index. Whatever anyone has been told is
-//! applied here already, unless a later leader told them. So the read only has to learn, after it came, that a majority
-//! has not moved on to a later term. A retry of an external call waits for one too, to learn the time.
+//! A read of a counter or an ordered value waits for a round. Whatever anyone has been told is applied here already,
+//! unless a later leader told them. So the read only has to learn, after it came, that a majority has not moved on to a
+//! later term. A retry of an external call waits for one too, to learn the time.
 
 use std::collections::VecDeque;
 
@@ -14,13 +14,13 @@ use crate::sim_hooks::{Bug, planted};
 use crate::wire::{CorrelationId, Incarnations, MAX_REPLICAS, Message, PeerMessage};
 use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, TableId, Term, Time};
 
-/// Beyond this, reads are ignored; their callers ask again.
+/// With this many bytes of reads waiting, new ones are ignored, and their callers ask again.
 const MAX_WAITING: usize = 4 << 20;
 const ASK_AGAIN: Micros = 50 * MILLISECOND;
 
 #[derive(Default)]
 pub struct ReadIndex {
-    /// Each with the first round that was asked for after it came.
+    /// The waiting reads, each with the first round to be sent after it came.
     waiting: VecDeque<(u64, PendingRead)>,
     bytes: usize,
     /// The latest round that anything waits for, and the latest that has been asked.
@@ -54,7 +54,7 @@ impl ReadIndex {
         }
     }
 
-    /// The first round whose answers are sure to be given after now.
+    /// Asks for a new round, and returns its number. It is the first whose answers are sure to be given after now.
     pub fn request(&mut self) -> u64 {
         self.wanted = self.asked + 1;
         self.wanted
@@ -67,7 +67,8 @@ impl ReadIndex {
         }))
     }
 
-    /// A round that is lost is made good by any later one.
+    /// Sends a new round if one is wanted, or the last has gone unconfirmed for 50 ms. Any later round makes up for a
+    /// lost one.
     pub fn send_round(&mut self, env: &mut Env, term: Term, peers: &[(usize, NodeId)]) {
         if self.wanted > self.asked || self.wanted > self.confirmed && env.now >= self.asked_at + ASK_AGAIN {
             (self.asked, self.asked_at) = (self.asked + 1, env.now);
@@ -76,7 +77,8 @@ impl ReadIndex {
         }
     }
 
-    /// `own` and `member` are incarnations, and so ids among the `voters`.
+    /// Records `member`'s answer to a round, which is confirmed once a majority of `voters` has answered. This leader,
+    /// `own`, counts as having answered.
     pub fn handle_confirmation(
         &mut self,
         member: Incarnation,

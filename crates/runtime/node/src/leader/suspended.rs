@@ -1,8 +1,8 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
-//! A suspended workflow's journal is stored under its id. Its name leads there, for a client that asks again, and so
-//! does an *index*, for the retry scan that tries each of them in turn. The keys that it holds frozen are stored too.
-//! Indexes are numbered densely: the retry scan fills one whose workflow has left with the last.
+//! A suspended workflow's journal is stored under its id. Its answer key leads there, for a client that asks again, and
+//! so does an *index*, for the retry scan that tries each of them in turn. The keys that it holds frozen are stored
+//! too. Indexes are numbered densely: the retry scan fills one whose workflow has left with the last.
 
 use std::collections::BTreeMap;
 
@@ -19,13 +19,14 @@ const LONGEST_PAUSE: Micros = 30 * SECOND;
 pub const MAX_REPORTED: usize = 1000;
 
 pub struct SuspendedSet {
-    /// The group's, with this leader's changes.
+    /// The size of the set, with this leader's uncommitted changes.
     pub size: SuspendedSize,
     /// The next index to visit, while a retry scan is in flight.
     cursor: Option<u64>,
     /// When the first of the workflows that this retry scan has passed wants its next attempt.
     due_at: Time,
-    /// Some of those that are awaiting their version, errored or stuck at a call, as they were last seen.
+    /// Up to 1,000 of the suspended workflows that are awaiting their version, errored or stuck at a call, as they were
+    /// last seen.
     pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
 }
 
@@ -34,7 +35,7 @@ impl SuspendedSet {
         SuspendedSet { size, cursor: None, due_at: Time::MIN, troubled: BTreeMap::new() }
     }
 
-    /// Moves a journal here from the group's memory.
+    /// Suspends a workflow: moves its journal from the group's memory to the store.
     pub fn put<'a>(
         &mut self,
         cx: &mut Context,
@@ -51,7 +52,8 @@ impl SuspendedSet {
         self.resize(cx, SuspendedSize { indexes: self.size.indexes + 1, workflows: self.size.workflows + 1 });
     }
 
-    /// Moves it back. Its name goes on leading here until it answers, but a workflow in memory is found first.
+    /// Moves a suspended workflow's journal from the store back into memory. Its answer key still says "suspended"
+    /// until it replies. That is harmless, because `admit` looks among the running workflows before it reads that key.
     pub fn take<'a>(&mut self, cx: &mut Context, id: WorkflowId, frozen: impl Iterator<Item = &'a Fence>) {
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
         cx.proposer.change(&Change::Journal(id, &journal));
@@ -67,7 +69,8 @@ impl SuspendedSet {
         cx.proposer.change(&Change::Suspended(size));
     }
 
-    /// A workflow has gone back to sleep, and would have tried again at this time.
+    /// Records that a workflow has left memory, and wants its next attempt at `retry_at`. It is listed in `troubled` if
+    /// an operator should hear of it.
     pub fn expect(&mut self, env: &Env, retry_at: Time, summary: WorkflowSummary) {
         self.due_at = self.due_at.min(retry_at).min(env.now + LONGEST_PAUSE);
         let id = WorkflowId(summary.workflow);

@@ -14,7 +14,7 @@ pub enum Space {
     /// The parts of a checkpoint that are not keyed by the program.
     Meta,
     Lattice,
-    /// State of the consensus group.
+    /// The state of the Raft group.
     Group,
 }
 
@@ -25,8 +25,8 @@ const PREFIX: usize = 7;
 /// Makes keys, and tells their buckets.
 #[derive(Clone, Copy)]
 pub struct Keys {
-    /// Secret, so that nobody can choose keys that collide. It is not the layout's own seed, under which all the keys
-    /// of one shard have some bits in common.
+    /// The hash seed. It is secret, so that nobody can choose keys that collide. It is not the layout's own seed, under
+    /// which all the keys of one shard have some bits in common.
     seed: u64,
     bucket_bits: u32,
 }

@@ -6,13 +6,14 @@ use crate::clocks::SavedClock;
 use crate::wire::{Incarnations, Phase, RaftEntry, RaftHardState, SnapshotMeta};
 use crate::{FactsRef, Term};
 
-/// Each says what changed, not what was asked, so that replay needs no judgement.
+/// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
-    /// Makes a batch, and so a new position.
+    /// An empty record, which forces a batch and so a new position.
     Nothing,
     Identity(Identity),
-    /// The key's phase is now this. If that is sealed its facts are these, and otherwise they include these.
+    /// A change to a lattice's key, whose phase is now `phase`. If that is sealed, its facts are exactly `facts`, and
+    /// otherwise they include them.
     Lattice {
         #[serde(with = "serde_bytes")]
         key: &'a [u8],
@@ -38,14 +39,15 @@ pub struct Identity {
 /// How far a replica is in its present incarnation.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// It has had no incarnation, or an observer has contradicted the last.
+    /// The replica has had no incarnation, or an observer has contradicted the last.
     #[default]
     Ended,
     CatchingUp,
     CaughtUp,
 }
 
-/// Applied entries are not logged again: after a restart, raft hands them over once more.
+/// A record of the Raft group's state. Applied entries are not logged again: after a restart, raft hands them over once
+/// more.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum GroupRecord<'a> {
     /// A new incarnation is a new member, which has promised nothing. Stored keys stay until a snapshot overwrites

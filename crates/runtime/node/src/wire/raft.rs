@@ -24,7 +24,7 @@ pub struct RaftMessage<'a> {
     kind: u8,
     pub to: u64,
     pub term: u64,
-    /// For a snapshot, these two are the snapshot's.
+    /// The term of the entry at `index`. In a snapshot offer, both are the snapshot's.
     log_term: u64,
     pub index: u64,
     commit: u64,
@@ -61,7 +61,7 @@ pub struct RaftHardState {
     pub commit: u64,
 }
 
-/// The buckets below `end` are as the log had them at `index`.
+/// How far a snapshot has been copied: the buckets below `end` are as the log had them at `index`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Copied {
     pub end: u32,
@@ -73,7 +73,7 @@ pub struct Chunk {
     pub term: u64,
     /// The first bucket of `keys`. It is 0 if the copy has to begin again.
     pub first: u32,
-    /// To keys below that bucket.
+    /// The writes since the last chunk to keys below the bucket `first`.
     pub writes: Entries,
     pub keys: Entries,
     pub copied: Copied,

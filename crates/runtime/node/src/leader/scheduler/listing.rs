@@ -8,7 +8,7 @@ use crate::leader::Context;
 use crate::leader::suspended::MAX_REPORTED;
 use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowPage};
 
-/// A caller whose version is missing asks again far more often than this.
+/// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
 const LACK_SHOWN_FOR: Micros = 5 * SECOND;
 
 impl Scheduler {
@@ -25,8 +25,8 @@ impl Scheduler {
         status.full = self.is_full(env, 100);
     }
 
-    /// A place in the list is an index of the suspended set, or after those the id of another workflow, which is far
-    /// greater.
+    /// Lists up to `limit` workflows. The position `from` is an index of the suspended set or, after those, the id of a
+    /// workflow in memory, which is far greater.
     pub fn list(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
         let (suspended, now) = (&self.shared.suspended, cx.env.now);
         if from < suspended.size.indexes {

@@ -1,4 +1,4 @@
-//! Which workflows are in memory. Those that wait are suspended when they have waited long or room is short, so they
+//! Which workflows are in memory. Those that wait are suspended when they have waited long or memory is short, so they
 //! keep no other out. A retry scan, at a bounded rate, brings each back for its next attempt.
 
 use std::collections::VecDeque;
@@ -10,20 +10,23 @@ use crate::leader::Context;
 use crate::leader::workflow::Footprint;
 use crate::{MILLISECOND, Micros, SECOND, Time, WorkflowId};
 
-/// Resident journals are copied whole into each checkpoint and each snapshot's base.
+/// The limit on the total size of resident journals, which are copied whole into each checkpoint and each snapshot's
+/// metadata.
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
 /// With memory this many percent full, workflows are suspended as soon as they wait.
 const BACKPRESSURE_PERCENT: usize = 75;
-/// Otherwise each is looked at this many times in the time that it may wait, so it stays only a little longer than that.
+/// Without backpressure, each workflow is checked this many times in `suspend_after`, so it stays in memory only a
+/// little longer than that.
 const LOOKS: Micros = 8;
 /// The retry scan visits this many indexes, or this much of journals, and then pauses. That is a few percent of a core.
 const SCAN_WORKFLOWS: usize = 16;
 const SCAN_BYTES: usize = 128 << 10;
 const SCAN_PAUSE: Micros = 10 * MILLISECOND;
-/// It also waits while this many are back from the suspended set, which bounds the retries that a slow service has in
-/// hand.
+/// The retry scan also waits while this many workflows are resumed, which bounds the retries in flight at a slow
+/// service.
 const MAX_RESUMED: usize = 1024;
-/// Workflows that wait at thresholds read this many bytes a second between them: those in memory, and those visited.
+/// Workflows that wait at thresholds read this many bytes a second between them: those in memory, and those resumed by
+/// the retry scan.
 const POLL_RATE: u64 = 16 << 20;
 
 #[derive(Default)]
@@ -52,14 +55,15 @@ impl Paging {
 }
 
 impl Scheduler {
-    /// Whether the workflows in memory take this many percent of their room.
+    /// Whether the workflows in memory take this many percent of any of their limits: number, journal bytes or memory.
     pub fn is_full(&self, env: &Env, percent: usize) -> bool {
         100 * self.running.len() >= percent * env.config.tuning.max_workflows
             || 100 * self.paging.total.journal >= percent * MAX_JOURNAL_BYTES
             || 100 * self.paging.total.memory_estimate >= percent * env.config.tuning.flow_bytes
     }
 
-    /// `resident` has the committed journals.
+    /// Suspends the workflows that have waited long, and runs the retry scan if it is due. `resident` has the committed
+    /// journals.
     pub fn page(&mut self, cx: &mut Context, resident: &Resident) {
         let Footprint { journal, memory_estimate, resumed } = self.paging.total;
         assert!(
@@ -73,8 +77,8 @@ impl Scheduler {
         }
     }
 
-    /// A workflow has read so much, and may have to read it again. Those in memory get equal shares of the rate, so
-    /// waiting on a large key holds up none that waits on a small one.
+    /// Sets the least pause before a workflow that has just read `bytes` may poll again. Workflows in memory get equal
+    /// shares of `POLL_RATE`, so waiting on a large key holds up none that waits on a small one.
     pub(super) fn throttle_reads(&mut self, now: Time, id: WorkflowId, bytes: usize) {
         let (time, sharers) = (bytes as u64 * SECOND / POLL_RATE, self.running.len() as u64);
         let Some(workflow) = self.running.get_mut(&id).filter(|_| time > 0) else { return };
@@ -90,7 +94,8 @@ impl Scheduler {
 
     fn evict(&mut self, cx: &mut Context, resident: &Resident) {
         let (now, suspend_after) = (cx.env.now, cx.env.config.tuning.suspend_after);
-        // Each is looked at once in a while at most, so that a shard full of busy workflows is not searched in every turn.
+        // Each workflow is checked only once in a while, so that a shard full of busy ones is not searched in every
+        // iteration.
         while let Some(&(seen_at, id)) = self.paging.queue.front() {
             let Some(workflow) = self.running.get(&id) else {
                 self.paging.queue.pop_front();
@@ -117,7 +122,7 @@ impl Scheduler {
     }
 
     fn retry_scan(&mut self, cx: &mut Context) {
-        // Visitors stay until their attempts end, so they must leave room for new workflows.
+        // Resumed workflows stay until their attempts end, so they must leave capacity for new ones.
         let (mut bytes, most_resumed) = (0, MAX_RESUMED.min(cx.env.config.tuning.max_workflows.div_ceil(2)));
         for _ in 0..SCAN_WORKFLOWS {
             let has_capacity = self.paging.total.resumed < most_resumed && !cx.proposer.is_full();
@@ -133,7 +138,7 @@ impl Scheduler {
         }
     }
 
-    /// Lets a workflow act, wherever it is.
+    /// Runs `act` on a workflow, first resuming it if it is suspended.
     pub(super) fn with_any(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
@@ -152,7 +157,7 @@ impl Scheduler {
         });
     }
 
-    /// `journal` is needed unless the workflow is suspended already.
+    /// Drops a workflow from memory. `journal` is needed unless the workflow is suspended already.
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);

@@ -1,11 +1,12 @@
-//! A call to an external service: sent again under one key, with one body, until a response resolves it.
+//! A call to an external service: sent again under one idempotency key, with one body, until a response resolves it.
 //!
 //! Once the service may have forgotten the key, another attempt could take effect a second time. So two of the shard's
 //! clocks must have only just said that the call is still young. For the first attempt, the packet that committed it
-//! usually does; any other waits for a round.
+//! usually does; any other waits for a ReadIndex round.
 //!
-//! Retries have a budget, or the calls that a service keeps failing would crowd out those that it would answer. Each
-//! request of a client earns one retry. The others share a window, and one that finds it full backs off again.
+//! Retries have a budget, or the calls that a service keeps failing would crowd out those that it would answer. When a
+//! client sends its request, the next retry of that request's call is exempt. The other retries share a window of
+//! limited size, and one that finds it full backs off again.
 
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,10 +22,11 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::{Call, CallId, Effect, MILLISECOND, Micros, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
-/// After this long, what the clocks said in a round is out of date.
+/// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
 const STUCK_AFTER: Micros = 60 * SECOND;
-/// A call in flight takes far more memory than a workflow, so the window has one place for this many of those.
+/// A call in flight takes far more memory than a workflow, so the retry window allows one retry for this many of
+/// `max_workflows`.
 const WORKFLOWS_PER_RETRY: usize = 64;
 const LEAST_RETRY_WINDOW: usize = 16;
 
@@ -40,7 +42,7 @@ pub struct Calling {
     pub key: String,
     pub resolves: fn(u16, &[u8]) -> bool,
     pub since: ClockReadings,
-    /// The readings that this leader had when it last asked for a round.
+    /// The readings that this leader had when it last asked for a ReadIndex round.
     pub asked: ClockReadings,
     pub retry_for: Micros,
     pub attempt: Attempt,
@@ -48,16 +50,16 @@ pub struct Calling {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Attempt {
-    /// No leader has made one.
+    /// No leader has made an attempt yet.
     First {
         timer_restarted: bool,
     },
-    /// Waiting to hear the clocks, in this round or a later one.
+    /// The call waits for clock readings from this ReadIndex round or a later one.
     Timing {
         round: u64,
         until: Time,
     },
-    /// An earlier leader, or this one before it suspended the workflow, may have made one.
+    /// An earlier leader, or this one before it suspended the workflow, may have made an attempt.
     Inherited,
     Sent,
     BackingOff {
@@ -97,12 +99,13 @@ impl Workflow {
         self.obligations.restart_timer(since).expect("the call is pending");
     }
 
-    /// The call is in the committed journal, and it is time for an attempt.
+    /// Makes an attempt at a call that is in the committed journal, or first asks for the clock readings that it needs.
+    /// An expired call only backs off.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let env = &mut *cx.env;
         if shared.calls.contains_key(&shared.call_id(self.id, *step)) {
-            // It was sent before the workflow was suspended.
+            // An attempt is still in flight, which was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
         } else if calling.needs_no_round(env) {
             calling.send(env, shared, InFlight { workflow: self.id, step: *step, in_window: false });
@@ -117,7 +120,8 @@ impl Workflow {
         }
     }
 
-    /// Whether it is still waiting for the clocks.
+    /// Retries the call if fresh clock readings show that it is young enough. Returns whether it is still waiting for
+    /// readings.
     pub fn handle_clocks(&mut self, cx: &mut Context, shared: &mut SchedulerState) -> bool {
         let State::Calling(_, calling) = &mut self.state else { return false };
         let Attempt::Timing { round, until } = calling.attempt else { return false };
@@ -141,7 +145,8 @@ impl Workflow {
         false
     }
 
-    /// Two clocks have only just said that the call is young.
+    /// Sends the call, or backs off if the retry window is full. Two clocks must have only just said that the call is
+    /// young.
     fn retry_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let in_window = !std::mem::take(&mut self.wait.has_earned_retry);
@@ -168,14 +173,14 @@ impl Workflow {
         }
     }
 
-    /// From the service or from an operator. It is ignored unless it resolves the call.
+    /// Handles a response from the service or from an operator. It is ignored unless it resolves the call.
     pub fn handle_response(&mut self, cx: &mut Context, shared: &mut SchedulerState, status: u16, body: Vec<u8>) {
         if matches!(&self.state, State::Calling(_, calling) if (calling.resolves)(status, &body)) {
             self.end_step(cx, shared, Outcome::Response { status, body: body.into() });
         }
     }
 
-    /// Doubles up to 2 s, and later grows with the call's age, up to a minute.
+    /// Schedules the next attempt. The pause doubles up to 2 s, and later grows with the call's age, up to a minute.
     pub(super) fn back_off(&mut self, env: &Env) {
         let State::Calling(_, calling) = &mut self.state else { return };
         let longest = (env.clocks.latest(env.now).agreed_age(&calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
@@ -184,8 +189,9 @@ impl Workflow {
 }
 
 impl Calling {
-    /// If it was this node's own disk that completed the commit, the peers may have spoken long ago, and a successor
-    /// may have made the call since.
+    /// Whether this is a first attempt that the clock readings of this very iteration show to be young. Older readings
+    /// will not do: if it was this node's own disk that completed the commit, the peers may have spoken long ago, and a
+    /// successor may have made the call since.
     fn needs_no_round(&self, env: &Env) -> bool {
         if planted(Bug::RetryByOwnClock) {
             return env.clocks.own_age(env.now, &self.since).unwrap_or(0) < self.retry_for;
@@ -194,8 +200,8 @@ impl Calling {
             && env.clocks.age_at_most(env.clocks.just_heard(env.now), &self.since) < self.retry_for
     }
 
-    /// A leader that wakes with a stopped clock notes a call's start by readings that it takes for recent. The peers
-    /// that commit the note tell it the time.
+    /// Whether a call that has not been sent is already over 1 s old by some clock. A leader that wakes with a stopped
+    /// clock logs a call's start from stale readings, and learns the time from the peers that commit that entry.
     pub(super) fn looks_old_already(&self, env: &Env) -> bool {
         self.attempt == Attempt::First { timer_restarted: false }
             && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
@@ -228,21 +234,22 @@ impl Calling {
 }
 
 impl SchedulerState {
-    /// Whose attempt has ended, unless an earlier leader made it.
+    /// Forgets an attempt that has ended, and returns its workflow and step; or `None` if an earlier leader made it.
     pub fn end_attempt(&mut self, call: CallId) -> Option<(WorkflowId, StepId)> {
         let InFlight { workflow, step, in_window } = self.calls.remove(&call)?;
         self.retries_in_window -= usize::from(in_window);
         Some((workflow, step))
     }
 
-    /// A step has one attempt in flight at a time. An attempt from an earlier term may be too, so the id differs by term.
+    /// The id of a step's attempt. A step has one attempt in flight at a time. An attempt from an earlier term may be
+    /// too, so the id differs by term.
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
         xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0)
     }
 }
 
-/// From the event's identity alone, so every leader derives the same one. Clients choose identities, so the hash must
-/// be one that they cannot make collide.
+/// Derives a call's idempotency key from the cluster, the event's identity and the step alone, so that every leader
+/// gets the same one. Clients choose identities, so the hash must be one that they cannot make collide.
 pub fn idempotency_key(cluster: &str, name: &[u8], step: StepId) -> String {
     let hash =
         Sha256::new().chain_update(cluster).chain_update([0]).chain_update(step.to_le_bytes()).chain_update(name);

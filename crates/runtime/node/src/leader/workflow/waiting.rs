@@ -10,19 +10,19 @@ use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::{Micros, Next, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
-/// The time since a workflow last got anywhere.
+/// How long a workflow has gone without progress, and how far its retries have backed off.
 #[derive(Clone, Copy)]
 pub struct WaitHistory {
     pub since: Time,
-    /// Attempts in that time that came to nothing.
+    /// The number of attempts that have failed since then.
     failures: u32,
-    /// What the last of them cost the shard.
+    /// The shortest pause before the next attempt, which grows with the size of the workflow's last large read.
     pub least_pause: Micros,
-    /// The next retry of a call needs no place in the shard's window of retries.
+    /// Whether the call's next retry is exempt from the shard's retry window, as it is when a client has asked.
     pub(super) has_earned_retry: bool,
 }
 
-/// Enough to take any backoff to its limit.
+/// A number of failures that is enough to take any backoff to its limit.
 const MANY_FAILURES: u32 = 16;
 /// A read that takes longer than this is waiting for a shard that is down.
 const TIME_TO_READ: Micros = 3 * SECOND;
@@ -33,7 +33,7 @@ impl WaitHistory {
         WaitHistory { since: now, failures, least_pause: 0, has_earned_retry: !is_long }
     }
 
-    /// Exponential backoff.
+    /// Counts a failure, and returns the pause before the next attempt, by exponential backoff.
     pub(super) fn next_pause(&mut self, first: Micros, longest: Micros) -> Micros {
         let pause = (first << self.failures).min(longest);
         self.failures = MANY_FAILURES.min(self.failures + 1);
@@ -42,11 +42,11 @@ impl WaitHistory {
 }
 
 impl Workflow {
-    /// Whether it could be dropped from memory and replayed later, with nothing lost or left undone. A response to a
-    /// call that is in flight finds it suspended.
+    /// Whether the workflow could be dropped from memory and replayed later, with nothing lost or left undone. A call
+    /// may be in flight, since its response resumes the workflow.
     ///
-    /// A read or a round of the clocks is begun again at each visit, so it is given time. Otherwise one that takes
-    /// longer than a visit would never end.
+    /// A read or a ReadIndex round begins again each time the workflow is resumed, so it is given time to finish.
+    /// Otherwise a slow one would never end.
     pub fn may_be_suspended(&self, now: Time) -> bool {
         let only_waits = match &self.state {
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
@@ -63,7 +63,7 @@ impl Workflow {
         matches!(&self.state, State::Calling(_, calling) if calling.key == idempotency_key)
     }
 
-    /// Whether its last attempt has come to nothing, and no client is waiting for the next.
+    /// Whether the workflow's last attempt has failed, and no client is waiting for the next.
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
             State::Calling(_, calling) => matches!(calling.attempt, Attempt::BackingOff { .. }),
@@ -72,7 +72,8 @@ impl Workflow {
         between_attempts && self.waiters.is_empty()
     }
 
-    /// It is about to be dropped. `journal` is needed unless it is suspended already.
+    /// Prepares the workflow to be dropped from memory, moving its journal to the store. `journal` is needed unless it
+    /// is suspended already.
     pub fn suspend(&self, cx: &mut Context, shared: &mut SchedulerState, journal: Option<&[u8]>) {
         assert!(self.may_be_suspended(cx.env.now) && self.journal.suspended == journal.is_none());
         self.stop_work(cx);
@@ -85,7 +86,7 @@ impl Workflow {
         shared.suspended.expect(cx.env, retry_at, self.summary(cx.env, cx.env.now));
     }
 
-    /// Before anything is added to its journal.
+    /// Moves a suspended workflow's journal back into memory. This must come before anything is added to the journal.
     pub(super) fn unsuspend(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if std::mem::take(&mut self.journal.suspended) {
             covered("workflow unsuspended");
@@ -93,8 +94,9 @@ impl Workflow {
         }
     }
 
-    /// Nothing can undo an external call, so a workflow that has made one is left to finish unless it never can. Any
-    /// other effect that has begun is finished first, which takes no operator.
+    /// Whether an operator may cancel the workflow now. Nothing can undo an external call, so a workflow that has made
+    /// one is left to finish unless it never can. Any other effect that has begun is finished first, which takes no
+    /// operator.
     fn may_be_cancelled(&self) -> bool {
         let is_waiting = matches!(
             self.state,
@@ -118,7 +120,7 @@ impl Workflow {
         }
     }
 
-    /// Whether an operator should hear of it.
+    /// Whether an operator should hear of this workflow.
     pub fn is_in_trouble(&self, env: &Env, now: Time) -> bool {
         match &self.state {
             State::Calling(_, calling) => calling.stuck(env, now, self.id).is_some(),
@@ -169,7 +171,7 @@ impl Workflow {
 }
 
 impl ReplayedWorkflow {
-    /// For one suspended, which stays there.
+    /// Summarises a suspended workflow without resuming it.
     pub fn summary(self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
         let workflow = &self.workflow;
         let (waits_for, stuck_call) = match self.next {
