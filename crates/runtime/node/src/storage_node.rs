@@ -368,8 +368,8 @@ impl StorageNode {
     }
 
     fn follow_leadership(&mut self, env: &mut Env, caller: &mut Caller) {
-        // A founder leads alone at first, and must not acknowledge what is on one disk. A leader also needs a second clock
-        // to time its calls by.
+        // A founder leads alone at first, and must not acknowledge what is on one disk. A leader also needs a second
+        // clock to time its calls by.
         let group = self
             .group
             .as_ref()

@@ -1,4 +1,4 @@
-//! The kinds of number that the protocols compare and pass around, each a type of its own so that none is taken for another.
+//! A newtype for each kind of number that the protocols compare and pass around, so that none is taken for another.
 
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
@@ -26,13 +26,14 @@ macro_rules! numbers {
 }
 
 numbers! {
-    /// A moment by a node's own clock, in microseconds since 1970. The clock never goes back while the node runs. Nothing
-    /// needs it to be right, except that retries of an external call must stop before the service forgets their key.
+    /// A moment by a node's own clock, in microseconds since 1970. The clock never goes back while the node runs.
+    /// Nothing needs it to be right, except that retries of an external call must stop before the service forgets their
+    /// key.
     pub Time,
     /// The place of a batch of records in a node's write-ahead log. Batches are counted from 1, with no gaps.
     pub Position,
-    /// A replica's identity between two losses of its data, and its id in Raft. A later one is greater. The high 32 bits
-    /// are an epoch, the lowest three are the replica's index in its shard, and the rest are random.
+    /// A replica's identity between two losses of its data, and its id in Raft. A later one is greater. The high 32
+    /// bits are an epoch, the lowest three are the replica's index in its shard, and the rest are random.
     pub Incarnation,
     /// A Raft term.
     pub Term,

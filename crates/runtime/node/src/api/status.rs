@@ -58,7 +58,8 @@ pub struct Status {
 }
 
 impl Status {
-    /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of cases.
+    /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
+    /// cases.
     pub fn problems(&self) -> [(&'static str, u64); 10] {
         [
             ("disk_failed", self.disk_failed.into()),

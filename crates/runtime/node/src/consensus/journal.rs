@@ -1,8 +1,8 @@
 //! A workflow's journal: its event, then each effect before it happens, and each outcome.
 //!
-//! It is a write-ahead log. What a workflow holds and owes follows from the journal alone, whatever has become of the
-//! program. A flow is deterministic, so under the version that admitted it the outcomes also bring it back
-//! to where it stood.
+//! The journal is a write-ahead log. What a workflow holds and must still send follows from the journal alone, whatever
+//! has become of the program. A flow is deterministic, so under the version that admitted it the outcomes also bring it
+//! back to where it stood.
 
 use serde::{Deserialize, Serialize};
 

@@ -171,8 +171,8 @@ impl Lifecycle {
         self.heard.iter_mut().for_each(Heard::forget_echo);
     }
 
-    /// Chooses the epoch of a new incarnation. The clock only makes it likely to be later than those of incarnations that nobody
-    /// reachable remembers; whoever does remember one makes sure.
+    /// Chooses the epoch of a new incarnation. The clock only makes it likely to be later than those of incarnations
+    /// that nobody reachable remembers; whoever does remember one makes sure.
     fn epoch_after(&self, env: &Env, after: Incarnation) -> u64 {
         (self.own().max(after).epoch() + 1).max((env.now.0 / SECOND).min(1 << 31))
     }

@@ -21,7 +21,7 @@ pub const MAX_REPORTED: usize = 1000;
 pub struct SuspendedSet {
     /// The size of the set, with this leader's uncommitted changes.
     pub size: SuspendedSize,
-    /// The next index to visit, while a retry scan is in flight.
+    /// The next index that the retry scan will look at, while a scan is in progress.
     cursor: Option<u64>,
     /// When the first of the workflows that this retry scan has passed wants its next attempt.
     due_at: Time,

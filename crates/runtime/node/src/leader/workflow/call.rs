@@ -77,9 +77,9 @@ impl Attempt {
 }
 
 impl Workflow {
-    /// Logs a new start time for a call that has not been sent yet. A leader that has just woken may have taken the first
-    /// from stale clock readings, which makes the call look old. This is done at most once: with a fast clock every new
-    /// start would look old too, and the call would never be sent.
+    /// Logs a new start time for a call that has not been sent yet. A leader that has just woken may have taken the
+    /// first from stale clock readings, which makes the call look old. This is done at most once: with a fast clock
+    /// every new start would look old too, and the call would never be sent.
     pub(super) fn restart_call_timer(
         &mut self,
         cx: &mut Context,

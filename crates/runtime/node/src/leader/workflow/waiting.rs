@@ -1,4 +1,4 @@
-//! Workflows that wait for something that may never come: how they leave memory, and what an operator can do about them.
+//! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
 use super::{AfterCommit, Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
