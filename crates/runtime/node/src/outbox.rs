@@ -31,9 +31,9 @@ pub struct Outbox {
 
 struct Packets {
     list: Vec<Packet>,
-    /// By node: where in `list` its last packet is, if it has one.
+    /// The index in `list` of each node's last packet, if it has one.
     latest: Vec<usize>,
-    /// By node: the memory of the messages that were put here, and have not been let go.
+    /// The memory taken by each node's messages that were put here, and have not been let go.
     queued: Vec<usize>,
 }
 

@@ -15,7 +15,7 @@ use crate::storage::{Disk, Meta};
 use crate::{Bytes, Derived, Facts, FactsRef, RuleFn, TableId};
 
 const MAX_IN_FLIGHT: usize = 1024;
-/// With this many keys listed, the node is overloaded.
+/// The number of listed keys beyond which the node is overloaded.
 const MAX_BACKLOG: usize = 200_000;
 
 pub struct RuleEvaluator {

@@ -41,7 +41,7 @@ pub struct Lifecycle {
     /// The position that makes this incarnation durable. Until then the replica sends nothing, since a peer that learnt
     /// of an incarnation which a crash then undid would count on a member that never comes.
     begins_at: Position,
-    /// By replica index: each peer's last heartbeat.
+    /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
     heartbeat_at: Time,
 }

@@ -27,10 +27,10 @@ pub struct ReadIndex {
     wanted: u64,
     asked: u64,
     asked_at: Time,
-    /// By replica index: the last round that was answered, and by which incarnation.
+    /// The last round that each replica answered, by replica index. `answered_by` says in which incarnation.
     answered: [u64; MAX_REPLICAS],
     answered_by: Incarnations,
-    /// By replica index: what the clock said in that round.
+    /// What each replica's clock said in that round.
     readings: ClockReadings,
     /// Whether a reading has come since this was last cleared.
     pub has_new_reading: bool,

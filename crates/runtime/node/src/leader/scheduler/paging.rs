@@ -13,7 +13,7 @@ use crate::{MILLISECOND, Micros, SECOND, Time, WorkflowId};
 /// The limit on the total size of resident journals, which are copied whole into each checkpoint and each snapshot's
 /// metadata.
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
-/// With memory this many percent full, workflows are suspended as soon as they wait.
+/// The percentage of memory in use from which workflows are suspended as soon as they wait.
 const BACKPRESSURE_PERCENT: usize = 75;
 /// Without backpressure, each workflow is checked this many times in `suspend_after`, so it stays in memory only a
 /// little longer than that.
