@@ -74,8 +74,11 @@ logged again as its reading less that bound. So a call keeps its age while every
   peer's answer and its own reading of it: the bound was then 30 hours old and the third clock's reading new, and two clocks called an expired call
   young for good.
 - **Heartbeats pass readings on,** so that a leader which has just restarted has one for a replica that is away.
-- **Forced recovery accepts the founder's clock with its data.** Otherwise every call under way, which is thousands in a busy shard, would have to be
-  settled by hand. This is the one place where one clock is believed, and only for calls that began before the recovery, by that process.
+- **After a forced recovery, a peer's new clock is taken to continue its old one.** Otherwise every call in flight, which is thousands in a busy shard,
+  would have to be resolved by hand. This holds only for calls that began before the recovery, and the founder's clock must agree. The first rule believed
+  the founder's clock alone. An independent reading charged twice with it: that clock was five hours fast, and was corrected during the outage.
+- **A lead is saved by the start that finds it.** It used to be saved only while a workflow ran. So a clock that had been ahead, and was corrected in a quiet
+  time, went back to its last saved reading at the next restart. The same reading found this (`corrected_clocks.rs`).
 
 **The price is D8.** If only two clocks saw a call begin, and one of those then goes wrong or loses its disk before the third has been corrected,
 nothing can show that the call is young. It waits, and `status` reports it. The old estimate went on in that case, and was right more often than not,

@@ -59,7 +59,8 @@ impl StorageNode {
         let mut storage_node = StorageNode { program, disk, lifecycle, replica, catch_up, group: None, leader: None };
         if !storage_node.is_waiting() {
             // The data may be ahead of the anchor. Nothing is acknowledged until a new batch has moved the anchor up.
-            storage_node.disk.log(&Record::Nothing);
+            // That batch also saves the clock's lead, which may have grown, so that no later start takes it back.
+            storage_node.lifecycle.save(&mut storage_node.disk);
         } else if storage_node.lifecycle.is_blank() {
             env.notice("the data is blank; it waits for its peers, or for `becalm init` if they are blank too");
         } else {

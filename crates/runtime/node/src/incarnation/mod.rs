@@ -62,7 +62,7 @@ enum StartupState {
 }
 
 impl Lifecycle {
-    pub fn recover(env: &mut Env, disk: &Disk, identity: Identity, anchor: Option<Anchor>) -> Lifecycle {
+    pub fn recover(env: &mut Env, disk: &Disk, mut identity: Identity, anchor: Option<Anchor>) -> Lifecycle {
         let (shard, replica_index) = env.shard_and_index(env.config.node).expect("a node with a disk is in a shard");
         let own = identity.incarnations[replica_index];
         assert!(
@@ -70,6 +70,7 @@ impl Lifecycle {
             "the data is that of another replica"
         );
         env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock);
+        identity.clock = env.clocks.to_save(env.now);
         let mut lifecycle = Lifecycle {
             shard,
             replica_index,
@@ -191,7 +192,8 @@ impl Lifecycle {
 
     /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded.
     pub fn found(&mut self, env: &mut Env, disk: &mut Disk) {
-        env.clocks.trust_own(env.now);
+        env.clocks.found(env.now);
+
         if self.is_waiting() {
             self.begin(env, disk);
         }
