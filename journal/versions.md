@@ -13,7 +13,8 @@ a workflow runs once, so whatever follows a `once` is such a thing, and so is a 
 | Considered | | Why |
 | --- | --- | --- |
 | A fold's update, with old values stored | allowed | Each fold is applied by its own workflow's version, to a value of the same type. The checker assumes nothing else of that value. |
-| A `let` before the `once` | allowed, if nothing before the `once` uses it | It only builds the event. It can still fault in one version alone, and then a retry gets 422, as it can after a changed setting. |
+| A `let` before the `once` | refused, on second thoughts | It was allowed at first, since it only builds the event. But it can fault in one version alone, and then the retry of a charged request gets 422. The same `let` may stand after the `once`. |
+| Using another variable after the `once` | allowed | It makes the event larger, perhaps too large. So such an event now passes the `once`, without its variables, and faults there unless an answer is stored. |
 | A merge into a counter, after a `once` | refused | Two workflows may make the same delivery. With another amount they would count twice. This is also what fixes the numbers of D19. |
 | A new `if` that only replies | refused | It looks harmless after a `once`, but steps would need lasting names. |
 | A new request, a wider range, another route | refused | An old gateway would answer 404 or 400 to the retry of something that has happened. |
@@ -43,6 +44,8 @@ whose range has changed, would stop `up` until three more builds had pushed its 
 - The first run found a new check of journals that rejected a `seal` which had ended `busy`. Its workflow then ran twice.
 - One seed in 7,200 failed through the simulator's own gap: a workflow that was parked at a threshold passed for one that was still watching it, so the
   simulated operator never came. A shard with a parked workflow no longer counts as settled.
+- An independent reading found two holes that the fuzzer could not. One needed a request near the budget: the 422 in the table above. In the other, a counter's amount
+  came from a `fold`, whose result was digested by its position alone. A step's result now stands for its operands too.
 
 ## What it does not show
 The simulator finds settings by name with its own code, so the server's way is tested only on real processes. No simulated cluster has more than two versions.

@@ -34,11 +34,11 @@ const SHOP_EDITS: [&[(&str, &str)]; 3] = [
         ("Thank you.", "Come again."),
         ("amount > review_above", "amount >= review_above"),
     ],
-    // A fold's update, a service's body, and a sum that moves ahead of the `once` and so changes the event.
+    // A fold's update, a service's body, and a sum that uses one more setting and so changes the event.
     &[
         ("before + qty + fee", "before + qty + fee + 100"),
         ("json { amount, order }", "json { amount, order, edition: 2 }"),
-        ("buy\n  |> once", "buy\n  |> let due = qty + fee + 5\n  |> once"),
+        ("|> if qty > most + 1", "|> let due = qty + fee + 5 + review_above |> if qty > most + 1"),
         ("charge(qty + fee, id)", "charge(due, id)"),
     ],
     // Settings come and go above the secret, and a reply changes at the gateway. `buy` keeps its version.

@@ -129,15 +129,15 @@ impl Emitter<'_> {
         let (role, version) = (self.host(step.id), hexadecimal(self.versions[&step.id]));
         let (live, name) = (self.inputs(&rest.expressions(self.program)), format!("{} once", self.request));
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, step.span, &live, rest));
+        let event = if live.is_empty() { quote!(_) } else { quote!(event) };
         let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.given(&cx))));
         self.parts[role].items.extend(item);
         self.parts[role].workflows.push(quote!((#step_number, #version, |cx, event| {
-            let mut event = Decoder::new(event);
-            flow::start(#function(cx.clone(), #(#args),*))
+            flow::resume(event, |#event| #function(cx.clone(), #(#args),*))
         })));
         let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
         let (key, event, role) = (self.sent(&key.value), self.event(&live), number(role));
-        quote!(flow::once(&cx, #step_number, #role, #version, #key, Encoder::default()#(.put(#identity))*, #event).await)
+        quote!(flow::once(&cx, #step_number, #role, #version, #key, Encoder::default()#(.put(#identity))*, || Ok(#event)).await)
     }
 
     /// Gives the update to the role that keeps the state, and returns the statement that asks for it.

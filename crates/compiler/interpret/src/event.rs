@@ -28,6 +28,8 @@ pub struct Event<'p> {
     /// Set while the holds of an event that errored are being released.
     fault: Option<Fault>,
     has_called: bool,
+    /// Set at a `once` if what follows it uses more than the budget can hand over.
+    too_large: Option<Fault>,
     next: Next,
 }
 
@@ -72,7 +74,8 @@ impl<'p> Event<'p> {
         }
         let Flow { steps, end } = &request.flow;
         let next = Next::Answer(Answer::unknown());
-        let mut event = Event { scope, steps, end, holds: BTreeMap::new(), fault: None, has_called: false, next };
+        let mut event =
+            Event { scope, steps, end, holds: BTreeMap::new(), fault: None, has_called: false, too_large: None, next };
         let turn = event.begin_step();
         event.next = event.follow(turn);
         event
@@ -178,9 +181,10 @@ impl<'p> Event<'p> {
             }
             Op::Close { state, key, .. } => Action::Read { state: *state, keys: [scope.send(&key.value)?].into() },
             Op::Once { identity, role, key } => {
-                scope.send_values_for(&ir::expressions(&self.steps[1..], self.end))?;
                 let identity = identity.iter().map(|part| scope.send(part)).collect::<Result<_, _>>()?;
-                Action::Once { identity, role: *role, key: scope.send(&key.value)? }
+                let key = scope.send(&key.value)?;
+                self.too_large = scope.send_values_for(&ir::expressions(&self.steps[1..], self.end)).err();
+                Action::Once { identity, role: *role, key }
             }
             Op::Seal { state, key, .. } => Action::Seal { state: *state, key: scope.send(&key.value)? },
             Op::Take { amount, state, key, clauses, .. } => {
@@ -214,9 +218,8 @@ impl<'p> Event<'p> {
     fn finish_step(&mut self, action: Action, outcome: Outcome) -> Result<Turn, Fault> {
         let step = &self.steps[0];
         let (name, value) = match (&step.op, action, outcome) {
-            (Op::Merge(_) | Op::Once { .. } | Op::Commit { .. } | Op::Release { .. }, _, Outcome::Done) => {
-                return Ok(Turn::Onward);
-            }
+            (Op::Merge(_) | Op::Commit { .. } | Op::Release { .. }, _, Outcome::Done) => return Ok(Turn::Onward),
+            (Op::Once { .. }, _, Outcome::Done) => return self.too_large.map_or(Ok(Turn::Onward), Err),
             (Op::Once { .. }, _, Outcome::Repeat(answer)) => return Ok(Turn::Answer(answer)),
             (_, Action::Read { keys, .. }, Outcome::Values(values)) if values.keys().eq(&keys) => {
                 return self.finish_read(values);

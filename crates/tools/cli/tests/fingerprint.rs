@@ -106,7 +106,9 @@ fn every_other_edit_is_refused_by_name() {
         ("error 400", "error 404", "request `like` was changed"),
         ("/buy/", "/purchase/", "request `buy` was changed"),
         ("qty > 8", "qty > 7", "request `buy` was changed"),
-        ("qty > 8", "price > 8", "request `buy` was changed"),
+        ("qty > 8", "most > 8", "request `buy` was changed"),
+        ("qty + 7", "qty * 7", "request `buy` was changed"),
+        ("|> once tagged", "|> let unused = 1 |> once tagged", "request `buy` was changed"),
         ("a{id}", "b{id}", "request `buy` was changed"),
         ("= tag(id)", "= tag(item)", "request `buy` was changed"),
         ("once tagged", "once id", "request `buy` was changed"),
@@ -127,4 +129,21 @@ fn every_other_edit_is_refused_by_name() {
         let objection = objection(&edited(old, new)).unwrap_or_else(|| panic!("`{old}` to `{new}` was accepted"));
         assert!(objection.contains(named), "`{old}` to `{new}`: {objection}");
     }
+}
+
+/// Two workflows may make the same increment, and it would count twice if their amounts differed.
+#[test]
+fn the_amount_of_an_increment_cannot_be_edited_through_the_step_that_gives_it() {
+    let program = r#"
+        role Desk by id: Text, replicas 3
+        state asked at Desk: Ordered<Int> = 0
+        state total at Desk: Counter
+        request credit(id: Text, attempt: Int, amount: Int) = POST "/credits/{id}"
+        credit
+          |> once attempt at Desk[id] ordered "one run for an attempt"
+          |> fold asked[id] from before to cents = amount * 100 ordered "the last attempt is shown"
+          |> merge cents into total[id] by id
+          |> reply {}"#;
+    let fingerprint = |text: &str| becalm_emit::fingerprint(&checked(text));
+    assert_ne!(fingerprint(program), fingerprint(&program.replace("amount * 100", "amount * 100 + 1")));
 }

@@ -1,17 +1,19 @@
 //! The digest of a flow. Its steps are always covered, and so are their expressions until a `once` has been passed.
 
-use becalm_ir::{Arm, End, Expr, Flow, Hold, Key, Mark, Merge, Op, PathPart, Pattern, Step};
+use becalm_ir::{Arm, End, Expr, Flow, Hold, Key, Mark, Merge, Op, PathPart, Pattern, Step, VarId};
 
 use super::{Cover, Digester, list, node, text, variant};
 
 impl Digester<'_> {
     pub(super) fn flow(&mut self, Flow { steps, end }: &Flow, mut in_workflow: bool) -> u64 {
         let (mut digests, mut once) = (Vec::new(), None);
-        for step in steps {
+        for (index, step) in steps.iter().enumerate() {
             if matches!(step.op, Op::Once { .. }) {
                 once = Some((step.id, digests.len()));
             }
-            digests.extend(self.step(step, in_workflow));
+            // A `let` on the way to a `once` could fault, and so keep a retry from the answer that is stored there.
+            let may_move = matches!(step.op, Op::Let { .. }) && !reaches_once(&steps[index..]);
+            digests.extend(self.step(step, in_workflow, self.cover == Cover::Everything || !may_move));
             in_workflow |= once.is_some();
         }
         digests.push(self.end(end));
@@ -31,16 +33,25 @@ impl Digester<'_> {
     }
 
     /// Gives `None` for a step that is not covered. A step's `id` follows from the steps that are.
-    fn step(&mut self, Step { id: _, op, ordered, arms, stream: _, span: _ }: &Step, in_workflow: bool) -> Option<u64> {
-        let is_covered = self.cover == Cover::Everything || !matches!(op, Op::Let { .. });
+    fn step(&mut self, step: &Step, in_workflow: bool, is_covered: bool) -> Option<u64> {
+        let Step { id: _, op, ordered, arms, stream: _, span: _ } = step;
         self.steps += u64::from(is_covered);
-        self.binding = (self.steps, 0);
-        let (position, op) = (self.steps, self.op(op, in_workflow));
+        let position = self.steps;
+        let [operands, digest] = [false, in_workflow].map(|are_editable| {
+            self.binding = (position, 0);
+            self.op(op, are_editable)
+        });
+        // What a step gives depends on its operands, so wherever it is covered, they are too.
+        for name in results(op) {
+            self.bound_at.insert(name, position);
+            self.variables[name] = list([self.variables[name], operands]);
+        }
         let arms = arms.iter().zip(0..).map(|(Arm { outcome, binds, flow, span: _ }, index)| {
             let bound = binds.map(|name| self.define(name, node("arm", [position, index])));
+            binds.iter().for_each(|&name| self.variables[name] = list([self.variables[name], operands]));
             list([variant(outcome), list(bound), self.flow(flow, in_workflow)])
         });
-        Some(list([op, mark(ordered), list(arms)])).filter(|_| is_covered)
+        Some(list([digest, mark(ordered), list(arms)])).filter(|_| is_covered)
     }
 
     fn op(&mut self, op: &Op, in_workflow: bool) -> u64 {
@@ -138,8 +149,28 @@ impl Digester<'_> {
     }
 
     fn hold(&self, Hold { name, span: _ }: &Hold) -> u64 {
-        self.variables[*name]
+        self.bound_at[name]
     }
+}
+
+/// The variables in which a step gives what it has found. A `let` is not among them, since it stands for its value.
+fn results(op: &Op) -> Vec<VarId> {
+    match *op {
+        Op::Read { name, .. }
+        | Op::Close { name, .. }
+        | Op::Seal { name, .. }
+        | Op::Take { name, .. }
+        | Op::Call { name, .. } => vec![name],
+        Op::Fold { before, after, .. } => vec![before, after],
+        Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => vec![],
+        Op::Merge(_) | Op::Once { .. } | Op::Commit { .. } | Op::Release { .. } => vec![],
+    }
+}
+
+fn reaches_once(steps: &[Step]) -> bool {
+    steps
+        .iter()
+        .any(|step| matches!(step.op, Op::Once { .. }) || step.arms.iter().any(|arm| reaches_once(&arm.flow.steps)))
 }
 
 /// Whether there is a mark. Its reason is a comment.

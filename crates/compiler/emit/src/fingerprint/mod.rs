@@ -8,7 +8,7 @@
 //! 3. Any expression after a `once`, also in a `fold` or in a service's address or body, unless it is part of a merge
 //!    into a counter. A counter knows a repeat by its key, identity and amount, so those must never change.
 //! 4. A `let`, a function or a setting that only such expressions use. Each is covered where it is used, and not where
-//!    it is declared.
+//!    it is declared. But a `let` on the way to a `once` is always covered.
 //! 5. The default or the range of a setting that no rule reads.
 //!
 //! Every struct here is taken apart without `..`, and every enum is matched without `_`. So nothing can be added to
@@ -59,6 +59,8 @@ struct Digester<'a> {
     /// What stands for each variable: the digest of its value if a `let` binds it, and otherwise of where it is bound.
     /// A `VarId` would not do, because an edit of any expression may move all later ones.
     variables: Vec<u64>,
+    /// The step that binds each result, by which a hold is known.
+    bound_at: BTreeMap<VarId, u64>,
     functions: Vec<u64>,
     services: Vec<u64>,
     /// The version of each workflow met so far, by its `once`.
@@ -71,9 +73,9 @@ struct Digester<'a> {
 
 impl<'a> Digester<'a> {
     fn new(program: &'a Program, cover: Cover) -> Digester<'a> {
-        let (functions, services, workflows, steps, binding) = Default::default();
+        let (bound_at, functions, services, workflows, steps, binding) = Default::default();
         let variables = vec![0; program.variables.len()];
-        Digester { program, cover, variables, functions, services, workflows, steps, binding }
+        Digester { program, cover, variables, bound_at, functions, services, workflows, steps, binding }
     }
 
     fn declarations(&mut self) -> Fingerprint {

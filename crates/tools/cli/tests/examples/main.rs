@@ -1,5 +1,6 @@
 //! The examples, end to end. Each scenario knows only an address, so that one text judges every way to run a program.
 
+mod accepted_edits;
 mod chat;
 mod client;
 mod cluster;

@@ -75,7 +75,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     }
 
     /// A retry may meet the other version, so that must ask for the same operations, up to the key and identity of a
-    /// `once`. It may only stop short of them at a fault, in a `let` that is its own.
+    /// `once`.
     fn attempts_under_the_other_version(mut self) -> Result<(), Violation> {
         for (id, Attempt { http, release, steps, .. }) in &self.runs.attempts {
             let context = self.judge.variant.context(Release { serves_edited: !release.serves_edited, ..*release });
@@ -85,8 +85,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             };
             let mut event = Event::start(context, routed);
             if let Err(violation) = self.follow(Run::Request(*id), &mut event, steps, true) {
+                // A flow with no `once` may stop short at a fault, in a `let` that is its own.
+                let reached_once = steps.iter().any(|step| matches!(step.op, Op::Once { .. }));
                 let detail = format!("{}: {violation}", name(Run::Request(*id)));
-                require!(answer_of(&event).is_some_and(is_fault), EITHER_VERSION, "{detail}");
+                require!(!reached_once && answer_of(&event).is_some_and(is_fault), EITHER_VERSION, "{detail}");
             }
         }
         Ok(())
