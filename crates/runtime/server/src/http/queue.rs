@@ -13,10 +13,10 @@ use becalm_node::{MILLISECOND, Micros, SECOND, Time};
 
 /// Between two looks at the answers that have come.
 pub const PER_ITERATION: usize = 256;
-/// At most this many requests are unanswered and younger than [`IN_FLIGHT_WINDOW`]. Older ones wait for something other
+/// At most this many requests are unanswered and younger than [`IN_FLIGHT_FOR`]. Older ones wait for something other
 /// than a core, such as an external call or a shard that is down, and must not hold up the rest.
 const WINDOW: usize = 1024;
-const IN_FLIGHT_WINDOW: Micros = 25 * MILLISECOND;
+const IN_FLIGHT_FOR: Micros = 25 * MILLISECOND;
 /// A refused client waits a second or more, so a stall is better sat out: the queue must stand this long.
 const OVERLOAD_AFTER: Micros = 500 * MILLISECOND;
 /// And a short queue is better than a second's wait, however long it stands.
@@ -62,7 +62,7 @@ impl Queue {
 
     /// The connections for this iteration: since when each has waited, its id, and whether it is too late to be served.
     pub fn take(&mut self, now: Time) -> Vec<(Time, usize, bool)> {
-        while let Some(&(_, unanswered)) = self.iterations.front().filter(|&&(time, _)| now > time + IN_FLIGHT_WINDOW) {
+        while let Some(&(_, unanswered)) = self.iterations.front().filter(|&&(time, _)| now > time + IN_FLIGHT_FOR) {
             self.iterations.pop_front();
             self.in_flight -= unanswered;
         }
