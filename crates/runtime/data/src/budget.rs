@@ -69,7 +69,7 @@ pub fn sent<T: Value>(value: &T) -> Result<&T, Fault> {
     spend(SENDING * value.size()).map(|()| value)
 }
 
-/// Charges the budget for what a read of several keys gives, since a client may choose their number and a workflow logs
+/// Limits the size of what a read of several keys gives, since a client may choose their number and a workflow logs
 /// them all.
 pub(crate) fn gathered<T: Value>(values: T) -> Result<T, Fault> {
     if values.size() > EVENT / SENDING { Err(Fault::OverBudget) } else { Ok(values) }
