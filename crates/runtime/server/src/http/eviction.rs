@@ -4,8 +4,8 @@
 //!
 //! - Memory is taken from whoever has the largest product of bytes and time held. Size alone would cut one honest
 //!   upload among many small stalled ones, and age alone would cut a slow client that costs next to nothing.
-//! - A connection is evicted from the most numerous [`Activity`], oldest first, as fair queueing drops from the longest queue.
-//!   A flood must be most of the connections to be a flood, so it displaces only its own kind.
+//! - A connection is evicted from the most numerous [`Activity`], oldest first, as fair queueing drops from the longest
+//!   queue. A flood must be most of the connections to be a flood, so it displaces only its own kind.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 use slab::Slab;
