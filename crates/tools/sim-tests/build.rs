@@ -76,15 +76,15 @@ fn main() {
         let path = PROGRAMS.iter().find(|program| program.0 == name).expect("it is listed").1;
         println!("cargo::rerun-if-changed={path}");
         let text = &fs::read_to_string(path).expect("the program can be read");
-        let mut subject = emit(&mut code, module, name, text, &mistake);
+        let mut under_test = emit(&mut code, module, name, text, &mistake);
         if module == "shop" {
             let edits = SHOP_EDITS.iter().enumerate().map(|(number, edits)| {
                 let edited = edits.iter().fold(text.clone(), |text, (old, new)| replace(&text, old, new));
                 emit(&mut code, &format!("edited_shop_{number}"), name, &edited, &mistake)
             });
-            subject += &format!(".with_edits(&[{}])", Vec::from_iter(edits).join(", "));
+            under_test += &format!(".with_edits(&[{}])", Vec::from_iter(edits).join(", "));
         }
-        code += &format!("pub fn {module}() -> Subject {{ {subject} }}\n");
+        code += &format!("pub fn {module}() -> ProgramUnderTest {{ {under_test} }}\n");
     }
     let all = PROGRAMS.map(|(name, _)| format!("({name:?}, {name})")).join(", ");
     code += &format!("pub const ALL: [(&str, Make); {}] = [{all}];\n", PROGRAMS.len());
@@ -92,7 +92,7 @@ fn main() {
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
 }
 
-/// Adds the module to `code`, and gives an expression for its `Subject`.
+/// Adds the module to `code`, and gives an expression for its `ProgramUnderTest`.
 fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mistake) -> String {
     let mut program = becalm_resolve::resolve(text).expect("the program resolves");
     becalm_check::check(&program).expect("the program passes");
@@ -104,7 +104,7 @@ fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mista
         emitted = replace(&emitted, right, wrong);
     }
     *code += &format!("mod {module} {{ {emitted} }}\n");
-    format!("Subject::new({text:?}, {module}::GATEWAY, {module}::ROLES)")
+    format!("ProgramUnderTest::new({text:?}, {module}::GATEWAY, {module}::ROLES)")
 }
 
 fn replace(text: &str, old: &str, new: &str) -> String {

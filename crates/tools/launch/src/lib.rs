@@ -45,18 +45,21 @@ pub struct Simulated<'a> {
 }
 
 impl Simulated<'_> {
-    /// Adds each version to `files` as a module in `folder`. Gives their declarations, and the call that simulates them.
+    /// Adds each version to `files` as a module in `folder`. Gives their declarations, and the call that simulates
+    /// them.
     fn emit(self, folder: &str, name: &str, files: &mut Vec<(String, String)>) -> (String, String) {
         let mut modules = String::new();
-        let mut subject = |module: &str, source: Source| {
+        let mut under_test = |module: &str, source: Source| {
             files.push((format!("{folder}/{module}.rs"), becalm_emit::library(source)));
             files.push((format!("{folder}/{module}.calm"), source.text.to_owned()));
             modules += &format!("pub mod {module};\n");
-            format!("becalm_sim::Subject::new(include_str!(\"{module}.calm\"), {module}::GATEWAY, {module}::ROLES)")
+            format!(
+                "becalm_sim::ProgramUnderTest::new(include_str!(\"{module}.calm\"), {module}::GATEWAY, {module}::ROLES)"
+            )
         };
-        let first = subject(name, self.source);
+        let first = under_test(name, self.source);
         let edit =
-            self.edit.map_or("None".into(), |edit| format!("Some({})", subject(&format!("{name}_edited"), edit)));
+            self.edit.map_or("None".into(), |edit| format!("Some({})", under_test(&format!("{name}_edited"), edit)));
         (modules, format!("becalm_sim::main({first}, {edit})"))
     }
 }

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 fn main() -> ExitCode {
     let name = std::env::args().nth(1).unwrap_or_default();
-    let Some((_, subject)) = becalm_sim_tests::ALL.iter().find(|(known, _)| *known == name) else {
+    let Some((_, under_test)) = becalm_sim_tests::ALL.iter().find(|(known, _)| *known == name) else {
         eprintln!("name one of {:?}", becalm_sim_tests::ALL.map(|(name, _)| name));
         return ExitCode::FAILURE;
     };
-    becalm_sim::main(subject(), None)
+    becalm_sim::main(under_test(), None)
 }

@@ -1,8 +1,8 @@
 //! Programs that are ready to simulate: a function for each that `build.rs` lists.
 
-use becalm_sim::Subject;
+use becalm_sim::ProgramUnderTest;
 
-type Make = fn() -> Subject;
+type Make = fn() -> ProgramUnderTest;
 
 include!(concat!(env!("OUT_DIR"), "/programs.rs"));
 

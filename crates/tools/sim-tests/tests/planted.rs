@@ -1,14 +1,14 @@
 //! The simulator can fail: each planted bug is caught, and its failure can be shrunk and replayed.
 
 use becalm_node::sim_hooks::Bug;
-use becalm_sim::{Options, Subject, Violation, run, shrink, survey};
+use becalm_sim::{Options, ProgramUnderTest, Violation, run, shrink, survey};
 use becalm_sim_tests as programs;
 
 /// A search stops at its first failure. The rarest bugs show in about one seed of a thousand.
 const SEEDS: u64 = 20_000;
 
-fn first_failure(subject: &Subject, options: &Options) -> Option<(u64, Violation)> {
-    survey(subject, 0..SEEDS, options, programs::cores()).failures.into_iter().next()
+fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u64, Violation)> {
+    survey(under_test, 0..SEEDS, options, programs::cores()).failures.into_iter().next()
 }
 
 #[test]
@@ -17,7 +17,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     let (several_keys, shop) = (programs::several_keys(), programs::shop());
     let late_faults = programs::late_faults();
     for &bug in Bug::ALL {
-        let subject = match bug {
+        let under_test = match bug {
             Bug::RuleBacklogNotDurable => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
@@ -35,10 +35,10 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             | Bug::ReleaseSkipsAShard => &several_keys,
             _ => &quillmart,
         };
-        let failure = first_failure(subject, &Options { plant: Some(bug), ..Options::default() });
+        let failure = first_failure(under_test, &Options { plant: Some(bug), ..Options::default() });
         let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?}: seed {seed}, {}", violation.promise);
-        assert_eq!(run(subject, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
+        assert_eq!(run(under_test, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
 }
 
@@ -50,18 +50,21 @@ fn every_mistake_planted_in_the_compiler_is_caught() {
         (programs::merge_not_awaited(), "the same answer as the reference"),
         (programs::rule_left_out(), "rules reach their fixed point"),
     ];
-    for (subject, promise) in cases {
-        assert_eq!(first_failure(&subject, &Options::default()).map(|(_, violation)| violation.promise), Some(promise));
+    for (under_test, promise) in cases {
+        assert_eq!(
+            first_failure(&under_test, &Options::default()).map(|(_, violation)| violation.promise),
+            Some(promise)
+        );
     }
 }
 
 #[test]
 fn a_failure_shrinks_to_a_few_requests_and_faults() {
-    let (subject, options) =
+    let (under_test, options) =
         (programs::quillmart(), Options { plant: Some(Bug::AnswerForgotten), ..Options::default() });
-    let (seed, violation) = first_failure(&subject, &options).expect("the bug is caught");
-    let keep = shrink(&subject, seed, &options);
+    let (seed, violation) = first_failure(&under_test, &options).expect("the bug is caught");
+    let keep = shrink(&under_test, seed, &options);
     assert!(keep.len() <= 6, "{keep:?}");
-    let replayed = run(&subject, seed, &Options { keep: Some(keep), ..options });
+    let replayed = run(&under_test, seed, &Options { keep: Some(keep), ..options });
     assert_eq!(replayed.violation.map(|violation| violation.promise), Some(violation.promise));
 }

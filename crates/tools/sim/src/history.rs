@@ -32,7 +32,7 @@ pub enum Entry<'s> {
         reply: Reply,
     },
     Traced(Process, Trace),
-    /// A process that was resumed from a snapshot of its memory has ended a step that began before the snapshot. The
+    /// A process that was resumed from a VM image of its memory has ended a step that began before the snapshot. The
     /// history has that step's first end. This one only explains where the process goes next, and may not be logged.
     EndedAgain {
         process: Process,
@@ -47,11 +47,11 @@ pub enum Entry<'s> {
         status: u16,
         body: Vec<u8>,
     },
-    /// Every node says that nothing is under way, so no finished workflow still holds anything.
-    Settled,
-    /// From here until any sequel, a majority of every shard is in good health.
-    Encore,
-    Sequel,
+    /// Every node says that nothing is in flight, so no finished workflow still holds anything.
+    Quiescent,
+    /// From here until any targeted scenario, a majority of every shard is in good health.
+    LivenessPhase,
+    TargetedScenario,
     /// A fault, or something else that helps to read a trace.
     Remark(String),
 }

@@ -29,7 +29,7 @@ pub struct Counts(pub BTreeMap<Cow<'static, str>, u64>);
 pub struct Traffic {
     pub nodes: u64,
     pub packets: u64,
-    /// The attempts of the storm; and the packets sent, and the time taken, until they were all answered.
+    /// The attempts of the fault phase; and the packets sent, and the time taken, until they were all answered.
     pub requests: u64,
     pub busy: (u64, Micros),
     /// Packets and time with nothing to do. Measured only in a calm run.
@@ -103,7 +103,7 @@ impl Traffic {
 impl fmt::Display for Traffic {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Traffic { nodes, requests, busy: (packets, _), .. } = self;
-        writeln!(f, "{nodes} nodes, {requests} requests, {packets} packets while they were under way")?;
+        writeln!(f, "{nodes} nodes, {requests} requests, {packets} packets while they were in flight")?;
         writeln!(f, "idle: {:.1} packets a second from each node", self.idle_rate())?;
         write!(f, "beyond that: {:.1} packets for each request", self.per_request())
     }

@@ -2,7 +2,7 @@
 
 use becalm_node::{CLEANUP_STEP, Reply, Run, SECOND, Trace};
 
-use crate::Subject;
+use crate::ProgramUnderTest;
 use crate::history::{Entry, History};
 use crate::scenario::Scenario;
 
@@ -15,19 +15,23 @@ pub fn name(run: Run) -> String {
     }
 }
 
-pub fn render(subject: &Subject, scenario: &Scenario, history: &History) -> String {
+pub fn render(under_test: &ProgramUnderTest, scenario: &Scenario, history: &History) -> String {
     let roles = scenario.variant.program.roles.iter().zip(&scenario.layout.roles);
     let mut lines: Vec<_> = roles.map(|(role, shards)| format!("{}: {shards:?}", role.name)).collect();
-    lines.push(format!("gateways: {:?}\n{:?}\n{:?}\n", scenario.gateways, scenario.tuning, scenario.storm.climate));
-    lines.extend(scenario.sequel.iter().map(|sequel| format!("in the sequel: {:?}\n", sequel.climate)));
+    lines.push(format!(
+        "gateways: {:?}\n{:?}\n{:?}\n",
+        scenario.gateways, scenario.tuning, scenario.fault_phase.profile
+    ));
+    lines
+        .extend(scenario.targeted.iter().map(|targeted| format!("in the targeted scenario: {:?}\n", targeted.profile)));
     for (moment, (time, entry)) in history.iter().enumerate() {
-        let line = format!("@{moment:<4} {:3}.{:06}  {}", time / SECOND, time % SECOND, describe(subject, entry));
+        let line = format!("@{moment:<4} {:3}.{:06}  {}", time / SECOND, time % SECOND, describe(under_test, entry));
         lines.push(line.chars().take(LONGEST_LINE).collect());
     }
     lines.join("\n")
 }
 
-fn describe(subject: &Subject, entry: &Entry) -> String {
+fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
     let said = |reply: &Reply| format!("{} {}", reply.status, String::from_utf8_lossy(&reply.body));
     match entry {
         Entry::Asked { attempt, number, gateway, http, .. } => {
@@ -41,9 +45,9 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
         Entry::Replied { attempt, reply } => format!("attempt {attempt} gets {}", said(reply)),
         Entry::Traced(process, trace) => {
             let (run, what) = match trace {
-                Trace::Began { run, step, op } => (run, format!("line {}: {op:?}", subject.line_of(*step))),
+                Trace::Began { run, step, op } => (run, format!("line {}: {op:?}", under_test.line_of(*step))),
                 Trace::Ended { run, step, outcome } => {
-                    (run, format!("line {}: -> {outcome:?}", subject.line_of(*step)))
+                    (run, format!("line {}: -> {outcome:?}", under_test.line_of(*step)))
                 }
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
                 Trace::Errored { run } => (run, "has errored after a call".to_owned()),
@@ -51,7 +55,7 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
                 Trace::Finished { run } => (run, "is over".to_owned()),
                 Trace::Logged { run, step: CLEANUP_STEP, .. } => (run, "has released its holds".to_owned()),
                 Trace::Logged { run, step, outcome } => {
-                    (run, format!("line {}: logged {outcome:?}", subject.line_of(*step)))
+                    (run, format!("line {}: logged {outcome:?}", under_test.line_of(*step)))
                 }
             };
             format!("    {} on node {}, {what}", name(*run), process.node)
@@ -61,15 +65,15 @@ fn describe(subject: &Subject, entry: &Entry) -> String {
                 "    {} on node {}, line {}: again -> {outcome:?}",
                 name(*run),
                 process.node,
-                subject.line_of(*step)
+                under_test.line_of(*step)
             )
         }
         Entry::Served { key, call, status, body } => {
             format!("the service acts on {key}: {call:?} -> {status} {}", String::from_utf8_lossy(body))
         }
-        Entry::Settled => "all is settled".to_owned(),
-        Entry::Encore => "the encore begins".to_owned(),
-        Entry::Sequel => "the sequel begins".to_owned(),
+        Entry::Quiescent => "all is quiescent".to_owned(),
+        Entry::LivenessPhase => "the liveness phase begins".to_owned(),
+        Entry::TargetedScenario => "the targeted scenario begins".to_owned(),
         Entry::Remark(remark) => remark.clone(),
     }
 }

@@ -1,4 +1,4 @@
-//! Whether the deliveries, takes and counts of each bounded counter add up.
+//! Whether the increments, takes and counts of each bounded counter add up.
 //!
 //! A step reaches each of its keys at one instant between its beginning and its outcome, and not at the same instant
 //! for all. So each key must have an instant at which what the step says of it can have been true.
@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use super::ledger::{Cell, CounterLog, Fate, Increment, Ledger, Span, Take, Taking};
+use super::ledger::{CounterLog, Fate, Increment, Ledger, Span, StateKey, Take, Taking};
 use super::{Judge, require};
 use crate::Violation;
 use crate::history::Moment;
@@ -17,8 +17,8 @@ use crate::history::Moment;
 const MOST_SUMS: usize = 4096;
 
 pub fn check(judge: &Judge, ledger: &Ledger) -> Result<(), Violation> {
-    for (cell, log) in &ledger.counters {
-        log.check().map_err(|violation| violation.at(judge.name(cell)))?;
+    for (state_key, log) in &ledger.counters {
+        log.check().map_err(|violation| violation.at(judge.name(state_key)))?;
     }
     for (span, amounts) in &ledger.contended {
         let justified = may_be_busy(ledger, *span, amounts, |_| true);
@@ -28,10 +28,10 @@ pub fn check(judge: &Judge, ledger: &Ledger) -> Result<(), Violation> {
 }
 
 /// Whether one of the keys may have had enough units but for what these `rivals` held.
-pub fn may_be_busy(ledger: &Ledger, span: Span, amounts: &[(Cell, u64)], rivals: impl Fn(&Take) -> bool) -> bool {
-    amounts.iter().any(|(cell, amount)| {
+pub fn may_be_busy(ledger: &Ledger, span: Span, amounts: &[(StateKey, u64)], rivals: impl Fn(&Take) -> bool) -> bool {
+    amounts.iter().any(|(state_key, amount)| {
         let amount = i128::from(*amount);
-        ledger.counters[cell].instants(span).any(|now| {
+        ledger.counters[state_key].instants(span).any(|now| {
             let held = now.units(|take| rivals(take) && now.may_be_held(take));
             let out = now.units(|take| rivals(take) && now.may_be_out(take));
             held > 0 && now.most_untaken() >= amount && now.acknowledged() - out < amount
@@ -48,7 +48,7 @@ impl CounterLog {
                 Taking::Held => {
                     let fits = |now: Instant| now.most_free() >= amount;
                     let when_told = Instant { log: self, of: span, at: span.ended };
-                    (instants.any(fits) && fits(when_told), "takes never exceed deliveries")
+                    (instants.any(fits) && fits(when_told), "takes never exceed increments")
                 }
                 Taking::Short => {
                     (instants.any(|now| now.fewest_untaken() < amount), "short means too few without holds")
@@ -103,7 +103,7 @@ impl Instant<'_> {
         self.acknowledged() - self.units(|take| take.is_committed() && take.ending.span.began <= self.at)
     }
 
-    /// Each delivery and each take that is in doubt counts in full or not at all.
+    /// Each increment and each take that is in doubt counts in full or not at all.
     fn may_count(&self, count: i64) -> bool {
         let (acknowledged, sent) = (self.distinct(Self::is_acknowledged), self.distinct(Self::is_sent));
         let takes = self.others().filter(|take| self.may_be_out(take) && !self.is_out(take));
@@ -156,7 +156,7 @@ impl Instant<'_> {
         increment.span.ended <= self.at && increment.fate == Fate::Acknowledged
     }
 
-    /// The identity and amount of each such delivery.
+    /// The identity and amount of each such increment.
     fn distinct(&self, counts: impl Fn(&Self, &Increment) -> bool) -> BTreeSet<(&[u8], u64)> {
         self.log.increments.iter().filter(|it| counts(self, it)).map(|it| (&it.identity[..], it.amount)).collect()
     }

@@ -12,11 +12,11 @@ use super::{Judge, require};
 use crate::Violation;
 
 pub fn check(judge: &Judge, ledger: &Ledger) -> Result<(), Violation> {
-    for (cell, accesses) in &ledger.folds {
+    for (state_key, accesses) in &ledger.folds {
         let mut search = Search { accesses, tried: BTreeSet::new(), fewest_left: (0..accesses.len()).collect() };
-        let found = search.orders(&judge.initial(cell.0), search.fewest_left.clone());
+        let found = search.orders(&judge.initial(state_key.0), search.fewest_left.clone());
         let left: Vec<_> = search.fewest_left.iter().take(4).map(|&index| accesses[index].span).collect();
-        require!(found, "folds form one chain", "{}: the longest has no place for {left:?}", judge.name(cell));
+        require!(found, "folds form one chain", "{}: the longest has no place for {left:?}", judge.name(state_key));
     }
     Ok(())
 }

@@ -7,15 +7,15 @@ use becalm_interpret::{Event, Value};
 use becalm_ir::StateId;
 use becalm_node::{Bytes, Call, Run};
 
-use super::wire::Slots;
+use super::wire::FactMap;
 use crate::history::Moment;
 
 pub const NEVER: Moment = Moment::MAX;
 
 /// One key of one state.
-pub type Cell = (StateId, Bytes);
+pub type StateKey = (StateId, Bytes);
 
-pub type Writes = Vec<(Cell, Slots)>;
+pub type Writes = Vec<(StateKey, FactMap)>;
 
 /// An operation took effect, if at all, between these moments.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,19 +28,19 @@ pub struct Span {
 
 #[derive(Default)]
 pub struct Ledger<'p> {
-    pub lattices: BTreeMap<Cell, LatticeLog>,
-    pub counters: BTreeMap<Cell, CounterLog>,
-    pub folds: BTreeMap<Cell, Vec<Access<'p>>>,
+    pub lattices: BTreeMap<StateKey, LatticeLog>,
+    pub counters: BTreeMap<StateKey, CounterLog>,
+    pub folds: BTreeMap<StateKey, Vec<Access<'p>>>,
     /// Merges that were turned away, with their keys. Which key did that is not said.
-    pub rebuffs: Vec<(Span, Rebuff, Writes)>,
+    pub rejections: Vec<(Span, Rejection, Writes)>,
     /// Takes that were told `busy`, with their amounts. Which key was busy is not said.
-    pub contended: Vec<(Span, Vec<(Cell, u64)>)>,
+    pub contended: Vec<(Span, Vec<(StateKey, u64)>)>,
     /// Each call with the status and body that settled it.
     pub calls: Vec<(Span, Call, u16, Bytes)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rebuff {
+pub enum Rejection {
     Sealed,
     Full,
 }
@@ -55,7 +55,7 @@ pub struct LatticeLog {
 #[derive(Debug)]
 pub struct Write {
     pub span: Span,
-    pub facts: Slots,
+    pub facts: FactMap,
     pub fate: Fate,
 }
 
@@ -70,7 +70,7 @@ pub enum Fate {
 #[derive(Debug)]
 pub struct Read {
     pub span: Span,
-    pub facts: Slots,
+    pub facts: FactMap,
     /// If the key was sealed.
     pub payload: Option<Bytes>,
 }
@@ -84,7 +84,7 @@ pub struct Seal {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Sealing {
-    Cut(Slots),
+    SealedValue(FactMap),
     Busy,
     Sealed,
     Unavailable,
@@ -97,7 +97,7 @@ pub struct Ending {
     pub span: Span,
     /// The note, if it was committed.
     pub committed: Option<Bytes>,
-    /// By now every counter has heard: the workflow is over, or the whole cluster has been settled.
+    /// By now every counter has heard: the workflow is over, or the whole cluster has been quiescent.
     pub gone: Moment,
 }
 

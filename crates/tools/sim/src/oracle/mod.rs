@@ -8,8 +8,8 @@
 //! Each key is judged by itself, since in the language a step on several keys is one small step for each.
 
 mod calls;
-mod census;
 mod counters;
+mod coverage;
 mod folds;
 mod lattices;
 mod ledger;
@@ -29,9 +29,9 @@ use becalm_node::{Bytes, Layout, Outcome, TableId};
 use crate::history::History;
 use crate::release::Release;
 use crate::scenario::Scenario;
-use crate::subject::Variant;
-use crate::{Counts, Subject, Violation};
-use ledger::{Cell, Ledger};
+use crate::under_test::Variant;
+use crate::{Counts, ProgramUnderTest, Violation};
+use ledger::{Ledger, StateKey};
 use replay::Replayed;
 use wire::Wire;
 
@@ -47,7 +47,7 @@ use require;
 
 /// What every check needs to know of the program.
 struct Judge<'s> {
-    subject: &'s Subject,
+    under_test: &'s ProgramUnderTest,
     variant: &'s Variant,
     context: Context<'s>,
     wire: Wire<'s>,
@@ -63,19 +63,19 @@ pub struct Case<'s> {
 
 impl<'s> Case<'s> {
     pub fn open(
-        subject: &'s Subject,
+        under_test: &'s ProgramUnderTest,
         scenario: &Scenario<'s>,
         history: &History,
         counts: &mut Counts,
     ) -> Result<Case<'s>, Violation> {
         let (variant, layout) = (scenario.variant, scenario.layout.clone());
         let context = variant.context(Release::FIRST);
-        let judge = Judge { subject, variant, context, wire: Wire(context.program), layout };
+        let judge = Judge { under_test, variant, context, wire: Wire(context.program), layout };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history)?, counts)?;
         calls::check(&replayed.ledger, history)?;
         let derivable = rules::derivable(&judge, &replayed.ledger, |_, _, _| true)?;
-        for cell in derivable.keys() {
-            replayed.ledger.lattices.entry(cell.clone()).or_default();
+        for state_key in derivable.keys() {
+            replayed.ledger.lattices.entry(state_key.clone()).or_default();
         }
         Ok(Case { judge, replayed, derivable })
     }
@@ -83,8 +83,8 @@ impl<'s> Case<'s> {
     /// Every key that anything touched.
     pub fn keys(&self) -> Vec<(TableId, Bytes)> {
         let Ledger { lattices, counters, folds, .. } = &self.replayed.ledger;
-        let cells = lattices.keys().chain(counters.keys()).chain(folds.keys());
-        cells.map(|(state, key)| (*state as TableId, key.clone())).collect()
+        let state_keys = lattices.keys().chain(counters.keys()).chain(folds.keys());
+        state_keys.map(|(state, key)| (*state as TableId, key.clone())).collect()
     }
 
     /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over.
@@ -92,8 +92,8 @@ impl<'s> Case<'s> {
         let last = self.keys().into_iter().map(|(table, key)| (table.into(), key)).zip(last).collect();
         let Case { judge, replayed, derivable } = &mut self;
         replayed.finish(judge, last)?;
-        census::take(&replayed.ledger, counts);
-        lattices::share_out_rebuffs(judge, &mut replayed.ledger, derivable)?;
+        coverage::take(&replayed.ledger, counts);
+        lattices::attribute_rejections(judge, &mut replayed.ledger, derivable)?;
         lattices::check(judge, &replayed.ledger, derivable)?;
         rules::check(judge, &replayed.ledger)?;
         counters::check(judge, &replayed.ledger)?;
@@ -102,7 +102,7 @@ impl<'s> Case<'s> {
 }
 
 impl Judge<'_> {
-    fn name(&self, (state, key): &Cell) -> String {
+    fn name(&self, (state, key): &StateKey) -> String {
         let (program, ty) = (self.context.program, self.wire.key_type(*state));
         let key =
             self.wire.decode(key, ty).map_or_else(|| format!("{key:?}"), |key| key.to_json(ty, program).to_string());

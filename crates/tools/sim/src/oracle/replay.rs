@@ -6,7 +6,7 @@ use becalm_interpret::{self as reference, Action, Answer, Event, Fault, HttpRequ
 use becalm_ir as ir;
 use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
 
-use super::ledger::{Access, AccessKind, Cell, Ending, Ledger, NEVER, Span};
+use super::ledger::{Access, AccessKind, Ending, Ledger, NEVER, Span, StateKey};
 use super::runs::{Admission, Attempt, Performed, Runs, Workflow};
 use super::tally::Tally;
 use super::translate::is_same_answer;
@@ -152,8 +152,12 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         } else {
             answer
         };
-        let stray = workflow.strays.iter().find(|it| Some(it.step) != waits_at);
-        require!(stray.is_none(), "a workflow does only what its log accounts for", "some leader began {stray:?}");
+        let unexpected = workflow.unexpected_steps.iter().find(|it| Some(it.step) != waits_at);
+        require!(
+            unexpected.is_none(),
+            "a workflow does only what its log accounts for",
+            "some leader began {unexpected:?}"
+        );
         self.enter(run, &workflow.steps, false, if answer.is_some() { workflow.last_logged } else { NEVER });
         self.enter(run, &workflow.reads, false, NEVER);
         if answer.is_none() {
@@ -269,10 +273,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         };
         let resumed = translated.map_or(Resumed::Impossible, |outcome| event.resume(outcome));
         require!(resumed != Resumed::Impossible, "an outcome is one that its step can have", "{performed:?}");
-        let calm = *outcome != Outcome::Unavailable || !self.runs.encore.contains(&performed.began);
+        let calm = *outcome != Outcome::Unavailable || !self.runs.liveness_requests.contains(&performed.began);
         require!(calm, "a majority is enough", "{performed:?}");
         let label = if resumed == Resumed::NotYet { "not yet" } else { &label };
-        self.counts.add(format!("step: line {:3} {label}", self.judge.subject.line_of(performed.step)), 1);
+        self.counts.add(format!("step: line {:3} {label}", self.judge.under_test.line_of(performed.step)), 1);
         if let Some(kind) = self.judge.across_shards(performed.op) {
             self.counts.add(format!("across shards: {kind} {label}"), 1);
         }
@@ -311,10 +315,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
 
 impl Replayed<'_> {
     /// Enters the last reads, and makes sure that they show no threshold for which a workflow is still waiting.
-    pub fn finish(&mut self, judge: &Judge, last: BTreeMap<Cell, Outcome>) -> Result<(), Violation> {
+    pub fn finish(&mut self, judge: &Judge, last: BTreeMap<StateKey, Outcome>) -> Result<(), Violation> {
         let span = Span { run: None, began: self.end, ended: self.end + 1 };
-        for (cell, outcome) in &last {
-            self.ledger.read(judge, span, [cell.clone()].into_iter(), outcome);
+        for (state_key, outcome) in &last {
+            self.ledger.read(judge, span, [state_key.clone()].into_iter(), outcome);
         }
         for (run, event) in &mut self.waiting {
             let next = event.next().clone();

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use becalm_interpret::{Facts, derive};
 
-use super::ledger::{Cell, Fate, Ledger};
-use super::wire::Slots;
+use super::ledger::{Fate, Ledger, StateKey};
+use super::wire::FactMap;
 use super::{Judge, require};
 use crate::Violation;
 use crate::history::Moment;
 
 /// For each key, the facts that rules can have put there, with the moment from which they can.
-pub type Derivable = BTreeMap<Cell, Vec<(Moment, Slots)>>;
+pub type Derivable = BTreeMap<StateKey, Vec<(Moment, FactMap)>>;
 
 /// Rules that take longer than this on a few dozen requests have no fixed point.
 const MOST_ROUNDS: usize = 100_000;
@@ -21,31 +21,35 @@ const MOST_ROUNDS: usize = 100_000;
 pub fn derivable(
     judge: &Judge,
     ledger: &Ledger,
-    counted: impl Fn(&Cell, &[u8], &[u8]) -> bool,
+    counted: impl Fn(&StateKey, &[u8], &[u8]) -> bool,
 ) -> Result<Derivable, Violation> {
     let rules = &judge.context.program.rules;
-    let watched = ledger.lattices.iter().filter(|(cell, _)| rules.iter().any(|rule| rule.state == cell.0));
-    let mut writes: Vec<_> = watched.flat_map(|(cell, log)| log.writes.iter().map(move |it| (cell, it))).collect();
+    let watched = ledger.lattices.iter().filter(|(state_key, _)| rules.iter().any(|rule| rule.state == state_key.0));
+    let mut writes: Vec<_> =
+        watched.flat_map(|(state_key, log)| log.writes.iter().map(move |it| (state_key, it))).collect();
     writes.retain(|(_, write)| write.fate != Fate::Refused);
     writes.sort_by_key(|(_, write)| write.span.began);
 
-    let (mut state, mut derivable) = (BTreeMap::<Cell, Facts>::new(), Derivable::new());
-    let mut grow = |cell: &Cell, slots: &Slots| {
-        let facts = state.entry(cell.clone()).or_default();
-        facts.merge(&judge.wire.decode_facts(cell.0, slots).expect("the reference made these")).then(|| facts.clone())
+    let (mut state, mut derivable) = (BTreeMap::<StateKey, Facts>::new(), Derivable::new());
+    let mut grow = |state_key: &StateKey, paths: &FactMap| {
+        let facts = state.entry(state_key.clone()).or_default();
+        facts
+            .merge(&judge.wire.decode_facts(state_key.0, paths).expect("the reference made these"))
+            .then(|| facts.clone())
     };
-    for (cell, write) in writes {
+    for (state_key, write) in writes {
         let mut facts = write.facts.clone();
-        facts.0.retain(|slot, value| counted(cell, slot, value));
-        let mut grown: BTreeMap<_, _> = grow(cell, &facts).map(|facts| (cell.clone(), facts)).into_iter().collect();
+        facts.0.retain(|path, value| counted(state_key, path, value));
+        let mut grown: BTreeMap<_, _> =
+            grow(state_key, &facts).map(|facts| (state_key.clone(), facts)).into_iter().collect();
         for round in 0.. {
-            let Some((cell, facts)) = grown.pop_first() else { break };
-            require!(round < MOST_ROUNDS, "rules have a fixed point", "{} keeps growing", judge.name(&cell));
-            for (target, slots) in consequences(judge, &cell, &facts) {
-                grown.extend(grow(&target, &slots).map(|facts| (target.clone(), facts)));
+            let Some((state_key, facts)) = grown.pop_first() else { break };
+            require!(round < MOST_ROUNDS, "rules have a fixed point", "{} keeps growing", judge.name(&state_key));
+            for (target, paths) in consequences(judge, &state_key, &facts) {
+                grown.extend(grow(&target, &paths).map(|facts| (target.clone(), facts)));
                 let known = derivable.entry(target).or_default();
-                if !known.iter().any(|(_, known)| known.covers(&slots)) {
-                    known.push((write.span.began, slots));
+                if !known.iter().any(|(_, known)| known.covers(&paths)) {
+                    known.push((write.span.began, paths));
                 }
             }
         }
@@ -58,26 +62,29 @@ pub fn check(judge: &Judge, ledger: &Ledger) -> Result<(), Violation> {
     if judge.context.program.rules.is_empty() {
         return Ok(());
     }
-    let last = |cell: &Cell| ledger.lattices.get(cell).and_then(|log| log.reads.last()).map(|read| &read.facts);
-    let landed = |cell: &Cell, slot: &[u8], value: &[u8]| last(cell).is_some_and(|it| it.covers_fact(slot, value));
+    let last =
+        |state_key: &StateKey| ledger.lattices.get(state_key).and_then(|log| log.reads.last()).map(|read| &read.facts);
+    let landed =
+        |state_key: &StateKey, path: &[u8], value: &[u8]| last(state_key).is_some_and(|it| it.covers_fact(path, value));
     let founded = derivable(judge, ledger, landed)?;
-    for (cell, log) in &ledger.lattices {
-        let (name, slots) = (judge.name(cell), last(cell).expect("every key was read at the end"));
-        let facts = judge.wire.decode_facts(cell.0, slots).expect("every fact was sent or derived");
-        for (target, derived) in consequences(judge, cell, &facts) {
+    for (state_key, log) in &ledger.lattices {
+        let (name, paths) = (judge.name(state_key), last(state_key).expect("every key was read at the end"));
+        let facts = judge.wire.decode_facts(state_key.0, paths).expect("every fact was sent or derived");
+        for (target, derived) in consequences(judge, state_key, &facts) {
             let (has, target) = (last(&target), judge.name(&target));
             let reached = has.is_some_and(|has| has.covers(&derived));
             require!(reached, "rules reach their fixed point", "{name} gives {derived:?}, but {target} has {has:?}");
         }
         let sources = log.writes.iter().map(|write| &write.facts);
-        let sources: Vec<_> = sources.chain(founded.get(cell).into_iter().flatten().map(|(_, facts)| facts)).collect();
-        let follows = |(slot, value): (&Vec<u8>, &Vec<u8>)| sources.iter().any(|it| it.covers_fact(slot, value));
-        require!(slots.0.iter().all(follows), "nothing is derived from a lost fact", "{name} has {slots:?}");
+        let sources: Vec<_> =
+            sources.chain(founded.get(state_key).into_iter().flatten().map(|(_, facts)| facts)).collect();
+        let follows = |(path, value): (&Vec<u8>, &Vec<u8>)| sources.iter().any(|it| it.covers_fact(path, value));
+        require!(paths.0.iter().all(follows), "nothing is derived from a lost fact", "{name} has {paths:?}");
     }
     Ok(())
 }
 
-fn consequences(judge: &Judge, (state, key): &Cell, facts: &Facts) -> Vec<(Cell, Slots)> {
+fn consequences(judge: &Judge, (state, key): &StateKey, facts: &Facts) -> Vec<(StateKey, FactMap)> {
     let wire = judge.wire;
     let key = wire.decode(key, wire.key_type(*state)).expect("the reference made this key");
     let mut all = Vec::new();

@@ -20,7 +20,7 @@ pub struct Runs<'h> {
     pub attempts: BTreeMap<RequestId, Attempt<'h>>,
     pub workflows: BTreeMap<Run, Workflow<'h>>,
     pub settled: Vec<Moment>,
-    pub encore: Range<Moment>,
+    pub liveness_requests: Range<Moment>,
     pub end: Moment,
 }
 
@@ -40,7 +40,7 @@ pub struct Workflow<'h> {
     /// Every read that any leader made for it, whether or not that reached the log.
     pub reads: Vec<Performed<'h>>,
     /// Steps that are not in the log, though a leader came to them by way of outcomes that are.
-    pub strays: Vec<Performed<'h>>,
+    pub unexpected_steps: Vec<Performed<'h>>,
     /// When a leader last said that it was over.
     pub finished: Moment,
     /// When an operator's cancellation reached the log.
@@ -115,7 +115,7 @@ impl Performed<'_> {
 impl<'h> Runs<'h> {
     pub fn of(history: &'h History) -> Result<Runs<'h>, Violation> {
         let (attempts, workflows, settled) = Default::default();
-        let mut runs = Runs { attempts, workflows, settled, encore: NEVER..NEVER, end: history.len() };
+        let mut runs = Runs { attempts, workflows, settled, liveness_requests: NEVER..NEVER, end: history.len() };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
         for (moment, (_, entry)) in history.iter().enumerate() {
@@ -159,9 +159,9 @@ impl<'h> Runs<'h> {
                 Entry::EndedAgain { process, run, step, outcome } => {
                     second_ends.entry(*run).or_default().push(SecondEnd { process: *process, step: *step, outcome })
                 }
-                Entry::Settled => runs.settled.push(moment),
-                Entry::Encore => runs.encore.start = moment,
-                Entry::Sequel => runs.encore.end = moment,
+                Entry::Quiescent => runs.settled.push(moment),
+                Entry::LivenessPhase => runs.liveness_requests.start = moment,
+                Entry::TargetedScenario => runs.liveness_requests.end = moment,
                 Entry::Traced(_, Trace::Errored { .. }) | Entry::Served { .. } | Entry::Remark(_) => {}
             }
         }
@@ -188,12 +188,21 @@ const ONE_LOG: &str = "replicas apply one log, of steps that were taken";
 
 impl<'h> Workflow<'h> {
     fn new(admission: Admission<'h>, admitted: Moment) -> Workflow<'h> {
-        let (steps, reads, strays) = Default::default();
-        Workflow { admission, admitted, steps, last_logged: admitted, reads, strays, finished: NEVER, cancelled: None }
+        let (steps, reads, unexpected_steps) = Default::default();
+        Workflow {
+            admission,
+            admitted,
+            steps,
+            last_logged: admitted,
+            reads,
+            unexpected_steps,
+            finished: NEVER,
+            cancelled: None,
+        }
     }
 
-    /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has had
-    /// another is on a path that was lost with its term, and what it plans there is never begun.
+    /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has
+    /// had another is on a path that was lost with its term, and what it plans there is never begun.
     fn note_tries(&mut self, tries: &[(Process, Performed<'h>)], second_ends: &[SecondEnd]) {
         self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
         let is_logged =
@@ -205,7 +214,7 @@ impl<'h> Workflow<'h> {
                 continue;
             }
             let logged = self.steps.iter().find(|it| it.step == tried.step && is_same(it.op, tried.op));
-            self.strays.extend(logged.is_none().then_some(tried));
+            self.unexpected_steps.extend(logged.is_none().then_some(tried));
             match tried.outcome.is_some() && tried.outcome != logged.and_then(|it| it.outcome) {
                 true => left_the_log_at.insert(process, tried.step),
                 false => left_the_log_at.remove(&process),
@@ -243,36 +252,40 @@ mod tests {
         Trace::Ended { run: RUN, step, outcome }
     }
 
-    /// The steps that a first leader strayed to, if a second then takes 1 unit at step 1, and that is all of the log.
-    fn strays(first: Vec<Trace>) -> Vec<StepId> {
+    /// The steps that a first leader began unexpectedly, if a second then takes 1 unit at step 1, and that is all of
+    /// the log.
+    fn unexpected_steps(first: Vec<Trace>) -> Vec<StepId> {
         let (key, identity, event) = Default::default();
         let admitted = Trace::Admitted { run: RUN, step: 0, version: 0, key, identity, event };
         let second = [take(1, 1), ended(1, Outcome::Done), Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done }];
         let traces = [admitted].into_iter().chain(first).map(|it| (0, it)).chain(second.map(|it| (1, it)));
         let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
-        Runs::of(&history).unwrap().workflows[&RUN].strays.iter().map(|it| it.step).collect()
+        Runs::of(&history).unwrap().workflows[&RUN].unexpected_steps.iter().map(|it| it.step).collect()
     }
 
     #[test]
-    fn a_step_that_the_log_does_not_account_for_is_a_stray() {
-        assert_eq!(strays(vec![take(2, 1)]), [2], "another branch");
-        assert_eq!(strays(vec![take(1, 5)]), [1], "another amount");
-        assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Done), take(2, 1)]), [2], "a step further");
+    fn a_step_that_the_log_does_not_account_for_is_unexpected() {
+        assert_eq!(unexpected_steps(vec![take(2, 1)]), [2], "another branch");
+        assert_eq!(unexpected_steps(vec![take(1, 5)]), [1], "another amount");
+        assert_eq!(unexpected_steps(vec![take(1, 1), ended(1, Outcome::Done), take(2, 1)]), [2], "a step further");
     }
 
     #[test]
     fn a_step_after_an_outcome_that_was_lost_is_not() {
-        assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1)]).len(), 0);
+        assert_eq!(unexpected_steps(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1)]).len(), 0);
     }
 
     #[test]
     fn but_it_is_if_it_was_carried_out() {
-        assert_eq!(strays(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1), ended(2, Outcome::Done)]), [2]);
+        assert_eq!(
+            unexpected_steps(vec![take(1, 1), ended(1, Outcome::Busy), take(2, 1), ended(2, Outcome::Done)]),
+            [2]
+        );
     }
 
-    /// A leader takes 1 unit at step 1, which is logged. It is then resumed from a snapshot that was made during that
-    /// step, ends the step again, and goes on with `then`. Gives the strays, or the promise that was broken.
-    fn strays_after_resuming(outcome: Outcome, then: Vec<Trace>) -> Result<Vec<StepId>, &'static str> {
+    /// A leader takes 1 unit at step 1, which is logged. It is then resumed from a VM image that was made during that
+    /// step, ends the step again, and goes on with `then`. Gives the unexpected steps, or the promise that was broken.
+    fn unexpected_after_resuming(outcome: Outcome, then: Vec<Trace>) -> Result<Vec<StepId>, &'static str> {
         let (key, identity, event) = Default::default();
         let [first, resumed] = [0, 1].map(|starts| Process { node: 0, starts });
         let admitted = Trace::Admitted { run: RUN, step: 0, version: 0, key, identity, event };
@@ -282,20 +295,20 @@ mod tests {
         let after = then.into_iter().map(|it| Entry::Traced(resumed, it));
         let history = before.into_iter().chain([again]).chain(after).map(|entry| (0, entry)).collect();
         let runs = Runs::of(&history).map_err(|violation| violation.promise)?;
-        Ok(runs.workflows[&RUN].strays.iter().map(|it| it.step).collect())
+        Ok(runs.workflows[&RUN].unexpected_steps.iter().map(|it| it.step).collect())
     }
 
     #[test]
     fn a_resumed_leader_that_ends_its_step_in_another_way_may_plan_another_step() {
-        assert_eq!(strays_after_resuming(Outcome::Unavailable, vec![take(2, 1)]), Ok(vec![]));
+        assert_eq!(unexpected_after_resuming(Outcome::Unavailable, vec![take(2, 1)]), Ok(vec![]));
     }
 
     #[test]
-    fn a_resumed_leader_is_excused_nothing_else() {
-        assert_eq!(strays_after_resuming(Outcome::Done, vec![take(2, 1)]), Ok(vec![2]), "the logged outcome");
+    fn a_resumed_leader_has_no_other_exemption() {
+        assert_eq!(unexpected_after_resuming(Outcome::Done, vec![take(2, 1)]), Ok(vec![2]), "the logged outcome");
         let carried_out = vec![take(2, 1), ended(2, Outcome::Done)];
-        assert_eq!(strays_after_resuming(Outcome::Unavailable, carried_out), Ok(vec![2]));
+        assert_eq!(unexpected_after_resuming(Outcome::Unavailable, carried_out), Ok(vec![2]));
         let logged = vec![Trace::Logged { run: RUN, step: 1, outcome: Outcome::Unavailable }];
-        assert_eq!(strays_after_resuming(Outcome::Unavailable, logged), Err(ONE_LOG));
+        assert_eq!(unexpected_after_resuming(Outcome::Unavailable, logged), Err(ONE_LOG));
     }
 }

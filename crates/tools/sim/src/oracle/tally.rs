@@ -4,9 +4,10 @@ use becalm_node::{Bytes, Op, Outcome, TableId};
 
 use super::Judge;
 use super::ledger::{
-    Access, AccessKind, Cell, Ending, Fate, Increment, Ledger, Read, Rebuff, Seal, Sealing, Span, Take, Taking, Write,
+    Access, AccessKind, Ending, Fate, Increment, Ledger, Read, Rejection, Seal, Sealing, Span, StateKey, Take, Taking,
+    Write,
 };
-use super::wire::Slots;
+use super::wire::FactMap;
 
 /// An operation, with all that is known of it once its run is over.
 pub struct Tally<'h> {
@@ -18,7 +19,7 @@ pub struct Tally<'h> {
     pub ending: Ending,
 }
 
-fn cell(table: &TableId, key: &Bytes) -> Cell {
+fn state_key(table: &TableId, key: &Bytes) -> StateKey {
     ((*table).into(), key.clone())
 }
 
@@ -31,35 +32,35 @@ impl Ledger<'_> {
         };
         match (op, outcome) {
             (Op::Merge { table, writes }, _) => {
-                let writes = writes.iter().map(|(key, facts)| (cell(table, key), Slots::from(facts)));
+                let writes = writes.iter().map(|(key, facts)| (state_key(table, key), FactMap::from(facts)));
                 self.merge(span, writes.collect(), fate, outcome);
             }
             (Op::Increment { table, increments }, _) => {
                 for it in increments {
                     let increment = Increment { span, identity: it.identity.clone(), amount: it.amount, fate };
-                    self.counters.entry(cell(table, &it.key)).or_default().increments.push(increment);
+                    self.counters.entry(state_key(table, &it.key)).or_default().increments.push(increment);
                 }
             }
             (Op::Read { table, keys, .. } | Op::LeaderRead { table, keys, .. }, Some(outcome)) => {
-                self.read(judge, span, keys.iter().map(|key| cell(table, key)), outcome);
+                self.read(judge, span, keys.iter().map(|key| state_key(table, key)), outcome);
             }
             (Op::Seal { table, key }, Some(outcome)) => {
                 let outcome = match outcome {
-                    Outcome::SealedValue(facts) => Sealing::Cut(facts.into()),
+                    Outcome::SealedValue(facts) => Sealing::SealedValue(facts.into()),
                     Outcome::Busy => Sealing::Busy,
                     Outcome::Sealed => Sealing::Sealed,
                     _ => Sealing::Unavailable,
                 };
-                self.lattices.entry(cell(table, key)).or_default().seals.push(Seal { span, outcome, ending });
+                self.lattices.entry(state_key(table, key)).or_default().seals.push(Seal { span, outcome, ending });
             }
             (Op::Take { table, amounts }, Some(outcome)) => {
-                let amounts = amounts.iter().map(|(key, amount)| (cell(table, key), *amount));
+                let amounts = amounts.iter().map(|(key, amount)| (state_key(table, key), *amount));
                 self.take(span, amounts.collect(), outcome, &ending);
             }
             (Op::Fold { table, key, .. }, Some(Outcome::Folded { before, after })) => {
                 let value = |stored| judge.ordered((*table).into(), stored).expect("the replay decoded it");
                 let kind = AccessKind::Changed { before: value(before.as_ref()), after: value(Some(after)) };
-                self.folds.entry(cell(table, key)).or_default().push(Access { span, kind });
+                self.folds.entry(state_key(table, key)).or_default().push(Access { span, kind });
             }
             (Op::Call { call, .. }, Some(Outcome::Response { status, body })) => {
                 self.calls.push((span, (**call).clone(), *status, body.clone()));
@@ -68,50 +69,55 @@ impl Ledger<'_> {
         }
     }
 
-    fn merge(&mut self, span: Span, writes: Vec<(Cell, Slots)>, fate: Fate, outcome: Option<&Outcome>) {
+    fn merge(&mut self, span: Span, writes: Vec<(StateKey, FactMap)>, fate: Fate, outcome: Option<&Outcome>) {
         // With several keys, `full` does not say which of them were left as they were.
         let fate = if outcome == Some(&Outcome::Full) && writes.len() == 1 { Fate::Refused } else { fate };
-        for (cell, facts) in writes.iter().cloned() {
-            self.lattices.entry(cell).or_default().writes.push(Write { span, facts, fate });
+        for (state_key, facts) in writes.iter().cloned() {
+            self.lattices.entry(state_key).or_default().writes.push(Write { span, facts, fate });
         }
         match outcome {
-            Some(Outcome::Sealed) => self.rebuffs.push((span, Rebuff::Sealed, writes)),
-            Some(Outcome::Full) => self.rebuffs.push((span, Rebuff::Full, writes)),
+            Some(Outcome::Sealed) => self.rejections.push((span, Rejection::Sealed, writes)),
+            Some(Outcome::Full) => self.rejections.push((span, Rejection::Full, writes)),
             _ => {}
         }
     }
 
-    pub fn read(&mut self, judge: &Judge, span: Span, cells: impl Iterator<Item = Cell>, outcome: &Outcome) {
-        for (index, cell) in cells.enumerate() {
+    pub fn read(&mut self, judge: &Judge, span: Span, state_keys: impl Iterator<Item = StateKey>, outcome: &Outcome) {
+        for (index, state_key) in state_keys.enumerate() {
             match outcome {
                 Outcome::Facts(all) => {
                     let read = Read { span, facts: (&all[index]).into(), payload: None };
-                    self.lattices.entry(cell).or_default().reads.push(read);
+                    self.lattices.entry(state_key).or_default().reads.push(read);
                 }
                 Outcome::Final { facts, payload } => {
                     let read = Read { span, facts: facts.into(), payload: Some(payload.clone()) };
-                    self.lattices.entry(cell).or_default().reads.push(read);
+                    self.lattices.entry(state_key).or_default().reads.push(read);
                 }
-                Outcome::Units(all) => self.counters.entry(cell).or_default().counts.push((span, all[index])),
+                Outcome::Units(all) => self.counters.entry(state_key).or_default().counts.push((span, all[index])),
                 Outcome::Values(all) => {
-                    let value = judge.ordered(cell.0, all[index].as_ref()).expect("a stored value is well formed");
+                    let value = judge.ordered(state_key.0, all[index].as_ref()).expect("a stored value is well formed");
                     let kind = AccessKind::Changed { before: value.clone(), after: value };
-                    self.folds.entry(cell).or_default().push(Access { span, kind });
+                    self.folds.entry(state_key).or_default().push(Access { span, kind });
                 }
                 _ => {}
             }
         }
     }
 
-    fn take(&mut self, span: Span, amounts: Vec<(Cell, u64)>, outcome: &Outcome, ending: &Ending) {
-        for (cell, amount) in amounts.iter().cloned() {
+    fn take(&mut self, span: Span, amounts: Vec<(StateKey, u64)>, outcome: &Outcome, ending: &Ending) {
+        for (state_key, amount) in amounts.iter().cloned() {
             let outcome = match outcome {
                 Outcome::Done => Taking::Held,
-                Outcome::Short(keys) if keys.contains(&cell.1) => Taking::Short,
+                Outcome::Short(keys) if keys.contains(&state_key.1) => Taking::Short,
                 Outcome::Unavailable => Taking::GaveUp,
                 _ => Taking::Declined,
             };
-            self.counters.entry(cell).or_default().takes.push(Take { span, amount, outcome, ending: ending.clone() });
+            self.counters.entry(state_key).or_default().takes.push(Take {
+                span,
+                amount,
+                outcome,
+                ending: ending.clone(),
+            });
         }
         if *outcome == Outcome::Busy {
             self.contended.push((span, amounts));

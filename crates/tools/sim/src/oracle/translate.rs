@@ -8,7 +8,7 @@ use becalm_node::{Bytes, Call, Op, Outcome, Reply, Verdict};
 use serde_json::Value as Json;
 
 use super::Judge;
-use super::wire::Slots;
+use super::wire::FactMap;
 
 impl Judge<'_> {
     /// Whether the operation is the action that the reference asks for at this step.
@@ -20,7 +20,7 @@ impl Judge<'_> {
                 let expected =
                     facts.iter().map(|(key, facts)| (wire.key(*state, key), wire.encode_facts(merge, facts)));
                 let given: BTreeMap<_, _> =
-                    writes.iter().map(|(key, facts)| (key.0.clone(), Slots::from(facts))).collect();
+                    writes.iter().map(|(key, facts)| (key.0.clone(), FactMap::from(facts))).collect();
                 is(state, table) && given.len() == writes.len() && given == expected.collect()
             }
             (Action::Merge { state, facts }, Op::Increment { table, increments }, ir::Op::Merge(merge)) => {
@@ -102,7 +102,7 @@ impl Judge<'_> {
     /// `None` if the outcome is not well formed, or is not one that such an action has.
     pub fn outcome(&self, action: &Action, outcome: &Outcome) -> Option<reference::Outcome> {
         let wire = self.wire;
-        let contents = |state, facts| Some(wire.decode_facts(state, &Slots::from(facts))?.value(wire.lattice(state)));
+        let contents = |state, facts| Some(wire.decode_facts(state, &FactMap::from(facts))?.value(wire.lattice(state)));
         let by_key = |keys: &BTreeSet<Value>, values: Vec<Option<Value>>| {
             let values = values.into_iter().collect::<Option<Vec<_>>>().filter(|values| values.len() == keys.len())?;
             Some(reference::Outcome::Values(keys.iter().cloned().zip(values).collect()))

@@ -7,29 +7,29 @@ use std::collections::BTreeMap;
 use becalm_interpret::{Fact, Facts, Leaf, Place, Value};
 use becalm_ir::{Lattice, Merge, Program, StateId, StateKind, Type};
 
-/// The facts under one key, as the runtime has them: in each slot, the greater value wins.
+/// The facts under one key, as the runtime has them: in each path, the greater value wins.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Slots(pub BTreeMap<Vec<u8>, Vec<u8>>);
+pub struct FactMap(pub BTreeMap<Vec<u8>, Vec<u8>>);
 
-impl Slots {
-    pub fn covers_fact(&self, slot: &[u8], value: &[u8]) -> bool {
-        self.0.get(slot).is_some_and(|mine| mine.as_slice() >= value)
+impl FactMap {
+    pub fn covers_fact(&self, path: &[u8], value: &[u8]) -> bool {
+        self.0.get(path).is_some_and(|mine| mine.as_slice() >= value)
     }
 
-    pub fn covers(&self, other: &Slots) -> bool {
-        other.0.iter().all(|(slot, value)| self.covers_fact(slot, value))
-    }
-}
-
-impl From<&becalm_node::Facts> for Slots {
-    fn from(facts: &becalm_node::Facts) -> Slots {
-        Slots(facts.iter().map(|(slot, value)| (slot.to_vec(), value.to_vec())).collect())
+    pub fn covers(&self, other: &FactMap) -> bool {
+        other.0.iter().all(|(path, value)| self.covers_fact(path, value))
     }
 }
 
-impl std::fmt::Debug for Slots {
+impl From<&becalm_node::Facts> for FactMap {
+    fn from(facts: &becalm_node::Facts) -> FactMap {
+        FactMap(facts.iter().map(|(path, value)| (path.to_vec(), value.to_vec())).collect())
+    }
+}
+
+impl std::fmt::Debug for FactMap {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        becalm_node::Facts::of(self.0.iter().map(|(slot, value)| (&slot[..], &value[..]))).fmt(f)
+        becalm_node::Facts::of(self.0.iter().map(|(path, value)| (&path[..], &value[..]))).fmt(f)
     }
 }
 
@@ -43,7 +43,7 @@ impl<'p> Wire<'p> {
         &self.0.roles[self.0.states[state].role].key
     }
 
-    /// The deliveries to a bounded counter are those of a counter.
+    /// The increments to a bounded counter are those of a counter.
     pub fn lattice(self, state: StateId) -> &'p Lattice {
         match &self.0.states[state].kind {
             StateKind::Lattice { lattice, .. } => lattice,
@@ -146,12 +146,12 @@ impl<'p> Wire<'p> {
     }
 
     /// Facts that this merge stated.
-    pub fn encode_facts(self, merge: &Merge, facts: &Facts) -> Slots {
-        Slots(facts.iter().map(|fact| self.encode_fact(merge, fact)).collect())
+    pub fn encode_facts(self, merge: &Merge, facts: &Facts) -> FactMap {
+        FactMap(facts.iter().map(|fact| self.encode_fact(merge, fact)).collect())
     }
 
     fn encode_fact(self, merge: &Merge, fact: &Fact) -> (Vec<u8>, Vec<u8>) {
-        let (mut slot, mut lattice) = (Vec::new(), self.lattice(merge.state));
+        let (mut path, mut lattice) = (Vec::new(), self.lattice(merge.state));
         for place in &fact.path {
             let (part, inner) = match (place, lattice) {
                 (Place::Field(index), Lattice::Record(fields)) => {
@@ -160,7 +160,7 @@ impl<'p> Wire<'p> {
                 (Place::Entry(key), Lattice::Map(ty, inner)) => (self.encode(key, ty), &**inner),
                 _ => panic!("{lattice:?} has no {place:?}"),
             };
-            slot.extend(part);
+            path.extend(part);
             lattice = inner;
         }
         let (rest, value) = match (&fact.leaf, lattice, &merge.identity) {
@@ -173,34 +173,34 @@ impl<'p> Wire<'p> {
             }
             (leaf, ..) => panic!("{lattice:?} has no {leaf:?}"),
         };
-        ([slot, rest].concat(), value)
+        ([path, rest].concat(), value)
     }
 
-    /// The identity of a delivery has no one type, so it stays as its bytes. No read can tell.
-    pub fn decode_facts(self, state: StateId, slots: &Slots) -> Option<Facts> {
-        slots.0.iter().map(|(slot, value)| self.decode_fact(self.lattice(state), slot, value)).collect()
+    /// The identity of an increment has no one type, so it stays as its bytes. No read can tell.
+    pub fn decode_facts(self, state: StateId, paths: &FactMap) -> Option<Facts> {
+        paths.0.iter().map(|(path, value)| self.decode_fact(self.lattice(state), path, value)).collect()
     }
 
-    fn decode_fact(self, mut lattice: &Lattice, mut slot: &[u8], value: &[u8]) -> Option<Fact> {
+    fn decode_fact(self, mut lattice: &Lattice, mut bytes: &[u8], value: &[u8]) -> Option<Fact> {
         let mut path = Vec::new();
         let leaf = loop {
             match lattice {
                 Lattice::Record(fields) => {
-                    let index = self.take(&mut slot, INT)?.int() as usize;
+                    let index = self.take(&mut bytes, INT)?.int() as usize;
                     path.push(Place::Field(index));
                     lattice = &fields.get(index)?.1;
                 }
                 Lattice::Map(key, inner) => {
-                    path.push(Place::Entry(self.take(&mut slot, key)?));
+                    path.push(Place::Entry(self.take(&mut bytes, key)?));
                     lattice = inner;
                 }
-                Lattice::Set(ty) => break Leaf::Element(self.decode(slot, ty)?),
+                Lattice::Set(ty) => break Leaf::Element(self.decode(bytes, ty)?),
                 Lattice::Max(ty) => break Leaf::AtLeast(self.decode(value, ty)?),
                 Lattice::Min(ty) => break Leaf::AtMost(self.decode(&flipped(value), ty)?),
                 Lattice::Flag => break Leaf::Raised,
                 Lattice::Counter => {
-                    let amount = self.take(&mut slot, INT)?.int();
-                    break Leaf::Delivery { identity: Value::Text(slot.escape_ascii().to_string()), amount };
+                    let amount = self.take(&mut bytes, INT)?.int();
+                    break Leaf::Delivery { identity: Value::Text(bytes.escape_ascii().to_string()), amount };
                 }
             }
         };

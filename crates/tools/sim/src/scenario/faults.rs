@@ -9,7 +9,7 @@ use crate::release::Release;
 #[derive(Clone, Debug)]
 pub struct Fault {
     pub number: usize,
-    /// Since the storm began.
+    /// Since the fault phase began.
     pub at: Micros,
     pub lasts: Micros,
     pub kind: FaultKind,
@@ -25,12 +25,12 @@ pub enum FaultKind {
         damage: Damage,
         restored: bool,
     },
-    /// Every node crashes. If it `strands`, one replica of each shard stays off until all else has been checked.
+    /// Every node crashes. If it `isolates`, one replica of each shard stays off until all else has been checked.
     PowerCut {
-        strands: bool,
+        isolates: bool,
     },
     /// One replica of each shard is cut off until all else has been checked.
-    Strand,
+    IsolateOnePerShard,
     Pause(Victim),
     /// Packets from the victim to these nodes, from them to it, or both.
     Isolate {
@@ -53,13 +53,13 @@ pub enum FaultKind {
     ServiceOutage,
     /// The node is stopped, and started with other code or other settings.
     Deploy(NodeId, Release),
-    /// It strikes the replica whose clock is wrong already, if the victim's shard has one.
+    /// It hits the replica whose clock is wrong already, if the victim's shard has one.
     WrongClock(Victim, ClockError),
     /// These replicas of one shard restart without a volume, with blanks in place of what was on it, and later with it.
     Unmount(Vec<NodeId>, Volume),
-    /// These replicas of one shard lose their anchors for good. If they are too many, an operator forces recovery.
+    /// These replicas of one shard lose their anchors permanently. If they are too many, an operator forces recovery.
     LoseAnchors(Vec<NodeId>),
-    /// The whole machine goes back to a snapshot that was made this long before, anchor and all.
+    /// The whole machine goes back to a VM image that was made this long before, anchor and all.
     RollBack {
         node: NodeId,
         age: Micros,
@@ -91,14 +91,14 @@ pub enum ClockError {
     Ahead(Micros),
     /// A node's time never goes back while it runs, so this comes with a restart.
     Behind(Micros),
-    /// The machine is suspended, and its clock goes on from where it stopped.
-    Suspended,
+    /// The machine hibernates, and its clock goes on from where it stopped.
+    Hibernated,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub enum Victim {
     Node(NodeId),
-    /// Whichever replica leads when the fault strikes.
+    /// Whichever replica leads when the fault is injected.
     Leader(Shard),
 }
 
@@ -122,20 +122,20 @@ pub enum Treatment {
 /// How likely each arm of [`kind`] is, in the seeds that use it.
 const WEIGHTS: [usize; 11] = [8, 8, 2, 1, 4, 10, 4, 1, 1, 2, 1];
 
-pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], storm: Micros) -> Vec<Fault> {
+pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], fault_phase: Micros) -> Vec<Fault> {
     let mut weights = WEIGHTS.map(|weight| if random.chance(0.6) { weight } else { 0 });
     weights[0] += 1;
     if random.chance(0.4) {
         weights[random.weighted(&WEIGHTS)] += 40;
     }
-    // In some seeds every fault strikes one shard, so that they overlap.
+    // In some seeds every fault hits one shard, so that they overlap.
     let mut shards: Vec<Shard> = layout.shards().collect();
     if !shards.is_empty() && random.chance(0.5) {
         shards = vec![random.pick(&shards)];
     }
     let (longest, mut faults) = (random.pick(&[300 * MILLISECOND, 5 * SECOND, 5 * SECOND]), Vec::<Fault>::new());
     for _ in 0..random.pick(&[0, 2, 4, 8, 8, 16, 16, 30]) {
-        let at = moment(random, requests, faults.last(), storm);
+        let at = moment(random, requests, faults.last(), fault_phase);
         let (lasts, choice) = (random.span(10 * MILLISECOND, longest), random.weighted(&weights));
         faults.push(Fault { number: 0, at, lasts, kind: kind(random, choice, layout, &shards) });
     }
@@ -143,39 +143,39 @@ pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], stor
     faults
 }
 
-/// Most faults strike while some request is under way, or while something is getting over the last fault.
-pub fn moment(random: &mut Random, requests: &[Request], last: Option<&Fault>, storm: Micros) -> Micros {
+/// Most faults are injected while some request is in flight, or while something is getting over the last fault.
+pub fn moment(random: &mut Random, requests: &[Request], last: Option<&Fault>, fault_phase: Micros) -> Micros {
     let at = match (random.below(10), last) {
-        (0..3, Some(last)) => (last.at + last.lasts + random.span(MILLISECOND, SECOND)) % storm,
+        (0..3, Some(last)) => (last.at + last.lasts + random.span(MILLISECOND, SECOND)) % fault_phase,
         (..9, _) if !requests.is_empty() => {
             (requests[random.below(requests.len())].at + random.span(100, 100 * MILLISECOND)).saturating_sub(300)
         }
-        _ => random.between(0, storm),
+        _ => random.between(0, fault_phase),
     };
-    at.min(storm - 1)
+    at.min(fault_phase - 1)
 }
 
-/// A shard's usual leader is cut off with one gateway, and sleeps through the election of another. Every read is made again
-/// as it falls asleep, so that its late answers win the gateway's trust, and again as it wakes, before it can notice that it
-/// has lost its place. Chance alone almost never brings these together.
+/// A shard's usual leader is cut off with one gateway, and sleeps through the election of another. Every read is made
+/// again as it falls asleep, so that its late answers win the gateway's trust, and again as it wakes, before it can
+/// notice that it has lost its place. Chance alone almost never brings these together.
 pub fn oversleep(random: &mut Random, scenario: &mut Scenario) {
     let shards: Vec<Shard> = scenario.layout.shards().collect();
-    let storm = &mut scenario.storm;
-    if shards.is_empty() || storm.lasts < 3 * SECOND {
+    let fault_phase = &mut scenario.fault_phase;
+    if shards.is_empty() || fault_phase.lasts < 3 * SECOND {
         return;
     }
-    let (at, wakes) = (random.between(0, storm.lasts / 4), storm.lasts - SECOND);
+    let (at, wakes) = (random.between(0, fault_phase.lasts / 4), fault_phase.lasts - SECOND);
     let leader = scenario.layout.replicas(random.pick(&shards))[0];
     let side = vec![leader, random.pick(&scenario.gateways)];
     let faults = [
-        (storm.lasts, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
+        (fault_phase.lasts, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
         (wakes, FaultKind::Pause(Victim::Node(leader))),
     ];
-    storm.faults.extend(faults.map(|(until, kind)| Fault { number: 0, at, lasts: until - at, kind }));
-    let reads: Vec<_> = storm.requests.iter().filter(|request| request.http.method == "GET").cloned().collect();
+    fault_phase.faults.extend(faults.map(|(until, kind)| Fault { number: 0, at, lasts: until - at, kind }));
+    let reads: Vec<_> = fault_phase.requests.iter().filter(|request| request.http.method == "GET").cloned().collect();
     for from in [at, wakes] {
         let again = |read: &Request| Request { at: from + random.between(0, 100 * MILLISECOND), ..read.clone() };
-        storm.requests.extend(reads.iter().map(again));
+        fault_phase.requests.extend(reads.iter().map(again));
     }
 }
 
@@ -198,8 +198,8 @@ fn kind(random: &mut Random, choice: usize, layout: &Layout, shards: &[Shard]) -
             let damage = random.pick(&[Damage::Empty, Damage::Old(age), Damage::Truncated(batches)]);
             FaultKind::BadDisk { victim, damage, restored: random.chance(0.3) }
         }
-        2 => FaultKind::PowerCut { strands: random.chance(0.3) },
-        3 => FaultKind::Strand,
+        2 => FaultKind::PowerCut { isolates: random.chance(0.3) },
+        3 => FaultKind::IsolateOnePerShard,
         4 => FaultKind::Pause(victim),
         5 => {
             let (outward, inward) = random.pick(&[(true, true), (true, true), (true, false), (false, true)]);

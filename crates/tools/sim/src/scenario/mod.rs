@@ -1,7 +1,7 @@
-//! Everything that a seed decides before the run begins: the cluster, the climate, the requests and the faults.
+//! Everything that a seed decides before the run begins: the cluster, the fault profile, the requests and the faults.
 
 mod faults;
-mod sequel;
+mod targeted;
 mod traffic;
 
 use std::collections::BTreeSet;
@@ -13,8 +13,8 @@ pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim, Volume
 pub use traffic::{Http, Request};
 
 use crate::random::Random;
-use crate::subject::Variant;
-use crate::{Options, Subject};
+use crate::under_test::Variant;
+use crate::{Options, ProgramUnderTest};
 use traffic::Names;
 
 #[derive(Clone)]
@@ -24,35 +24,35 @@ pub struct Scenario<'s> {
     pub layout: Arc<Layout>,
     pub gateways: Vec<NodeId>,
     pub tuning: Tuning,
-    /// Whether the storm begins before the new cluster has formed.
+    /// Whether the fault phase begins before the new cluster has formed.
     pub rushed: bool,
-    pub storm: Storm,
-    /// Sent once the storm is over, when they must succeed.
-    pub encore: Vec<Request>,
-    /// A node whose data and anchor both go back to how they were at the start, when the storm is over.
+    pub fault_phase: FaultPhase,
+    /// Sent once the fault phase is over, when they must succeed.
+    pub liveness_requests: Vec<Request>,
+    /// A node whose data and anchor both go back to how they were at the start, when the fault phase is over.
     pub rewound: Option<NodeId>,
-    /// A second storm, with one theme, once all is well again after the first.
-    pub sequel: Option<Storm>,
+    /// A second fault phase, with one theme, once all is well again after the first.
+    pub targeted: Option<FaultPhase>,
 }
 
 #[derive(Clone)]
-pub struct Storm {
-    pub climate: Climate,
+pub struct FaultPhase {
+    pub profile: FaultProfile,
     /// Requests and faults fall within this time.
     pub lasts: Micros,
     pub requests: Vec<Request>,
     pub faults: Vec<Fault>,
 }
 
-/// The background against which faults strike. The rates hold only while the storm lasts.
+/// The background against which faults are injected. The rates hold only while the fault phase lasts.
 #[derive(Clone, Debug)]
-pub struct Climate {
+pub struct FaultProfile {
     /// A packet takes between one and four times this, so packets pass each other.
     pub latency: Micros,
     pub drop_rate: f64,
     pub duplicate_rate: f64,
     /// Of packets that are held up for as much as 20 seconds.
-    pub straggler_rate: f64,
+    pub delay_rate: f64,
     pub disk_latency: Micros,
     /// How long a node lets inputs build up before it flushes.
     pub batching: Micros,
@@ -67,26 +67,37 @@ pub struct Climate {
 }
 
 impl<'s> Scenario<'s> {
-    pub fn new(subject: &'s Subject, seed: u64, options: &Options) -> Scenario<'s> {
+    pub fn new(under_test: &'s ProgramUnderTest, seed: u64, options: &Options) -> Scenario<'s> {
         let random = &mut Random::of(&[seed]);
-        let variant = &subject.variants[if options.calm { 0 } else { random.below(subject.variants.len()) }];
+        let variant = &under_test.variants[if options.calm { 0 } else { random.below(under_test.variants.len()) }];
         let (layout, gateways) = layout(random, variant, options);
-        let (tuning, climate) =
-            if options.calm { (Tuning::default(), Climate::CALM) } else { (tuning(random), climate(random)) };
+        let (tuning, profile) =
+            if options.calm { (Tuning::default(), FaultProfile::CALM) } else { (tuning(random), profile(random)) };
         let lasts = if options.calm { 2 * SECOND } else { random.span(400 * MILLISECOND, 12 * SECOND) };
-        let (requests, encore) = traffic::generate(random, subject, lasts, options.requests, Names::First);
+        let (requests, liveness_requests) =
+            traffic::generate(random, under_test, lasts, options.requests, Names::First);
         let faults = if options.calm { Vec::new() } else { faults::generate(random, &layout, &requests, lasts) };
         let rushed = !options.calm && random.chance(0.05);
         let rewound = Some(random.below(layout.nodes) as NodeId).filter(|_| !options.calm && random.chance(0.2));
         let layout = Arc::new(layout);
-        let storm = Storm { climate, lasts, requests, faults };
-        let mut scenario =
-            Scenario { seed, variant, layout, gateways, tuning, rushed, storm, encore, rewound, sequel: None };
+        let fault_phase = FaultPhase { profile, lasts, requests, faults };
+        let mut scenario = Scenario {
+            seed,
+            variant,
+            layout,
+            gateways,
+            tuning,
+            rushed,
+            fault_phase,
+            liveness_requests,
+            rewound,
+            targeted: None,
+        };
         if !options.calm && random.chance(0.2) {
             faults::oversleep(random, &mut scenario);
         }
         if !options.calm {
-            scenario.sequel = sequel::generate(subject, &scenario, options.roll_out);
+            scenario.targeted = targeted::generate(under_test, &scenario, options.roll_out);
         }
         for (number, item) in scenario.numbers_mut().enumerate() {
             *item = number;
@@ -103,34 +114,34 @@ impl<'s> Scenario<'s> {
     }
 
     fn numbers_mut(&mut self) -> impl Iterator<Item = &mut usize> {
-        let sequel = self.sequel.iter_mut().flat_map(|sequel| sequel.numbers_mut(&mut []));
-        self.storm.numbers_mut(&mut self.encore).chain(sequel)
+        let targeted = self.targeted.iter_mut().flat_map(|targeted| targeted.numbers_mut(&mut []));
+        self.fault_phase.numbers_mut(&mut self.liveness_requests).chain(targeted)
     }
 
     pub fn keeping(&self, numbers: &BTreeSet<usize>) -> Scenario<'s> {
         let mut part = self.clone();
-        part.encore.retain(|request| numbers.contains(&request.number));
-        for storm in std::iter::once(&mut part.storm).chain(&mut part.sequel) {
-            storm.requests.retain(|request| numbers.contains(&request.number));
-            storm.faults.retain(|fault| numbers.contains(&fault.number));
+        part.liveness_requests.retain(|request| numbers.contains(&request.number));
+        for fault_phase in std::iter::once(&mut part.fault_phase).chain(&mut part.targeted) {
+            fault_phase.requests.retain(|request| numbers.contains(&request.number));
+            fault_phase.faults.retain(|fault| numbers.contains(&fault.number));
         }
         part
     }
 }
 
-impl Storm {
-    fn numbers_mut<'a>(&'a mut self, encore: &'a mut [Request]) -> impl Iterator<Item = &'a mut usize> {
-        let requests = self.requests.iter_mut().chain(encore).map(|request| &mut request.number);
+impl FaultPhase {
+    fn numbers_mut<'a>(&'a mut self, liveness_requests: &'a mut [Request]) -> impl Iterator<Item = &'a mut usize> {
+        let requests = self.requests.iter_mut().chain(liveness_requests).map(|request| &mut request.number);
         requests.chain(self.faults.iter_mut().map(|fault| &mut fault.number))
     }
 }
 
-impl Climate {
-    const CALM: Climate = Climate {
+impl FaultProfile {
+    const CALM: FaultProfile = FaultProfile {
         latency: 200,
         drop_rate: 0.0,
         duplicate_rate: 0.0,
-        straggler_rate: 0.0,
+        delay_rate: 0.0,
         disk_latency: 500,
         batching: 50,
         start_latency: 0,
@@ -142,16 +153,16 @@ impl Climate {
 
     /// Whether nothing is lost or held up, except by a fault.
     pub fn is_fair(&self) -> bool {
-        self.drop_rate == 0.0 && self.straggler_rate == 0.0 && self.service_failure_rate == 0.0
+        self.drop_rate == 0.0 && self.delay_rate == 0.0 && self.service_failure_rate == 0.0
     }
 }
 
-fn climate(random: &mut Random) -> Climate {
-    Climate {
+fn profile(random: &mut Random) -> FaultProfile {
+    FaultProfile {
         latency: random.span(100, 4 * MILLISECOND),
         drop_rate: random.pick(&[0.0, 0.0, 0.01, 0.05, 0.15, 0.3]),
         duplicate_rate: random.pick(&[0.0, 0.02, 0.2]),
-        straggler_rate: random.pick(&[0.0, 0.01, 0.05, 0.15]),
+        delay_rate: random.pick(&[0.0, 0.01, 0.05, 0.15]),
         disk_latency: random.span(100, 10 * MILLISECOND),
         batching: random.pick(&[0, 50, MILLISECOND]),
         start_latency: 0,

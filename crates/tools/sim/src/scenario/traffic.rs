@@ -11,7 +11,7 @@ use becalm_node::{MAX_BODY, MILLISECOND, Micros};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value as Json, json};
 
-use crate::Subject;
+use crate::ProgramUnderTest;
 use crate::random::Random;
 use crate::release::Release;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
@@ -19,7 +19,7 @@ use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 #[derive(Clone, Debug)]
 pub struct Request {
     pub number: usize,
-    /// Since the storm, or the encore, began.
+    /// Since the fault phase, or the liveness phase, began.
     pub at: Micros,
     pub http: Http,
     /// Whether the client retries until it has an answer. One that does not leaves its refusals there to be checked.
@@ -41,7 +41,8 @@ enum Use {
     Identity,
     /// A key, on which requests should meet.
     Key,
-    /// A key that can be sealed or has only one event, after which it is of little interest. Its domain moves on as the run goes.
+    /// A key that can be sealed or has only one event, after which it is of little interest. Its domain moves on as the
+    /// run goes.
     PerishableKey,
 }
 
@@ -67,25 +68,25 @@ struct Domains<'s> {
     key: Option<usize>,
 }
 
-/// The requests of the storm and of the encore.
+/// The requests of the fault phase and of the liveness phase.
 pub fn generate(
     random: &mut Random,
-    subject: &Subject,
-    storm: Micros,
+    under_test: &ProgramUnderTest,
+    fault_phase: Micros,
     count: Option<usize>,
     names: Names,
 ) -> (Vec<Request>, Vec<Request>) {
-    let program = &subject.variants[0].program;
+    let program = &under_test.variants[0].program;
     if program.requests.is_empty() {
         return (Vec::new(), Vec::new());
     }
     let count = count.unwrap_or_else(|| random.span(12, 100) as usize);
-    let mut domains = Domains::new(random, subject, count, names);
+    let mut domains = Domains::new(random, under_test, count, names);
     let weigh = |request| random.pick(&[1, 2, 4]) * if merges(program, request, true) { 2 } else { 1 };
     let weights: Vec<_> = program.requests.iter().map(weigh).collect();
     let persistence = random.pick(&[0.3, 0.8, 1.0]);
     let make = |random: &mut Random, domains: &Domains, request: &ir::Request, at: Micros| {
-        let mut http = http(random, domains, subject, request);
+        let mut http = http(random, domains, under_test, request);
         if random.chance(0.03) {
             spoil(random, &mut http);
         }
@@ -112,11 +113,11 @@ pub fn generate(
         };
         times.into_iter().enumerate().map(request).collect()
     };
-    let times = bursts(random, count, storm);
+    let times = bursts(random, count, fault_phase);
     requests.extend(wave(random, times, &|index| index as f64 / count as f64));
     let times = bursts(random, 8, 300 * MILLISECOND);
-    let encore = wave(random, times, &|_| 1.0);
-    (requests, encore.into_iter().map(|request| Request { persistent: true, ..request }).collect())
+    let liveness_requests = wave(random, times, &|_| 1.0);
+    (requests, liveness_requests.into_iter().map(|request| Request { persistent: true, ..request }).collect())
 }
 
 /// Ascending times, most of them close behind another so that requests race.
@@ -172,10 +173,10 @@ fn uses<'p>(program: &'p Program, op: &'p Op) -> Vec<(&'p str, Use)> {
 }
 
 impl<'s> Domains<'s> {
-    fn new(random: &mut Random, subject: &'s Subject, requests: usize, names: Names) -> Domains<'s> {
+    fn new(random: &mut Random, under_test: &'s ProgramUnderTest, requests: usize, names: Names) -> Domains<'s> {
         let (origin, identity_drift) = if names == Names::Fresh { (200, requests) } else { (0, 0) };
         let scale = requests.div_ceil(100);
-        let program = &subject.variants[0].program;
+        let program = &under_test.variants[0].program;
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         let mut all: Vec<_> = steps.flat_map(|step| uses(program, &step.op)).collect();
         all.sort_unstable();
@@ -187,7 +188,14 @@ impl<'s> Domains<'s> {
             }
         };
         let names = BTreeMap::from_iter(all).into_iter().map(shape).collect();
-        Domains { names, origin, width: random.pick(&[2, 3, 5]), literals: &subject.literals, progress: 0.0, key: None }
+        Domains {
+            names,
+            origin,
+            width: random.pick(&[2, 3, 5]),
+            literals: &under_test.literals,
+            progress: 0.0,
+            key: None,
+        }
     }
 
     fn index(&self, random: &mut Random, name: &str) -> usize {
@@ -220,8 +228,8 @@ impl Leaves for Domains<'_> {
     }
 }
 
-fn http(random: &mut Random, domains: &Domains, subject: &Subject, request: &ir::Request) -> Http {
-    let program = &subject.variants[0].program;
+fn http(random: &mut Random, domains: &Domains, under_test: &ProgramUnderTest, request: &ir::Request) -> Http {
+    let program = &under_test.variants[0].program;
     let argument = |&param: &ir::VarId| {
         let ir::Variable { name, ty, .. } = &program.variables[param];
         (param, value(random, domains, program, name, ty))
@@ -252,7 +260,7 @@ fn http(random: &mut Random, domains: &Domains, subject: &Subject, request: &ir:
         target = format!("{target}?{}", query.finish());
     }
     let authorization =
-        request.bearer.map(|secret| format!("Bearer {}", subject.variants[0].settings(Release::FIRST)[secret]));
+        request.bearer.map(|secret| format!("Bearer {}", under_test.variants[0].settings(Release::FIRST)[secret]));
     Http { method: request.method.name(), target, authorization, body }
 }
 

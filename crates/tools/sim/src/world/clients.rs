@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use becalm_node::{Input, MAX_BODY, MILLISECOND, NodeId, Reply, RequestId, SECOND};
 
 use super::machine::Local;
-use super::{Happening, Purpose, World};
+use super::{Event, Purpose, World};
 use crate::history::{Entry, is_definite};
 use crate::scenario::Request;
 
@@ -15,8 +15,8 @@ pub struct Clients<'s> {
     /// Attempts that a gateway owes an answer: the client, and the gateway.
     open: BTreeMap<RequestId, (usize, NodeId)>,
     pub attempts: RequestId,
-    /// Clients that will try again when the stranded nodes are back.
-    parked: Vec<usize>,
+    /// Clients that will try again when the isolated nodes are back.
+    deferred: Vec<usize>,
 }
 
 struct Client<'s> {
@@ -38,11 +38,11 @@ impl<'s> World<'s> {
         for request in requests {
             let (client, random) = (self.clients.all.len(), &mut self.random(Purpose::Client, request.number as u64));
             let mut times = vec![self.now + request.at];
-            if random.chance(self.storm.climate.resend_rate) {
+            if random.chance(self.fault_phase.profile.resend_rate) {
                 times.push(times[0] + random.span(10, SECOND));
             }
             self.clients.all.push(Client { request, under_way: times.len(), done: false });
-            times.into_iter().for_each(|at| self.schedule(at, Happening::Attempt(client)));
+            times.into_iter().for_each(|at| self.schedule(at, Event::Attempt(client)));
         }
     }
 
@@ -77,21 +77,21 @@ impl<'s> World<'s> {
         }
         let (client, _) = self.clients.open.remove(&attempt).expect("a request is answered once");
         // A threshold may never be reached. The oracle makes sure that it was not.
-        let excused = self.flows.is_waiting(attempt);
-        let satisfied = is_definite(&reply) || excused;
+        let exempt = self.flows.is_waiting(attempt);
+        let satisfied = is_definite(&reply) || exempt;
         let gives_up = satisfied || !self.clients.all[client].request.persistent;
-        if !gives_up && !self.stormy && self.flows.is_behind_a_limit(attempt, self.scenario, &self.stranded) {
-            self.counts.add("world: merges at a limit that waited for a stranded replica", 1);
+        if !gives_up && !self.in_fault_phase && self.flows.is_behind_a_limit(attempt, self.scenario, &self.isolated) {
+            self.counts.add("world: merges at a limit that waited for an isolated replica", 1);
             self.clients.all[client].under_way -= 1;
-            self.clients.parked.push(client);
+            self.clients.deferred.push(client);
         } else {
             self.conclude(client, satisfied);
         }
         self.record(Entry::Replied { attempt, reply });
     }
 
-    pub(super) fn resume_parked_clients(&mut self) {
-        for client in std::mem::take(&mut self.clients.parked) {
+    pub(super) fn resume_deferred_clients(&mut self) {
+        for client in std::mem::take(&mut self.clients.deferred) {
             self.clients.all[client].under_way += 1;
             self.conclude(client, false);
         }
@@ -112,6 +112,6 @@ impl<'s> World<'s> {
         }
         let number = client.request.number as u64;
         let pause = self.random(Purpose::Client, number).span(20 * MILLISECOND, 2 * SECOND);
-        self.schedule(self.now + pause, Happening::Attempt(index));
+        self.schedule(self.now + pause, Event::Attempt(index));
     }
 }

@@ -90,9 +90,9 @@ impl World<'_> {
                 self.crash_until(random, node, back);
                 (clock.behind(by), "fault: clock set back")
             }
-            ClockError::Suspended => {
-                self.suspend(random, node, until);
-                (clock.at_rate(now, 0), "fault: suspended with its clock")
+            ClockError::Hibernated => {
+                self.hibernate(random, node, until);
+                (clock.at_rate(now, 0), "fault: hibernated with its clock")
             }
         };
         let machine = &mut self.machines[node as usize];
@@ -102,8 +102,8 @@ impl World<'_> {
     }
 
     /// No protocol can help a process that is stopped between its decision to call and the call, so the node first
-    /// acts on what it has heard. Its connections do not outlast the suspension, and take a moment to come back.
-    fn suspend(&mut self, random: &mut Random, node: NodeId, until: Micros) {
+    /// acts on what it has heard. Its connections do not outlast the hibernation, and take a moment to come back.
+    fn hibernate(&mut self, random: &mut Random, node: NodeId, until: Micros) {
         if self.machines[node as usize].paused_until <= self.now {
             self.flush(node);
         }
@@ -113,8 +113,8 @@ impl World<'_> {
     }
 
     /// The clock runs at the right rate again. If it is behind, the process may be brought up to the right time; if it
-    /// is ahead, only a restart can mend it.
-    pub(super) fn mend_clock(&mut self, random: &mut Random, node: NodeId) {
+    /// is ahead, only a restart can fix it.
+    pub(super) fn fix_clock(&mut self, random: &mut Random, node: NodeId) {
         let (now, machine) = (self.now, &mut self.machines[node as usize]);
         (machine.clock, machine.wrong_clock) = (machine.clock.at_rate(now, 1000), None);
         if machine.clock.read(now) <= Clock::RIGHT.read(now) && random.chance(0.5) {

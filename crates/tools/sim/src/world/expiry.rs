@@ -1,15 +1,15 @@
 //! The two ends of `retry for`. Soon after it the service forgets a key, so a late retry takes effect again. And a call
-//! that is given up before it, or that could have been retried and was not, is stranded.
+//! that is given up before it, or that could have been retried and was not, is abandoned.
 //!
-//! The runtime promises neither if two clocks of the call's shard were wrong while it was under way.
+//! The runtime promises neither if two clocks of the call's shard were wrong while it was in flight.
 
 use becalm_node::{Call, Micros, NodeId, Op, Run, SECOND, Shard, Trace};
 
 use super::World;
 use super::clock::DRIFT;
 use super::flows::BegunCall;
+use super::inject::Recovery;
 use super::service::LATEST_ARRIVAL;
-use super::strike::Mending;
 use crate::Violation;
 use crate::trace::name;
 
@@ -19,7 +19,7 @@ const FAIR_CHANCE: Micros = 10 * SECOND;
 #[derive(Clone, Copy)]
 struct Replica {
     asleep: bool,
-    /// Its disk went bad, and its shard has not settled since.
+    /// Its disk went bad, and its shard has not recovered since.
     bad_disk: bool,
     leads: bool,
 }
@@ -55,22 +55,22 @@ impl World<'_> {
         let young_until = call.at.saturating_add(call.retry_for.saturating_sub(error));
         let evidence = |what: &str| format!("the call of {}, begun at {} µs, {what}", name(call.run), call.at);
         if self.now < young_until {
-            return Err(Violation::new("no call is stranded", evidence("is given up while it is young")));
+            return Err(Violation::new("no call is abandoned", evidence("is given up while it is young")));
         }
         let lacked_voters_at = self.lacked_voters_at.get(&shard_of(call)).copied().unwrap_or(0);
         if self.fair_from.max(lacked_voters_at).max(call.at) + FAIR_CHANCE < young_until {
-            return Err(Violation::new("no call is stranded", evidence("had time to succeed, and was not retried")));
+            return Err(Violation::new("no call is abandoned", evidence("had time to succeed, and was not retried")));
         }
         Ok(())
     }
 
-    /// A suspension is a fault of a clock, so it leaves `fair_from` alone: the other replicas must go on without the
+    /// Hibernation is a fault of a clock, so it leaves `fair_from` alone: the other replicas must go on without the
     /// sleeper. But one with a bad disk cannot vote until the sleeper has helped it to catch up.
     pub(super) fn watch_voters(&mut self) {
-        for (&shard, &mending) in &self.mending {
+        for (&shard, &recovery) in &self.recovery {
             let replica = |&node: &NodeId| Replica {
                 asleep: self.machines[node as usize].paused_until > self.now,
-                bad_disk: mending == Mending::BadDisk(node),
+                bad_disk: recovery == Recovery::BadDisk(node),
                 leads: self.status(node).is_some_and(|status| status.leader),
             };
             let replicas: Vec<_> = self.scenario.layout.replicas(shard).iter().map(replica).collect();
@@ -80,8 +80,8 @@ impl World<'_> {
         }
     }
 
-    /// Notes which replicas a leader had lately heard from when it began a call. Until the call is sent, its start may yet
-    /// be lost with that leader, and be noted again by another.
+    /// Notes which replicas a leader had lately heard from when it began a call. Until the call is sent, its start may
+    /// yet be lost with that leader, and be noted again by another.
     pub(super) fn note_timekeepers(&mut self, leader: NodeId, trace: &Trace) {
         let Trace::Began { run: run @ Run::Workflow { shard, .. }, step, op: Op::Call { .. } } = trace else { return };
         let heard = &self.machines[leader as usize].heard;
@@ -101,7 +101,8 @@ impl World<'_> {
     }
 
     /// A clock can show that a call is young only if it saw the call begin, and its replica has kept its disk since.
-    /// Where that rules a replica in reach out, and leaves fewer than two sound clocks, the call may be reported at any age.
+    /// Where that rules a replica reachable out, and leaves fewer than two sound clocks, the call may be reported at
+    /// any age.
     fn cannot_be_timed(&self, call: &BegunCall) -> bool {
         let kept_time = |&node: &NodeId| {
             call.timekeepers
@@ -109,21 +110,21 @@ impl World<'_> {
                 .flatten()
                 .any(|&(keeper, incarnation)| keeper == node && self.incarnation_of(node) == Some(incarnation))
         };
-        let in_reach = || self.replicas_of(call).filter(|node| !self.stranded.contains(node));
-        let sound = in_reach().filter(kept_time).filter(|&node| !self.was_wrong(node, call));
-        sound.count() < 2 && !in_reach().all(|node| kept_time(&node))
+        let reachable = || self.replicas_of(call).filter(|node| !self.isolated.contains(node));
+        let sound = reachable().filter(kept_time).filter(|&node| !self.was_wrong(node, call));
+        sound.count() < 2 && !reachable().all(|node| kept_time(&node))
     }
 
-    /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two sound ones are in reach, a
-    /// call may look older by as much as a clock has jumped. That does not go for a call that began after the storm,
-    /// when every jump was known.
+    /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two healthy ones are reachable, a
+    /// call may look older by as much as a clock has jumped. That does not go for a call that began after the fault
+    /// phase, when every jump was known.
     fn unopposed_jumps(&self, call: &BegunCall) -> Micros {
-        let in_reach = || self.replicas_of(call).filter(|node| !self.stranded.contains(node));
-        let is_outvoted = in_reach().filter(|&node| !self.was_wrong(node, call)).count() >= 2;
-        if is_outvoted || call.at > self.storm_ends + SECOND {
+        let reachable = || self.replicas_of(call).filter(|node| !self.isolated.contains(node));
+        let is_outvoted = reachable().filter(|&node| !self.was_wrong(node, call)).count() >= 2;
+        if is_outvoted || call.at > self.fault_phase_ends + SECOND {
             return 0;
         }
-        in_reach().map(|node| self.machines[node as usize].clock_jumped).sum()
+        reachable().map(|node| self.machines[node as usize].clock_jumped).sum()
     }
 
     fn replicas_of(&self, call: &BegunCall) -> impl Iterator<Item = NodeId> {
@@ -140,7 +141,7 @@ impl World<'_> {
             return Micros::MAX;
         }
         // A restart swaps one sound clock for another, which has been drifting since the run began.
-        let skew = self.storm.climate.skew;
+        let skew = self.fault_phase.profile.skew;
         let drift = if skew == 0 { 0 } else { 2 * self.now * DRIFT / (1000 - DRIFT) };
         // Replicas tell each other the time only now and then.
         2 * skew + drift + SECOND
@@ -162,7 +163,7 @@ mod tests {
     }
 
     #[test]
-    fn a_shard_that_can_have_a_leader_is_not_excused() {
+    fn a_shard_that_can_have_a_leader_is_not_exempt() {
         assert!(!lacks_voters(&[SOUND, SOUND, ASLEEP]));
         assert!(!lacks_voters(&[SOUND, SOUND, BAD_DISK]));
         assert!(!lacks_voters(&[SOUND, SOUND, Replica { asleep: true, ..BAD_DISK }]));

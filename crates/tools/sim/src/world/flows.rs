@@ -37,9 +37,9 @@ pub struct BegunCall {
 
 impl Flows {
     /// Says whether the trace is news: every replica reports what it finds in the log, and again after a restart.
-    pub fn follow(&mut self, now: Micros, node: NodeId, trace: &Trace, is_stranded: bool) -> bool {
+    pub fn follow(&mut self, now: Micros, node: NodeId, trace: &Trace, is_isolated: bool) -> bool {
         // A leader that is cut off runs its workflows for a while longer, but its successor decides where they stand.
-        if !is_stranded {
+        if !is_isolated {
             self.limits.follow(node, trace);
         }
         match trace {
@@ -92,8 +92,8 @@ impl Flows {
             || self.handed_on.contains(&attempt) && self.some_workflow_waits()
     }
 
-    pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, stranded: &BTreeSet<NodeId>) -> bool {
-        self.limits.excuse(attempt, scenario, stranded, |run| self.waiting.contains_key(&run))
+    pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
+        self.limits.is_exempt(attempt, scenario, isolated, |run| self.waiting.contains_key(&run))
     }
 
     pub fn waiting_at(&self, shard: Shard) -> u64 {

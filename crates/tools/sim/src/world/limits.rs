@@ -1,7 +1,7 @@
-//! Who may go unanswered while a replica is stranded.
+//! Who may go unanswered while a replica is isolated.
 //!
 //! Only all of a key's replicas together can say `full`, so this is the one thing for which a majority is not enough.
-//! It excuses that merge and what waits for it, and nothing else.
+//! It exempts that merge and what waits for it, and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,26 +9,26 @@ use becalm_node::{Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, StepId, Tab
 
 use crate::scenario::Scenario;
 
-type Cell = (TableId, Bytes);
+type StateKey = (TableId, Bytes);
 /// A `once`, a key and an identity.
 type Event = (StepId, Bytes, Bytes);
 
 #[derive(Default)]
 pub struct Limits {
-    /// The slots that have been sent to each key.
-    slots: BTreeMap<Cell, BTreeMap<Vec<u8>, Slot>>,
+    /// The paths that have been sent to each key.
+    paths: BTreeMap<StateKey, BTreeMap<Vec<u8>, SentFact>>,
     /// The step that each run is at.
     doing: BTreeMap<Run, (StepId, Op)>,
     /// The node that took each run there.
     runners: BTreeMap<Run, NodeId>,
     /// The keys that workflows are fencing or holding, by the step of the seal.
-    sealing: BTreeMap<(Run, StepId), Cell>,
-    sealed: BTreeSet<Cell>,
+    sealing: BTreeMap<(Run, StepId), StateKey>,
+    sealed: BTreeSet<StateKey>,
     workflows: BTreeMap<Event, Run>,
 }
 
 #[derive(Default)]
-struct Slot {
+struct SentFact {
     /// The merges of it that were not turned away, and so may have reached some replica.
     merges: usize,
     /// It has been acknowledged, or shown by a read.
@@ -41,7 +41,7 @@ impl Limits {
             Trace::Began { run, step, op } => {
                 match op {
                     Op::Merge { table, writes } => {
-                        writes.iter().for_each(|(key, facts)| self.change(*table, key, facts, |slot| slot.merges += 1))
+                        writes.iter().for_each(|(key, facts)| self.change(*table, key, facts, |path| path.merges += 1))
                     }
                     Op::Seal { table, key } => _ = self.sealing.insert((*run, *step), (*table, key.clone())),
                     _ => {}
@@ -62,14 +62,14 @@ impl Limits {
     }
 
     fn ended(&mut self, run: Run, step: StepId, op: Op, outcome: &Outcome) {
-        let on_majority = |slot: &mut Slot| slot.is_on_majority = true;
+        let on_majority = |path: &mut SentFact| path.is_on_majority = true;
         match (op, outcome) {
             (Op::Merge { table, writes }, Outcome::Done) => {
                 writes.iter().for_each(|(key, facts)| self.change(table, key, facts, on_majority))
             }
             // Of several keys, some may have taken their facts.
             (Op::Merge { table, writes }, Outcome::Full) if writes.len() == 1 => {
-                self.change(table, &writes[0].0, &writes[0].1, |slot| slot.merges -= 1)
+                self.change(table, &writes[0].0, &writes[0].1, |path| path.merges -= 1)
             }
             (Op::Read { table, keys, .. }, Outcome::Facts(shown)) => {
                 keys.iter().zip(shown).for_each(|(key, facts)| self.change(table, key, facts, on_majority))
@@ -85,22 +85,24 @@ impl Limits {
         }
     }
 
-    fn change(&mut self, table: TableId, key: &Bytes, facts: &Facts, change: impl Fn(&mut Slot)) {
-        let slots = self.slots.entry((table, key.clone())).or_default();
-        facts.iter().for_each(|(slot, _)| change(slots.entry(slot.to_vec()).or_default()));
+    fn change(&mut self, table: TableId, key: &Bytes, facts: &Facts, change: impl Fn(&mut SentFact)) {
+        let paths = self.paths.entry((table, key.clone())).or_default();
+        facts.iter().for_each(|(path, _)| change(paths.entry(path.to_vec()).or_default()));
     }
 
     /// `waits` says whether a workflow is at a threshold.
-    pub fn excuse(
+    pub fn is_exempt(
         &self,
         attempt: RequestId,
         scenario: &Scenario,
-        stranded: &BTreeSet<NodeId>,
+        isolated: &BTreeSet<NodeId>,
         waits: impl Fn(Run) -> bool,
     ) -> bool {
-        let at_limit = |run: Run| self.is_at_limit(run, scenario, stranded);
-        let frozen = |cell: Cell| self.sealing.iter().any(|((sealer, _), held)| *held == cell && at_limit(*sealer));
-        let stuck = |run: Run| at_limit(run) || self.cells(run).into_iter().any(frozen);
+        let at_limit = |run: Run| self.is_at_limit(run, scenario, isolated);
+        let frozen = |state_key: StateKey| {
+            self.sealing.iter().any(|((sealer, _), held)| *held == state_key && at_limit(*sealer))
+        };
+        let stuck = |run: Run| at_limit(run) || self.state_keys(run).into_iter().any(frozen);
         let Some((step, Op::Once { role, key, identity, .. })) = self.doing.get(&Run::Request(attempt)) else {
             return stuck(Run::Request(attempt));
         };
@@ -117,30 +119,30 @@ impl Limits {
         staying.clone().count() >= scenario.tuning.max_workflows && staying.any(stuck)
     }
 
-    /// Whether a node in reach is merging a new slot for it into an unsealed key that may be full, and that has a
-    /// replica stranded.
-    fn is_at_limit(&self, run: Run, scenario: &Scenario, stranded: &BTreeSet<NodeId>) -> bool {
+    /// Whether a reachable node is merging a new path for it into an unsealed key that may be full, and that has a
+    /// replican isolated.
+    fn is_at_limit(&self, run: Run, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
         let Some((_, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
-        if stranded.contains(&self.runners[&run]) {
+        if isolated.contains(&self.runners[&run]) {
             return false;
         }
         let declared = &scenario.variant.gateway.schema.tables[usize::from(*table)];
         let TableKind::Lattice { limit: Some(limit) } = declared.kind else { return false };
         writes.iter().any(|(key, facts)| {
-            let cell = (*table, key.clone());
-            let slots = &self.slots[&cell];
+            let state_key = (*table, key.clone());
+            let paths = &self.paths[&state_key];
             let others = |new: &[u8]| {
-                slots.iter().filter(|(name, it)| *name != new && (it.merges > 0 || it.is_on_majority)).count()
+                paths.iter().filter(|(name, it)| *name != new && (it.merges > 0 || it.is_on_majority)).count()
             };
             let replicas = scenario.layout.replicas(scenario.layout.shard_of(declared.role, key));
-            !self.sealed.contains(&cell)
-                && facts.iter().any(|(slot, _)| !slots[slot].is_on_majority && others(slot) >= limit)
-                && replicas.iter().any(|node| stranded.contains(node))
+            !self.sealed.contains(&state_key)
+                && facts.iter().any(|(path, _)| !paths[path].is_on_majority && others(path) >= limit)
+                && replicas.iter().any(|node| isolated.contains(node))
         })
     }
 
     /// The keys that it cannot use while they are frozen.
-    fn cells(&self, run: Run) -> Vec<Cell> {
+    fn state_keys(&self, run: Run) -> Vec<StateKey> {
         match self.doing.get(&run) {
             Some((_, Op::Merge { table, writes })) => writes.iter().map(|(key, _)| (*table, key.clone())).collect(),
             Some((_, Op::Read { table, keys, .. })) => keys.iter().map(|key| (*table, key.clone())).collect(),

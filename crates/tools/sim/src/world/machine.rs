@@ -9,7 +9,7 @@ use becalm_node::{
 use super::clock::Clock;
 use super::disk::Disk;
 use super::rollback::{Recording, Step};
-use super::{Happening, Purpose, World};
+use super::{Event, Purpose, World};
 use crate::history::{Entry, Process};
 use crate::random::Random;
 use crate::release::Release;
@@ -116,15 +116,15 @@ impl World<'_> {
             trace: true,
         };
         let machine = &mut self.machines[id as usize];
-        let climate = &self.storm.climate;
-        machine.set_clock(self.now, Clock::roughly_right(random, climate.skew));
-        if self.stormy && climate.start_latency > 0 {
-            machine.paused_until = self.now + random.between(0, climate.start_latency);
+        let profile = &self.fault_phase.profile;
+        machine.set_clock(self.now, Clock::roughly_right(random, profile.skew));
+        if self.in_fault_phase && profile.start_latency > 0 {
+            machine.paused_until = self.now + random.between(0, profile.start_latency);
             machine.deaf_until = if random.chance(0.5) { machine.paused_until } else { 0 };
             self.counts.add("world: slow starts", 1);
         }
         let now = machine.clock.read(self.now);
-        let mut faults = scenario.sequel.iter().flat_map(|sequel| &sequel.faults);
+        let mut faults = scenario.targeted.iter().flat_map(|targeted| &targeted.faults);
         machine.recording = faults
             .any(|fault| matches!(fault.kind, FaultKind::RollBack { node, with_memory: true, .. } if node == id))
             .then(|| Recording::begin(now, program, config.clone(), &machine.disk));
@@ -134,7 +134,7 @@ impl World<'_> {
         self.wake(id, self.now);
     }
 
-    /// Gives the process that would follow, for [`Happening::Restart`].
+    /// Gives the process that would follow, for [`Event::Restart`].
     pub(super) fn crash(&mut self, random: &mut Random, id: NodeId) -> Process {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
@@ -165,7 +165,7 @@ impl World<'_> {
         let Some(node) = &mut machine.node else { return };
         node.handle(Time(machine.clock.read(self.now)), input);
         self.perform_effects(id);
-        self.wake(id, self.now + self.storm.climate.batching);
+        self.wake(id, self.now + self.fault_phase.profile.batching);
     }
 
     pub(super) fn flush(&mut self, id: NodeId) {
@@ -189,10 +189,10 @@ impl World<'_> {
     }
 
     pub(super) fn later(&mut self, id: NodeId, at: Micros, local: Local) {
-        self.schedule(at, Happening::Local(self.machines[id as usize].process, local));
+        self.schedule(at, Event::Local(self.machines[id as usize].process, local));
     }
 
-    pub(super) fn happen_to(&mut self, process: Process, local: Local) {
+    pub(super) fn handle_local(&mut self, process: Process, local: Local) {
         let id = process.node;
         let machine = &mut self.machines[id as usize];
         if !machine.is_up() || machine.process != process {
@@ -214,7 +214,7 @@ impl World<'_> {
                 machine.record(self.now, || Step::CheckpointWritten);
                 machine.disk.finish_checkpoint();
                 self.counts.add("world: checkpoints", 1);
-                self.later(id, self.now + self.storm.climate.disk_latency, Local::Checkpointed);
+                self.later(id, self.now + self.fault_phase.profile.disk_latency, Local::Checkpointed);
             }
             Local::Checkpointed => self.handle(id, Input::Checkpointed),
             Local::Fetched(from, packet) => {
@@ -228,7 +228,7 @@ impl World<'_> {
 
     fn perform_effects(&mut self, id: NodeId) {
         let random = &mut self.random(Purpose::Effects, id.into());
-        let latency = self.storm.climate.disk_latency;
+        let latency = self.fault_phase.profile.disk_latency;
         while let Some(effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
             let machine = &mut self.machines[id as usize];
             let (process, disk_is_free) = (machine.process, self.now.max(machine.stalled_until));
@@ -246,7 +246,7 @@ impl World<'_> {
                 Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
                 Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
-                Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.stranded.contains(&id)) => {
+                Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
                     self.note_timekeepers(id, &trace);
                     self.record(Entry::Traced(process, trace))
                 }

@@ -1,10 +1,11 @@
-//! The simulated world: a queue of happenings in time, and the machines, clients and service that they happen to.
+//! The simulated world: a queue of events in time, and the machines, clients and service that they happen to.
 
 mod clients;
 mod clock;
 mod disk;
 mod expiry;
 mod flows;
+mod inject;
 mod inspect;
 mod limits;
 mod machine;
@@ -14,7 +15,6 @@ mod phases;
 mod replacement;
 mod rollback;
 mod service;
-mod strike;
 mod volumes;
 
 use std::cmp::Reverse;
@@ -26,47 +26,47 @@ pub use inspect::inspection_route;
 
 use crate::history::{Entry, History, Process};
 use crate::random::Random;
-use crate::scenario::{Scenario, Storm};
-use crate::{Counts, Subject, Traffic, Violation};
+use crate::scenario::{FaultPhase, Scenario};
+use crate::{Counts, ProgramUnderTest, Traffic, Violation};
 use clients::Clients;
 use disk::Backup;
 use flows::Flows;
+use inject::Recovery;
 use machine::{Local, Machine};
 use network::Barrier;
 use replacement::Replacement;
-use rollback::{Snapshot, Unaware};
+use rollback::{Unaware, VmImage};
 use service::{Delivery, Service};
-use strike::Mending;
 
 pub struct World<'s> {
-    subject: &'s Subject,
+    under_test: &'s ProgramUnderTest,
     scenario: &'s Scenario<'s>,
-    /// The one that rages, or that last did.
-    storm: &'s Storm,
+    /// The fault phase that is running, or that ran last.
+    fault_phase: &'s FaultPhase,
     now: Micros,
-    /// By time, then by the order of scheduling; with a slot of `happenings`.
+    /// By time, then by the order of scheduling; with an index into `events`.
     queue: BinaryHeap<Reverse<(Micros, u64, usize)>>,
-    happenings: slab::Slab<Happening>,
+    events: slab::Slab<Event>,
     scheduled: u64,
     machines: Vec<Machine>,
     clients: Clients<'s>,
     flows: Flows,
     service: Service,
-    /// Whether the climate's rates apply.
-    stormy: bool,
-    storm_ends: Micros,
+    /// Whether the fault profile's rates apply.
+    in_fault_phase: bool,
+    fault_phase_ends: Micros,
     /// From this time on nothing is amiss, as far as is known, but for clocks.
     fair_from: Micros,
     /// When each shard was last seen with too few voters to have a leader.
     lacked_voters_at: BTreeMap<Shard, Micros>,
     barriers: Vec<Barrier>,
-    /// Cut off from everyone, beyond the end of the storm.
-    stranded: BTreeSet<NodeId>,
+    /// Cut off from everyone, beyond the end of the fault phase.
+    isolated: BTreeSet<NodeId>,
     /// Shards that cannot afford a bad disk.
-    mending: BTreeMap<Shard, Mending>,
+    recovery: BTreeMap<Shard, Recovery>,
     /// By the index of the fault that will restore each.
     backups: BTreeMap<usize, BTreeMap<NodeId, Backup>>,
-    snapshot: Option<Snapshot>,
+    vm_image: Option<VmImage>,
     unaware: Option<Unaware>,
     /// The data and the anchor of each replica, from when its volume was last mounted.
     unmounted: BTreeMap<NodeId, (Backup, Option<Anchor>)>,
@@ -77,7 +77,7 @@ pub struct World<'s> {
     pub traffic: Traffic,
 }
 
-enum Happening {
+enum Event {
     Packet {
         from: NodeId,
         to: NodeId,
@@ -90,7 +90,7 @@ enum Happening {
     /// Starts the node again, unless that has happened since this process ended.
     Restart(Process),
     /// By index, a fault of the scenario.
-    Strike(usize),
+    Inject(usize),
     BackUp(usize),
     /// The end of a fault that does not end by itself.
     Lift(usize, NodeId),
@@ -99,32 +99,32 @@ enum Happening {
     Call(Box<Delivery>),
 }
 
-/// So many happenings at one instant mean that some node's timer never moves on.
+/// So many events at one instant mean that some node's timer never moves on.
 const LIVELOCK: usize = 100_000;
 
 impl<'s> World<'s> {
-    pub fn new(subject: &'s Subject, scenario: &'s Scenario<'s>) -> World<'s> {
+    pub fn new(under_test: &'s ProgramUnderTest, scenario: &'s Scenario<'s>) -> World<'s> {
         World {
-            subject,
+            under_test,
             scenario,
-            storm: &scenario.storm,
+            fault_phase: &scenario.fault_phase,
             now: 0,
             queue: BinaryHeap::new(),
-            happenings: slab::Slab::new(),
+            events: slab::Slab::new(),
             scheduled: 0,
             machines: (0..scenario.layout.nodes as NodeId).map(Machine::new).collect(),
             clients: Clients::default(),
             flows: Flows::default(),
             service: Service::default(),
-            stormy: false,
-            storm_ends: 0,
+            in_fault_phase: false,
+            fault_phase_ends: 0,
             fair_from: 0,
             lacked_voters_at: BTreeMap::new(),
             barriers: Vec::new(),
-            stranded: BTreeSet::new(),
-            mending: scenario.layout.shards().map(|shard| (shard, Mending::Forming)).collect(),
+            isolated: BTreeSet::new(),
+            recovery: scenario.layout.shards().map(|shard| (shard, Recovery::Forming)).collect(),
             backups: BTreeMap::new(),
-            snapshot: None,
+            vm_image: None,
             unaware: None,
             unmounted: BTreeMap::new(),
             replacement: None,
@@ -135,19 +135,19 @@ impl<'s> World<'s> {
         }
     }
 
-    fn schedule(&mut self, at: Micros, happening: Happening) {
+    fn schedule(&mut self, at: Micros, event: Event) {
         self.scheduled += 1;
-        self.queue.push(Reverse((at.max(self.now), self.scheduled, self.happenings.insert(happening))));
+        self.queue.push(Reverse((at.max(self.now), self.scheduled, self.events.insert(event))));
     }
 
     fn advance(&mut self, by: Micros) -> Result<(), Violation> {
         let (until, mut at_this_instant) = (self.now + by, 0);
-        while let Some(&Reverse((at, _, slot))) = self.queue.peek().filter(|next| next.0.0 <= until) {
+        while let Some(&Reverse((at, _, index))) = self.queue.peek().filter(|next| next.0.0 <= until) {
             self.queue.pop();
             at_this_instant = if at == self.now { at_this_instant + 1 } else { 0 };
             self.now = at;
-            let happening = self.happenings.remove(slot);
-            self.happen(happening);
+            let event = self.events.remove(index);
+            self.handle_event(event);
             if at_this_instant > LIVELOCK {
                 return Err(Violation::new("time passes", "a node keeps asking to be woken at once"));
             }
@@ -157,32 +157,32 @@ impl<'s> World<'s> {
         Ok(())
     }
 
-    fn happen(&mut self, happening: Happening) {
-        if let Happening::Packet { from, to, .. } = happening
+    fn handle_event(&mut self, event: Event) {
+        if let Event::Packet { from, to, .. } = event
             && (self.machines[to as usize].deaf_until > self.now
                 || self.unaware.as_ref().is_some_and(|it| it.misses(self.now, from, to)))
         {
             return;
         }
-        if let Happening::Packet { to: node, .. } | Happening::Local(Process { node, .. }, _) = happening {
+        if let Event::Packet { to: node, .. } | Event::Local(Process { node, .. }, _) = event {
             let resumes = self.machines[node as usize].paused_until;
             if resumes > self.now {
-                return self.schedule(resumes, happening);
+                return self.schedule(resumes, event);
             }
         }
-        match happening {
-            Happening::Packet { from, to, sent, bytes } => {
+        match event {
+            Event::Packet { from, to, sent, bytes } => {
                 let heard = self.machines[to as usize].heard.entry(from).or_default();
                 *heard = sent.max(*heard);
                 self.handle(to, becalm_node::Input::Packet { from, bytes: &bytes })
             }
-            Happening::Local(process, local) => self.happen_to(process, local),
-            Happening::Restart(process) => self.restart(process),
-            Happening::Strike(index) => self.strike(index),
-            Happening::BackUp(index) => self.back_up(index),
-            Happening::Lift(index, node) => self.lift(index, node),
-            Happening::Attempt(client) => self.attempt(client),
-            Happening::Call(delivery) => self.deliver(*delivery),
+            Event::Local(process, local) => self.handle_local(process, local),
+            Event::Restart(process) => self.restart(process),
+            Event::Inject(index) => self.inject(index),
+            Event::BackUp(index) => self.back_up(index),
+            Event::Lift(index, node) => self.lift(index, node),
+            Event::Attempt(client) => self.attempt(client),
+            Event::Call(delivery) => self.deliver(*delivery),
         }
     }
 
@@ -207,5 +207,5 @@ enum Purpose {
     Fault,
     Client,
     Service,
-    Stragglers,
+    DelayedPackets,
 }

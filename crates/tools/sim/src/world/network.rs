@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
-use super::{Happening, World};
+use super::{Event, World};
 use crate::random::Random;
 use crate::scenario::Treatment;
 
@@ -20,12 +20,12 @@ impl World<'_> {
     pub(super) fn send(&mut self, random: &mut Random, from: NodeId, to: NodeId, packet: Vec<u8>) {
         assert_ne!(from, to, "a node must not send to itself");
         self.traffic.packets += 1;
-        if self.stranded.contains(&from) || self.stranded.contains(&to) {
+        if self.isolated.contains(&from) || self.isolated.contains(&to) {
             return;
         }
-        let climate = &self.storm.climate;
+        let profile = &self.fault_phase.profile;
         let (mut leaves, sent) = (self.now, (self.now, self.incarnation_of(from)));
-        if self.stormy {
+        if self.in_fault_phase {
             let applies = |it: &&Barrier| it.until > self.now && it.from.contains(&from) && it.to.contains(&to);
             for barrier in self.barriers.iter().filter(applies) {
                 match barrier.treatment {
@@ -34,19 +34,19 @@ impl World<'_> {
                     Treatment::Drop | Treatment::DropHalf => return,
                 }
             }
-            if random.chance(climate.drop_rate) {
+            if random.chance(profile.drop_rate) {
                 return;
             }
-            if random.chance(climate.duplicate_rate) {
-                let at = leaves + random.span(climate.latency, 20 * SECOND);
-                self.schedule(at, Happening::Packet { from, to, sent, bytes: packet.clone() });
+            if random.chance(profile.duplicate_rate) {
+                let at = leaves + random.span(profile.latency, 20 * SECOND);
+                self.schedule(at, Event::Packet { from, to, sent, bytes: packet.clone() });
             }
-            if random.chance(climate.straggler_rate) {
+            if random.chance(profile.delay_rate) {
                 leaves += random.span(5 * MILLISECOND, 20 * SECOND);
             }
         }
-        let at = leaves + random.between(climate.latency, 4 * climate.latency);
+        let at = leaves + random.between(profile.latency, 4 * profile.latency);
         self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
-        self.schedule(at, Happening::Packet { from, to, sent, bytes: packet });
+        self.schedule(at, Event::Packet { from, to, sent, bytes: packet });
     }
 }

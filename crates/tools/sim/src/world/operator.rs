@@ -3,7 +3,7 @@
 use becalm_node::{Input, NodeId, Run, Status, StuckCall, Time};
 
 use super::World;
-use super::strike::Mending;
+use super::inject::Recovery;
 use crate::Violation;
 use crate::random::Random;
 use crate::release::Build;
@@ -26,11 +26,11 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Founds each shard that is new, or whose anchors are lost for good, as soon as one of its replicas asks for that.
-    /// No data is missing then, so nothing may be lost.
+    /// Founds each shard that is new, or whose anchors are lost permanently, as soon as one of its replicas asks for
+    /// that. No data is missing then, so nothing may be lost.
     pub(super) fn found_shards(&mut self) {
-        let is_wanted = |mending| matches!(mending, Mending::Forming | Mending::AnchorsLost);
-        let shards: Vec<_> = self.mending.iter().filter(|it| is_wanted(*it.1)).map(|it| *it.0).collect();
+        let is_wanted = |recovery| matches!(recovery, Recovery::Forming | Recovery::AnchorsLost);
+        let shards: Vec<_> = self.recovery.iter().filter(|it| is_wanted(*it.1)).map(|it| *it.0).collect();
         for &node in shards.into_iter().flat_map(|shard| self.scenario.layout.replicas(shard)) {
             let is_awake = self.machines[node as usize].paused_until <= self.now;
             if let Some(status) = self.status(node).filter(|status| status.needs_founding && is_awake) {

@@ -1,4 +1,4 @@
-//! A whole machine goes back to a snapshot of itself: its data, its anchor, and perhaps its memory.
+//! A whole machine goes back to a VM image of itself: its data, its anchor, and perhaps its memory.
 //!
 //! A node cannot be copied, but it is deterministic. So its memory is got back by giving a new one the same inputs.
 
@@ -10,14 +10,14 @@ use becalm_node::{
 
 use super::disk::{Backup, Disk};
 use super::machine::{Local, Machine};
-use super::{Happening, World};
+use super::{Event, World};
 use crate::history::Entry;
 use crate::random::Random;
 
 /// A witness's next heartbeat must have arrived by then.
 const NEXT_HEARTBEAT: Micros = 400 * MILLISECOND;
 
-pub struct Snapshot {
+pub struct VmImage {
     data: Backup,
     anchor: Option<Anchor>,
     memory: Option<Recording>,
@@ -59,8 +59,8 @@ struct Revived {
     doing: BTreeSet<Run>,
 }
 
-/// A machine that resumes with its memory need not know that anything has happened. Nothing is promised until a witness's
-/// next packet has reached it, so until then it hears nobody else.
+/// A machine that resumes with its memory need not know that anything has happened. Nothing is promised until a
+/// witness's next packet has reached it, so until then it hears nobody else.
 pub struct Unaware {
     node: NodeId,
     witnesses: Vec<NodeId>,
@@ -171,26 +171,26 @@ impl Machine {
 }
 
 impl World<'_> {
-    pub(super) fn take_snapshot(&mut self, node: NodeId) {
+    pub(super) fn take_vm_image(&mut self, node: NodeId) {
         let machine = &self.machines[node as usize];
         let (data, anchor, memory) = (machine.disk.backup(), machine.disk.anchor, machine.recording.clone());
-        self.snapshot = Some(Snapshot { data, anchor, memory });
+        self.vm_image = Some(VmImage { data, anchor, memory });
     }
 
     /// The runtime promises nothing unless a peer knows better. So the node must have written something since the
-    /// snapshot by now, and it goes back only when the fault is over, by when it has had time to tell its peers.
+    /// VM image by now, and it goes back only when the fault is over, by when it has had time to tell its peers.
     pub(super) fn begin_rollback(&mut self, index: usize, node: NodeId, until: Micros) -> &'static str {
         let anchor = self.machines[node as usize].disk.anchor;
-        let Some(snapshot) = self.snapshot.as_ref().filter(|snapshot| snapshot.anchor != anchor) else {
+        let Some(snapshot) = self.vm_image.as_ref().filter(|snapshot| snapshot.anchor != anchor) else {
             return "fault: none, since no peer would know of it";
         };
         let with_memory = snapshot.memory.is_some();
-        self.schedule(until, Happening::Lift(index, node));
+        self.schedule(until, Event::Lift(index, node));
         if with_memory { "fault: machine rolled back with its memory" } else { "fault: machine rolled back" }
     }
 
     pub(super) fn roll_back(&mut self, random: &mut Random, id: NodeId, witnesses: &[NodeId]) {
-        let Snapshot { data, anchor, memory } = self.snapshot.take().expect("the snapshot was taken");
+        let VmImage { data, anchor, memory } = self.vm_image.take().expect("the snapshot was taken");
         self.remark(format!("node {id} goes back to {anchor:?}"));
         self.crash(random, id);
         let machine = &mut self.machines[id as usize];

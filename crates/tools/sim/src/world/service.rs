@@ -7,7 +7,7 @@ use becalm_ir::{self as ir, TextRule};
 use becalm_node::{Call, CallId, MILLISECOND, Micros, SECOND};
 
 use super::machine::Local;
-use super::{Happening, Purpose, World};
+use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
@@ -36,25 +36,25 @@ pub struct Delivery {
 impl World<'_> {
     pub(super) fn call(&mut self, random: &mut Random, process: Process, id: CallId, key: String, call: Call) {
         self.flows.calls.iter_mut().filter(|begun| begun.call == call).for_each(|begun| begun.is_sent = true);
-        let climate = &self.storm.climate;
-        let latency = if self.stormy { random.span(100, climate.service_latency) } else { 10 * MILLISECOND };
-        let fails = self.stormy && random.chance(climate.service_failure_rate);
+        let profile = &self.fault_phase.profile;
+        let latency = if self.in_fault_phase { random.span(100, profile.service_latency) } else { 10 * MILLISECOND };
+        let fails = self.in_fault_phase && random.chance(profile.service_failure_rate);
         if self.now >= self.service.down_until && !fails {
             let delivery = Delivery { key, call, caller: Some((process, id)) };
-            return self.schedule(self.now + latency, Happening::Call(Box::new(delivery)));
+            return self.schedule(self.now + latency, Event::Call(Box::new(delivery)));
         }
         if fails && random.chance(0.6) {
             // It takes effect all the same, and perhaps only after its caller has given up on it.
             self.counts.add("service: failures of a call that arrived", 1);
             let delivery = Delivery { key, call, caller: None };
-            self.schedule(self.now + random.span(100, LATEST_ARRIVAL), Happening::Call(Box::new(delivery)));
+            self.schedule(self.now + random.span(100, LATEST_ARRIVAL), Event::Call(Box::new(delivery)));
         } else {
             self.counts.add("service: failures of a call that did not arrive", 1);
         }
         // No program can give a meaning to a body that is not JSON.
         let response = random.pick(&[None, None, Some(200), Some(402), Some(500)]).map(|it| (it, b"<html>".to_vec()));
         let heard = self.now + random.span(100, 2 * SECOND);
-        self.schedule(heard, Happening::Local(process, Local::Called(id, response)));
+        self.schedule(heard, Event::Local(process, Local::Called(id, response)));
     }
 
     pub(super) fn deliver(&mut self, Delivery { key, call, caller }: Delivery) {
@@ -64,9 +64,9 @@ impl World<'_> {
         }
         let response = self.serve(key, call);
         if let Some((process, id)) = caller {
-            let most = if self.stormy { self.storm.climate.service_latency } else { 10 * MILLISECOND };
+            let most = if self.in_fault_phase { self.fault_phase.profile.service_latency } else { 10 * MILLISECOND };
             let heard = self.now + self.random(Purpose::Service, id).span(100, most);
-            self.schedule(heard, Happening::Local(process, Local::Called(id, response)));
+            self.schedule(heard, Event::Local(process, Local::Called(id, response)));
         }
     }
 
@@ -91,7 +91,7 @@ impl World<'_> {
         let context = self.scenario.variant.context(Release::FIRST);
         let program = context.program;
         let step = self.flows.calls.iter().rfind(|begun| begun.call == *call).map(|begun| begun.step);
-        let Some(&ir::Op::Call { service, .. }) = step.map(|step| &self.subject.step(step).op) else {
+        let Some(&ir::Op::Call { service, .. }) = step.map(|step| &self.under_test.step(step).op) else {
             return Err(Violation::new("every call is a workflow's", format!("no workflow began {call:?}")));
         };
         let ir::Service { answers, method, span, name, .. } = &program.services[service];
@@ -106,13 +106,13 @@ impl World<'_> {
             body,
         };
         let random = &mut self.random(Purpose::Service, self.service.served.len() as u64);
-        let nearby = Literals::with_phrases(&self.subject.source[span.start..span.end]);
+        let nearby = Literals::with_phrases(&self.under_test.source[span.start..span.end]);
         let mut answer = &answers[0];
         for tries in 0..10_000 {
             if tries % 100 == 0 {
                 answer = &answers[if random.chance(0.4) { 0 } else { random.below(answers.len()) }];
             }
-            let literals = if tries % 100 < 50 { &nearby } else { &self.subject.literals };
+            let literals = if tries % 100 < 50 { &nearby } else { &self.under_test.literals };
             let ty = &program.variables[answer.body].ty;
             let body = value(random, literals, program, "", ty).to_json(ty, program).to_string().into_bytes();
             if let Some(Outcome::Answered { .. }) = judge.outcome(context, answer.status, &body) {

@@ -4,8 +4,8 @@
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::disk::Backup;
-use super::strike::Mending;
-use super::{Happening, World};
+use super::inject::Recovery;
+use super::{Event, World};
 use crate::random::Random;
 use crate::scenario::Volume;
 
@@ -18,7 +18,7 @@ impl World<'_> {
         volume: Volume,
         until: Micros,
     ) -> &'static str {
-        let Some(spared) = self.stop_replicas(random, nodes, Mending::Unmounted, until) else { return UNAFFORDABLE };
+        let Some(spared) = self.stop_replicas(random, nodes, Recovery::Unmounted, until) else { return UNAFFORDABLE };
         for &node in nodes {
             let disk = &mut self.machines[node as usize].disk;
             self.unmounted.insert(node, (disk.backup(), disk.anchor));
@@ -29,7 +29,7 @@ impl World<'_> {
                 disk.anchor = None;
             }
         }
-        self.schedule(until, Happening::Lift(index, nodes[0]));
+        self.schedule(until, Event::Lift(index, nodes[0]));
         self.counts.add(format!("fault: a volume with {volume:?} is not mounted"), 1);
         match spared {
             0 => "fault: all of a shard's volumes not mounted",
@@ -42,7 +42,7 @@ impl World<'_> {
     pub(super) fn mount(&mut self, random: &mut Random, nodes: &[NodeId], volume: Volume) {
         for &node in nodes {
             self.remark(format!("the volume of node {node} is mounted"));
-            let back = self.storm_ends.min(self.now + random.span(MILLISECOND, SECOND));
+            let back = self.fault_phase_ends.min(self.now + random.span(MILLISECOND, SECOND));
             self.crash_until(random, node, back);
             let (data, anchor) = self.unmounted.remove(&node).expect("it was unmounted");
             let disk = &mut self.machines[node as usize].disk;
@@ -56,21 +56,21 @@ impl World<'_> {
     }
 
     pub(super) fn lose_anchors(&mut self, random: &mut Random, nodes: &[NodeId], until: Micros) -> &'static str {
-        if self.stop_replicas(random, nodes, Mending::AnchorsLost, until).is_none() {
+        if self.stop_replicas(random, nodes, Recovery::AnchorsLost, until).is_none() {
             return UNAFFORDABLE;
         }
         nodes.iter().for_each(|&node| self.machines[node as usize].disk.anchor = None);
-        "fault: anchors lost for good"
+        "fault: anchors lost permanently"
     }
 
     /// Stops the nodes for a part of the time until then, if their shard has no other trouble with its disks. Gives the
     /// number of its replicas that are spared.
-    fn stop_replicas(&mut self, random: &mut Random, nodes: &[NodeId], why: Mending, until: Micros) -> Option<usize> {
+    fn stop_replicas(&mut self, random: &mut Random, nodes: &[NodeId], why: Recovery, until: Micros) -> Option<usize> {
         let (shard, _) = self.scenario.layout.shard_and_index(nodes[0]).expect("a replica has a shard");
-        if self.mending.contains_key(&shard) {
+        if self.recovery.contains_key(&shard) {
             return None;
         }
-        self.mending.insert(shard, why);
+        self.recovery.insert(shard, why);
         for &node in nodes {
             let back = random.between(self.now, self.now.midpoint(until));
             self.crash_until(random, node, back);

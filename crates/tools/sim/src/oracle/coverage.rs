@@ -6,7 +6,7 @@ use becalm_node::Op;
 
 use super::Judge;
 use super::counters::may_be_busy;
-use super::ledger::{Cell, Ledger, Read, Taking, Write};
+use super::ledger::{Ledger, Read, StateKey, Taking, Write};
 use crate::Counts;
 
 pub fn take(ledger: &Ledger, counts: &mut Counts) {
@@ -18,9 +18,11 @@ pub fn take(ledger: &Ledger, counts: &mut Counts) {
 
     // The reads of one step begin at one moment, and so do the last reads.
     let mut steps = BTreeMap::<_, Vec<_>>::new();
-    for (cell, log) in &ledger.lattices {
+    for (state_key, log) in &ledger.lattices {
         counts.add("one key: two reads each showed a fact that the other lacked", reads_disagree(&log.reads).into());
-        log.reads.iter().for_each(|read| steps.entry((read.span.began, cell.0)).or_default().push((cell, read)));
+        log.reads
+            .iter()
+            .for_each(|read| steps.entry((read.span.began, state_key.0)).or_default().push((state_key, read)));
     }
     for reads in steps.values() {
         if reads.iter().any(|&one| reads.iter().any(|&other| is_torn(ledger, one, other))) {
@@ -38,13 +40,13 @@ fn reads_disagree(reads: &[Read]) -> bool {
 }
 
 /// Whether one key shows a fact that the other lacks, though every merge that sent it to the one sent it to both.
-fn is_torn(ledger: &Ledger, (cell, read): (&Cell, &Read), (other_cell, other): (&Cell, &Read)) -> bool {
-    let (writes, other_writes) = (&ledger.lattices[cell].writes, &ledger.lattices[other_cell].writes);
+fn is_torn(ledger: &Ledger, (state_key, read): (&StateKey, &Read), (other_key, other): (&StateKey, &Read)) -> bool {
+    let (writes, other_writes) = (&ledger.lattices[state_key].writes, &ledger.lattices[other_key].writes);
     let went_to_both = |write: &Write| other_writes.iter().any(|it| it.span == write.span && it.facts == write.facts);
     // A merge with an outcome may rightly have left out a key that was sealed or full.
     let was_unfinished = |write: &Write| write.span.ended > read.span.began;
-    read.facts.0.iter().filter(|(slot, value)| !other.facts.covers_fact(slot, value)).any(|(slot, value)| {
-        let sent_it = |write: &&Write| write.span.began < read.span.ended && write.facts.0.get(slot) == Some(value);
+    read.facts.0.iter().filter(|(path, value)| !other.facts.covers_fact(path, value)).any(|(path, value)| {
+        let sent_it = |write: &&Write| write.span.began < read.span.ended && write.facts.0.get(path) == Some(value);
         let mut senders = writes.iter().filter(sent_it).peekable();
         senders.peek().is_some() && senders.all(|write| went_to_both(write) && was_unfinished(write))
     })
@@ -55,7 +57,7 @@ impl Judge<'_> {
     pub fn across_shards(&self, op: &Op) -> Option<&'static str> {
         let (kind, table, keys): (_, _, Vec<_>) = match op {
             Op::Merge { table, writes } => ("merge", table, writes.iter().map(|(key, _)| key).collect()),
-            Op::Increment { table, increments } => ("delivery", table, increments.iter().map(|it| &it.key).collect()),
+            Op::Increment { table, increments } => ("increment", table, increments.iter().map(|it| &it.key).collect()),
             Op::Read { table, keys, .. } => ("read", table, keys.iter().collect()),
             Op::LeaderRead { table, keys, .. } => ("leader read", table, keys.iter().collect()),
             Op::Take { table, amounts } => ("take", table, amounts.iter().map(|(key, _)| key).collect()),

@@ -1,7 +1,8 @@
-//! A second storm, for what operators and clocks do. Such faults show a bug only in a particular setting, which chance
-//! seldom brings about, so each sequel has one theme and arranges it.
+//! A second fault phase, for what operators and clocks do. Such faults show a bug only in a particular setting, which
+//! chance seldom brings about, so each targeted scenario has one theme and arranges it.
 //!
-//! A sequel is drawn from a stream of its own, and comes after everything else. It changes nothing of the first storm.
+//! A targeted scenario is drawn from a stream of its own, and comes after everything else. It changes nothing of the
+//! first fault phase.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +10,10 @@ use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard};
 
 use super::traffic::{self, Names};
 use super::{
-    Climate, ClockError, Damage, Fault, FaultKind, Request, Scenario, Storm, Treatment, Victim, Volume, faults,
+    ClockError, Damage, Fault, FaultKind, FaultPhase, FaultProfile, Request, Scenario, Treatment, Victim, Volume,
+    faults,
 };
-use crate::Subject;
+use crate::ProgramUnderTest;
 use crate::random::Random;
 use crate::release::Release;
 
@@ -19,15 +21,15 @@ const STREAM: u64 = 2;
 /// A run is too short to outlast a longer `retry for`.
 const LONGEST_RETRY: Micros = 30 * SECOND;
 
-struct Plot<'p> {
+struct Builder<'p> {
     random: Random,
-    subject: &'p Subject,
+    under_test: &'p ProgramUnderTest,
     scenario: &'p Scenario<'p>,
     shards: Vec<Shard>,
-    storm: Storm,
+    fault_phase: FaultPhase,
 }
 
-pub fn generate(subject: &Subject, scenario: &Scenario, roll_out: bool) -> Option<Storm> {
+pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bool) -> Option<FaultPhase> {
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
     let is_spare = random.chance(0.4) && !roll_out;
@@ -35,10 +37,10 @@ pub fn generate(subject: &Subject, scenario: &Scenario, roll_out: bool) -> Optio
     if shards.is_empty() || is_spare && !scenario.seed.is_multiple_of(4) {
         return None;
     }
-    let (start_latency, skew) = (random.pick(&[0, 50 * MILLISECOND, SECOND]), scenario.storm.climate.skew);
-    let climate = Climate { start_latency, skew, ..super::climate(&mut random) };
-    let storm = Storm { climate, lasts: 0, requests: Vec::new(), faults: Vec::new() };
-    let mut plot = Plot { random, subject, scenario, shards, storm };
+    let (start_latency, skew) = (random.pick(&[0, 50 * MILLISECOND, SECOND]), scenario.fault_phase.profile.skew);
+    let profile = FaultProfile { start_latency, skew, ..super::profile(&mut random) };
+    let fault_phase = FaultPhase { profile, lasts: 0, requests: Vec::new(), faults: Vec::new() };
+    let mut builder = Builder { random, under_test, scenario, shards, fault_phase };
     // Where every clock is out by seconds, there is no one wrong clock.
     let clocks = match skew {
         0 => 12,
@@ -46,27 +48,27 @@ pub fn generate(subject: &Subject, scenario: &Scenario, roll_out: bool) -> Optio
         _ => 0,
     };
     let themes: [(usize, fn(&mut _)); _] = [
-        (4, Plot::upgrade),
-        (clocks, Plot::wrong_clocks),
-        (4, Plot::unmount),
-        (3, Plot::roll_back),
-        (1, Plot::replace),
-        (1, Plot::lose_the_first_copy),
-        (1, Plot::confirm_late),
-        (1, Plot::interrupt_a_snapshot),
+        (4, Builder::upgrade),
+        (clocks, Builder::wrong_clocks),
+        (4, Builder::unmount),
+        (3, Builder::roll_back),
+        (1, Builder::replace),
+        (1, Builder::lose_the_first_copy),
+        (1, Builder::confirm_late),
+        (1, Builder::interrupt_a_snapshot),
     ];
-    let (_, theme) = themes[plot.random.weighted(&themes.map(|(weight, _)| weight))];
+    let (_, theme) = themes[builder.random.weighted(&themes.map(|(weight, _)| weight))];
     if roll_out {
-        plot.restart_each_node(true)
+        builder.restart_each_node(true)
     } else if is_spare {
-        plot.meddle()
+        builder.cancel_and_fill_disks()
     } else {
-        theme(&mut plot)
+        theme(&mut builder)
     }
-    Some(plot.storm)
+    Some(builder.fault_phase)
 }
 
-impl Plot<'_> {
+impl Builder<'_> {
     /// A rolling restart with other settings, other code or both, which may be rolled back again.
     fn upgrade(&mut self) {
         self.restart_each_node(false);
@@ -105,7 +107,7 @@ impl Plot<'_> {
     }
 
     /// Disks run low, and an operator cancels workflows wherever they happen to be.
-    fn meddle(&mut self) {
+    fn cancel_and_fill_disks(&mut self) {
         self.requests(SECOND, 4 * SECOND, None);
         self.background();
         let replicas = self.some_replicas();
@@ -122,10 +124,10 @@ impl Plot<'_> {
     /// Clocks go wrong while calls are failing, and stay so for long enough that the service forgets their keys.
     fn wrong_clocks(&mut self) {
         self.requests(SECOND, 3 * SECOND, None);
-        let busy = self.storm.lasts;
+        let busy = self.fault_phase.lasts;
         if self.random.chance(0.3) {
             self.background();
-            self.storm.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockJump(..)));
+            self.fault_phase.faults.retain(|fault| !matches!(fault.kind, FaultKind::ClockJump(..)));
         } else {
             self.fair_weather();
         }
@@ -136,7 +138,7 @@ impl Plot<'_> {
         self.add(0, outage, FaultKind::ServiceOutage);
         if outage > busy + long / 2 {
             // A call can take effect twice only if it has arrived once.
-            self.storm.climate.service_failure_rate = 0.9;
+            self.fault_phase.profile.service_failure_rate = 0.9;
         }
         for shard in self.shards.clone() {
             for _ in 0..self.random.pick(&[1, 1, 2, 3]) {
@@ -147,13 +149,14 @@ impl Plot<'_> {
                 self.add(at, lasts, FaultKind::WrongClock(victim, error));
             }
         }
-        self.storm.lasts = busy + long + 3 * SECOND;
+        self.fault_phase.lasts = busy + long + 3 * SECOND;
     }
 
     fn clock_error(&mut self) -> ClockError {
         let step = self.random.pick(&[SECOND, 60 * SECOND, 30 * 3600 * SECOND]);
         let rate = self.random.pick(&[0, 0, 100, 500, 700, 2000, 5000]);
-        let errors = [ClockError::Rate(rate), ClockError::Suspended, ClockError::Ahead(step), ClockError::Behind(step)];
+        let errors =
+            [ClockError::Rate(rate), ClockError::Hibernated, ClockError::Ahead(step), ClockError::Behind(step)];
         errors[self.random.weighted(&[3, 2, 2, 1])]
     }
 
@@ -186,28 +189,28 @@ impl Plot<'_> {
         self.fair_weather();
         let (replicas, gateways) = (self.some_replicas(), &self.scenario.gateways);
         let (node, (missing, witnesses)) = (replicas[0], replicas[1..].split_at(replicas.len() / 2));
-        let (age, notice) = (self.random.between(self.storm.lasts / 2, self.storm.lasts), SECOND);
-        let (strikes, back) = (self.storm.lasts, self.storm.lasts + notice);
-        self.storm.lasts = back + 2 * SECOND;
+        let (age, notice) = (self.random.between(self.fault_phase.lasts / 2, self.fault_phase.lasts), SECOND);
+        let (injected_at, back) = (self.fault_phase.lasts, self.fault_phase.lasts + notice);
+        self.fault_phase.lasts = back + 2 * SECOND;
         let with_memory = self.random.chance(0.3);
-        self.add(strikes, notice, FaultKind::RollBack { node, age, with_memory, witnesses: witnesses.to_vec() });
+        self.add(injected_at, notice, FaultKind::RollBack { node, age, with_memory, witnesses: witnesses.to_vec() });
         for &one in missing {
             self.isolate(0, back, one, gateways);
-            self.isolate(0, self.storm.lasts, one, &replicas);
+            self.isolate(0, self.fault_phase.lasts, one, &replicas);
         }
-        witnesses.iter().for_each(|&one| self.isolate(back, self.storm.lasts, one, gateways));
-        self.read_again(back, self.storm.climate.start_latency + 500 * MILLISECOND);
+        witnesses.iter().for_each(|&one| self.isolate(back, self.fault_phase.lasts, one, gateways));
+        self.read_again(back, self.fault_phase.profile.start_latency + 500 * MILLISECOND);
     }
 
     /// A replica is replaced under a steady load. The network is slow, so a snapshot outlasts a small retained log.
     fn replace(&mut self) {
         self.requests(6 * SECOND, 6 * SECOND, Some(200));
         self.fair_weather();
-        self.storm.climate.latency = self.random.span(2 * MILLISECOND, 10 * MILLISECOND);
-        // Late copies of a snapshot's pieces then arrive among the later pieces.
-        self.storm.climate.duplicate_rate = self.random.pick(&[0.0, 1.0, 1.0]);
-        let gap = self.storm.lasts / self.storm.requests.len().max(1) as Micros;
-        self.storm.requests.iter_mut().zip(0..).for_each(|(request, index)| request.at = index * gap);
+        self.fault_phase.profile.latency = self.random.span(2 * MILLISECOND, 10 * MILLISECOND);
+        // Late copies of a snapshot's chunks then arrive among the later chunks.
+        self.fault_phase.profile.duplicate_rate = self.random.pick(&[0.0, 1.0, 1.0]);
+        let gap = self.fault_phase.lasts / self.fault_phase.requests.len().max(1) as Micros;
+        self.fault_phase.requests.iter_mut().zip(0..).for_each(|(request, index)| request.at = index * gap);
         let node = self.some_replicas()[0];
         self.add(0, 10 * MILLISECOND, FaultKind::Replace(node));
     }
@@ -217,12 +220,12 @@ impl Plot<'_> {
     fn lose_the_first_copy(&mut self) {
         self.requests(300 * MILLISECOND, 600 * MILLISECOND, None);
         self.fair_weather();
-        self.storm.climate.start_latency = 0;
+        self.fault_phase.profile.start_latency = 0;
         let (replicas, gateways) = (self.some_replicas(), &self.scenario.gateways);
         let (first, (later, never)) = (replicas[0], replicas[1..].split_at(replicas.len() / 2));
-        let (alone, lost) = (self.storm.lasts / 2, self.storm.lasts);
+        let (alone, lost) = (self.fault_phase.lasts / 2, self.fault_phase.lasts);
         let (caught_up, read) = (lost + self.random.between(200 * MILLISECOND, SECOND), lost + 2 * SECOND);
-        self.storm.lasts = read + SECOND;
+        self.fault_phase.lasts = read + SECOND;
         self.isolate(alone, lost, first, &replicas);
         let damage = FaultKind::BadDisk { victim: Victim::Node(first), damage: Damage::Empty, restored: false };
         self.add(lost, MILLISECOND, damage);
@@ -230,8 +233,8 @@ impl Plot<'_> {
         never.iter().for_each(|&one| self.isolate(alone, read, one, gateways));
         for &one in later {
             self.isolate(alone, caught_up, one, gateways);
-            self.isolate(caught_up, self.storm.lasts, one, &replicas);
-            self.isolate(read, self.storm.lasts, one, gateways);
+            self.isolate(caught_up, self.fault_phase.lasts, one, &replicas);
+            self.isolate(read, self.fault_phase.lasts, one, gateways);
         }
         self.read_again(read, 100 * MILLISECOND);
     }
@@ -243,14 +246,14 @@ impl Plot<'_> {
         self.fair_weather();
         let shard = self.random.pick(&self.shards);
         let (replicas, gateway) = (self.scenario.layout.replicas(shard), self.random.pick(&self.scenario.gateways));
-        let (leader, sleeps, wakes) = (Victim::Node(replicas[0]), 100 * MILLISECOND, self.storm.lasts);
-        self.storm.lasts = wakes + SECOND;
+        let (leader, sleeps, wakes) = (Victim::Node(replicas[0]), 100 * MILLISECOND, self.fault_phase.lasts);
+        self.fault_phase.lasts = wakes + SECOND;
         let (from, treatment) = (replicas.to_vec(), Treatment::Hold);
         let held = FaultKind::Isolate { victim: leader, from, outward: false, inward: true, treatment };
         self.add(0, wakes + 100 * MILLISECOND, held);
         self.add(sleeps, wakes - sleeps, FaultKind::Pause(leader));
         let split = FaultKind::Split { side: vec![replicas[0], gateway], one_way: false, treatment: Treatment::Drop };
-        self.add(sleeps, self.storm.lasts, split);
+        self.add(sleeps, self.fault_phase.lasts, split);
         self.read_again(0, sleeps);
         self.read_again(wakes, 100 * MILLISECOND);
     }
@@ -261,44 +264,46 @@ impl Plot<'_> {
         self.requests(SECOND, SECOND, Some(20));
         self.fair_weather();
         let latency = self.random.between(20 * MILLISECOND, 40 * MILLISECOND);
-        (self.storm.climate.latency, self.storm.climate.start_latency) = (latency, 0);
-        let back = self.storm.lasts + SECOND;
-        self.storm.lasts = back + 4 * SECOND;
+        (self.fault_phase.profile.latency, self.fault_phase.profile.start_latency) = (latency, 0);
+        let back = self.fault_phase.lasts + SECOND;
+        self.fault_phase.lasts = back + 4 * SECOND;
         for shard in self.shards.clone() {
             let replicas = self.scenario.layout.replicas(shard);
-            let strikes = back + self.random.between(4 * latency, 20 * latency);
+            let injected_at = back + self.random.between(4 * latency, 20 * latency);
             self.isolate(0, back, replicas[replicas.len() - 1], replicas);
-            self.add(strikes, MILLISECOND, FaultKind::Crash(Victim::Leader(shard)));
+            self.add(injected_at, MILLISECOND, FaultKind::Crash(Victim::Leader(shard)));
             for &one in &replicas[1..=replicas.len() / 2] {
-                self.add(strikes, 700 * MILLISECOND, FaultKind::Pause(Victim::Node(one)));
+                self.add(injected_at, 700 * MILLISECOND, FaultKind::Pause(Victim::Node(one)));
             }
         }
     }
 
     fn read_again(&mut self, from: Micros, within: Micros) {
-        let reads = self.storm.requests.iter().filter(|request| request.http.method == "GET");
+        let reads = self.fault_phase.requests.iter().filter(|request| request.http.method == "GET");
         let reads: BTreeMap<_, _> = reads.map(|read| (read.http.target.clone(), read.clone())).collect();
         let again = |read| Request { at: from + self.random.between(0, within), ..read };
-        self.storm.requests.extend(reads.into_values().map(again));
+        self.fault_phase.requests.extend(reads.into_values().map(again));
     }
 
-    /// Also decides how long the storm lasts.
+    /// Also decides how long the fault phase lasts.
     fn requests(&mut self, shortest: Micros, longest: Micros, count: Option<usize>) {
-        self.storm.lasts = self.random.span(shortest, longest);
-        (self.storm.requests, _) =
-            traffic::generate(&mut self.random, self.subject, self.storm.lasts, count, Names::Fresh);
+        self.fault_phase.lasts = self.random.span(shortest, longest);
+        (self.fault_phase.requests, _) =
+            traffic::generate(&mut self.random, self.under_test, self.fault_phase.lasts, count, Names::Fresh);
     }
 
-    /// The usual faults, but for those that outlast a storm.
+    /// The usual faults, but for those that outlast a fault phase.
     fn background(&mut self) {
-        let Storm { requests, lasts, faults, .. } = &mut self.storm;
+        let FaultPhase { requests, lasts, faults, .. } = &mut self.fault_phase;
         *faults = faults::generate(&mut self.random, &self.scenario.layout, requests, *lasts);
-        faults.retain(|fault| !matches!(fault.kind, FaultKind::Strand | FaultKind::PowerCut { strands: true }));
+        faults.retain(|fault| {
+            !matches!(fault.kind, FaultKind::IsolateOnePerShard | FaultKind::PowerCut { isolates: true })
+        });
     }
 
     fn fair_weather(&mut self) {
-        let climate = &mut self.storm.climate;
-        (climate.drop_rate, climate.straggler_rate, climate.service_failure_rate) = (0.0, 0.0, 0.0);
+        let profile = &mut self.fault_phase.profile;
+        (profile.drop_rate, profile.delay_rate, profile.service_failure_rate) = (0.0, 0.0, 0.0);
     }
 
     /// The replicas of some shard, in any order.
@@ -309,7 +314,7 @@ impl Plot<'_> {
     }
 
     fn moment(&mut self) -> Micros {
-        faults::moment(&mut self.random, &self.storm.requests, None, self.storm.lasts)
+        faults::moment(&mut self.random, &self.fault_phase.requests, None, self.fault_phase.lasts)
     }
 
     fn isolate(&mut self, at: Micros, until: Micros, node: NodeId, from: &[NodeId]) {
@@ -318,6 +323,6 @@ impl Plot<'_> {
     }
 
     fn add(&mut self, at: Micros, lasts: Micros, kind: FaultKind) {
-        self.storm.faults.push(Fault { number: 0, at, lasts, kind });
+        self.fault_phase.faults.push(Fault { number: 0, at, lasts, kind });
     }
 }

@@ -1,4 +1,4 @@
-//! Faults, as they strike.
+//! Injects the faults of a scenario into the world.
 //!
 //! The runtime promises to survive one bad disk in a shard, and a node with a bad disk needs both of its peers to
 //! catch up. It allows for one wrong clock in a shard. Only those things hold a fault back.
@@ -10,7 +10,7 @@ use becalm_node::{Anchor, Input, Micros, NodeId, SECOND, Shard};
 use super::disk::Backup;
 use super::network::Barrier;
 use super::replacement::Replacement;
-use super::{Happening, Purpose, World};
+use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::random::Random;
 use crate::release::Build;
@@ -18,7 +18,7 @@ use crate::scenario::{Damage, FaultKind, Treatment, Victim};
 
 /// Lasts until every replica is ready and settled.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Mending {
+pub enum Recovery {
     /// The shard is new, so every disk is empty.
     Forming,
     BadDisk(NodeId),
@@ -29,29 +29,29 @@ pub enum Mending {
 
 impl World<'_> {
     pub(super) fn schedule_faults(&mut self) {
-        for (index, fault) in self.storm.faults.iter().enumerate() {
+        for (index, fault) in self.fault_phase.faults.iter().enumerate() {
             if let FaultKind::BadDisk { damage: Damage::Old(age), .. } | FaultKind::RollBack { age, .. } = fault.kind {
-                self.schedule(self.now + fault.at.saturating_sub(age), Happening::BackUp(index));
+                self.schedule(self.now + fault.at.saturating_sub(age), Event::BackUp(index));
             }
-            self.schedule(self.now + fault.at, Happening::Strike(index));
+            self.schedule(self.now + fault.at, Event::Inject(index));
         }
     }
 
     pub(super) fn back_up(&mut self, index: usize) {
-        let candidates = match &self.storm.faults[index].kind {
+        let candidates = match &self.fault_phase.faults[index].kind {
             FaultKind::BadDisk { victim: Victim::Leader(shard), .. } => self.scenario.layout.replicas(*shard),
             FaultKind::BadDisk { victim: Victim::Node(node), .. } => std::slice::from_ref(node),
-            FaultKind::RollBack { node, .. } => return self.take_snapshot(*node),
+            FaultKind::RollBack { node, .. } => return self.take_vm_image(*node),
             _ => &[],
         };
         let copies = candidates.iter().map(|&node| (node, self.machines[node as usize].disk.backup()));
         self.backups.insert(index, copies.collect());
     }
 
-    pub(super) fn strike(&mut self, index: usize) {
-        let fault = &self.storm.faults[index];
+    pub(super) fn inject(&mut self, index: usize) {
+        let fault = &self.fault_phase.faults[index];
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
-        let until = self.storm_ends.min(self.now + fault.lasts);
+        let until = self.fault_phase_ends.min(self.now + fault.lasts);
         let node = match fault.kind {
             FaultKind::Crash(victim)
             | FaultKind::BadDisk { victim, .. }
@@ -69,31 +69,31 @@ impl World<'_> {
             _ => None,
         };
         if !matches!(fault.kind, FaultKind::WrongClock(..)) {
-            self.fair_from = self.fair_from.max(until + self.storm.climate.start_latency);
+            self.fair_from = self.fair_from.max(until + self.fault_phase.profile.start_latency);
         }
         let whom = node.map_or(String::new(), |node| format!(" on node {node}"));
         self.remark(format!("FAULT #{}{whom} for {} ms: {:?}", fault.number, (until - self.now) / 1000, fault.kind));
         let name = match node {
-            Some(node) => self.strike_node(random, index, node, until),
-            None => self.strike_all(random, index, until),
+            Some(node) => self.inject_at_node(random, index, node, until),
+            None => self.inject_at_all(random, index, until),
         };
         self.counts.add(name, 1);
     }
 
     pub(super) fn lift(&mut self, index: usize, node: NodeId) {
-        let fault = &self.storm.faults[index];
+        let fault = &self.fault_phase.faults[index];
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
         match &fault.kind {
             FaultKind::Unmount(nodes, volume) => self.mount(random, nodes, *volume),
             FaultKind::RollBack { witnesses, .. } => self.roll_back(random, node, witnesses),
             FaultKind::DiskRunsLow(_) => self.handle(node, Input::DiskSpace { low: false }),
-            _ => self.mend_clock(random, node),
+            _ => self.fix_clock(random, node),
         }
     }
 
-    fn strike_node(&mut self, random: &mut Random, index: usize, node: NodeId, until: Micros) -> &'static str {
+    fn inject_at_node(&mut self, random: &mut Random, index: usize, node: NodeId, until: Micros) -> &'static str {
         let machine = &mut self.machines[node as usize];
-        match &self.storm.faults[index].kind {
+        match &self.fault_phase.faults[index].kind {
             FaultKind::BadDisk { damage, restored, .. } => {
                 self.crash_until(random, node, until);
                 self.damage(index, node, *damage, *restored)
@@ -115,7 +115,7 @@ impl World<'_> {
                 "fault: clock jump"
             }
             FaultKind::WrongClock(_, error) => {
-                self.schedule(until, Happening::Lift(index, node));
+                self.schedule(until, Event::Lift(index, node));
                 self.upset_clock(random, node, *error, until)
             }
             FaultKind::Deploy(_, release) => {
@@ -137,7 +137,7 @@ impl World<'_> {
             }
             FaultKind::DiskRunsLow(_) => {
                 self.handle(node, Input::DiskSpace { low: true });
-                self.schedule(until, Happening::Lift(index, node));
+                self.schedule(until, Event::Lift(index, node));
                 "fault: disk nearly full"
             }
             FaultKind::Cancel(_) => {
@@ -147,7 +147,7 @@ impl World<'_> {
             FaultKind::DiskFails(_) if machine.is_up() => {
                 machine.disk_fails = true;
                 let process = machine.process;
-                self.schedule(until, Happening::Restart(process));
+                self.schedule(until, Event::Restart(process));
                 "fault: failing disk"
             }
             FaultKind::DiskStalls(_) => {
@@ -161,26 +161,26 @@ impl World<'_> {
         }
     }
 
-    fn strike_all(&mut self, random: &mut Random, index: usize, until: Micros) -> &'static str {
+    fn inject_at_all(&mut self, random: &mut Random, index: usize, until: Micros) -> &'static str {
         let everyone = 0..self.machines.len() as NodeId;
-        match &self.storm.faults[index].kind {
+        match &self.fault_phase.faults[index].kind {
             FaultKind::Unmount(nodes, volume) => self.unmount(random, index, nodes, *volume, until),
             FaultKind::LoseAnchors(nodes) => self.lose_anchors(random, nodes, until),
-            FaultKind::PowerCut { strands } => {
-                if *strands {
-                    self.strand(random);
+            FaultKind::PowerCut { isolates } => {
+                if *isolates {
+                    self.isolate_one_per_shard(random);
                 }
                 for node in everyone {
                     let (process, back) = (self.crash(random, node), random.between(self.now, until));
-                    if !self.stranded.contains(&node) {
-                        self.schedule(back, Happening::Restart(process));
+                    if !self.isolated.contains(&node) {
+                        self.schedule(back, Event::Restart(process));
                     }
                 }
-                if *strands { "fault: power cut, after which some stay off" } else { "fault: power cut" }
+                if *isolates { "fault: power cut, after which some stay off" } else { "fault: power cut" }
             }
-            FaultKind::Strand => {
-                self.strand(random);
-                "fault: one replica of each shard cut off for good"
+            FaultKind::IsolateOnePerShard => {
+                self.isolate_one_per_shard(random);
+                "fault: one replica of each shard cut off permanently"
             }
             FaultKind::Split { side, one_way, treatment } => {
                 let (from, to) = everyone.partition(|node| side.contains(node));
@@ -206,18 +206,18 @@ impl World<'_> {
 
     pub(super) fn crash_until(&mut self, random: &mut Random, node: NodeId, until: Micros) {
         let process = self.crash(random, node);
-        self.schedule(until, Happening::Restart(process));
+        self.schedule(until, Event::Restart(process));
     }
 
     fn damage(&mut self, index: usize, node: NodeId, damage: Damage, restored: bool) -> &'static str {
         let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return "fault: crash" };
         let replicas = self.scenario.layout.replicas(shard);
-        let another_is_bad = self.mending.get(&shard).is_some_and(|mending| *mending != Mending::BadDisk(node));
-        if another_is_bad || replicas.iter().any(|peer| *peer != node && self.stranded.contains(peer)) {
+        let another_is_bad = self.recovery.get(&shard).is_some_and(|recovery| *recovery != Recovery::BadDisk(node));
+        if another_is_bad || replicas.iter().any(|peer| *peer != node && self.isolated.contains(peer)) {
             self.remark("the shard cannot afford a bad disk, so this is a plain crash".to_owned());
             return "fault: crash";
         }
-        self.mending.insert(shard, Mending::BadDisk(node));
+        self.recovery.insert(shard, Recovery::BadDisk(node));
         let disk = &mut self.machines[node as usize].disk;
         if restored {
             disk.anchor = None;
@@ -272,16 +272,16 @@ impl World<'_> {
         if one_way { "fault: one-way partition" } else { "fault: partition" }
     }
 
-    fn strand(&mut self, random: &mut Random) {
-        if !self.stranded.is_empty() {
+    fn isolate_one_per_shard(&mut self, random: &mut Random) {
+        if !self.isolated.is_empty() {
             return;
         }
-        let victim = |shard: Shard| match self.mending.get(&shard) {
-            Some(Mending::Forming | Mending::Unmounted | Mending::AnchorsLost) => None,
-            Some(Mending::BadDisk(node)) => Some(*node),
+        let victim = |shard: Shard| match self.recovery.get(&shard) {
+            Some(Recovery::Forming | Recovery::Unmounted | Recovery::AnchorsLost) => None,
+            Some(Recovery::BadDisk(node)) => Some(*node),
             None => Some(random.pick(self.scenario.layout.replicas(shard))),
         };
-        self.stranded = self.scenario.layout.shards().filter_map(victim).collect();
-        self.remark(format!("nodes {:?} are stranded", self.stranded));
+        self.isolated = self.scenario.layout.shards().filter_map(victim).collect();
+        self.remark(format!("nodes {:?} are isolated", self.isolated));
     }
 }

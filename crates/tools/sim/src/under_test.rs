@@ -10,7 +10,7 @@ use crate::release::{Build, Release, settings};
 use crate::values::Literals;
 
 /// A program's source, and the code that was emitted from it.
-pub struct Subject {
+pub struct ProgramUnderTest {
     pub(crate) source: String,
     /// The first is the program as it was written.
     pub(crate) variants: Vec<Variant>,
@@ -38,18 +38,18 @@ pub struct Edit {
     keeping_the_first: Variant,
 }
 
-impl Subject {
+impl ProgramUnderTest {
     /// The programs are the `GATEWAY` and `ROLES` of `becalm_emit::library`.
     ///
     /// # Panics
     ///
     /// If the source does not compile.
-    pub fn new(source: &str, gateway: &Program, roles: &[&Program]) -> Subject {
+    pub fn new(source: &str, gateway: &Program, roles: &[&Program]) -> ProgramUnderTest {
         let program = becalm_resolve::resolve(source).expect("the source is that of the emitted code");
         let has_limit = |state: &ir::State| matches!(state.kind, StateKind::Lattice { limit: Some(_), .. });
         let limits: &[usize] = if program.states.iter().any(has_limit) { &[usize::MAX, 8, 3] } else { &[usize::MAX] };
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
-        Subject {
+        ProgramUnderTest {
             source: source.to_owned(),
             variants: limits.iter().map(|&limit| Variant::new(program.clone(), gateway, roles, limit)).collect(),
             literals: Literals::of(source),
@@ -62,7 +62,7 @@ impl Subject {
     /// # Panics
     ///
     /// If a cluster would refuse one of the edits.
-    pub fn with_edits(mut self, edits: &[Subject]) -> Subject {
+    pub fn with_edits(mut self, edits: &[ProgramUnderTest]) -> ProgramUnderTest {
         let pairs = edits.iter().flat_map(|edited| self.variants.iter().zip(&edited.variants));
         self.variants = pairs.map(|(first, edited)| first.with_edit(edited.clone())).collect();
         self
