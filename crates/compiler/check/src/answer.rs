@@ -5,7 +5,7 @@ use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::flow::Path;
-use crate::growth::Trend;
+use crate::growth::Monotonicity;
 use crate::misuse::Need;
 
 impl Checker<'_> {
@@ -25,15 +25,15 @@ impl Checker<'_> {
 
     fn reply(&mut self, body: &Expr, so_far: Option<Span>) {
         match (self.values.growth.shape(body).worst(), so_far) {
-            (Trend::Fixed, None) | (Trend::Rises(_) | Trend::Tightens(_), Some(_)) => {}
-            (Trend::Fixed, Some(so_far)) => self.errors.push(
+            (Monotonicity::Fixed, None) | (Monotonicity::Rises(_) | Monotonicity::Tightens(_), Some(_)) => {}
+            (Monotonicity::Fixed, Some(so_far)) => self.errors.push(
                 Diagnostic::new("this reply is not a lower bound", so_far, "nothing in it is still growing")
                     .explain("Clients would be told to expect more, and none can come.")
                     .hint("remove `so far`"),
             ),
             // Whatever cures the earlier error may well make the value final.
-            (Trend::Rises(read) | Trend::Tightens(read), None) if self.origins[&read].blamed => {}
-            (Trend::Rises(read) | Trend::Tightens(read), None) => {
+            (Monotonicity::Rises(read) | Monotonicity::Tightens(read), None) if self.origins[&read].blamed => {}
+            (Monotonicity::Rises(read) | Monotonicity::Tightens(read), None) => {
                 let growing = format!("`{}` is still growing", self.variable_name(read));
                 let error = Diagnostic::new("a lower bound is given as a final answer", body.span, "more may arrive")
                     .also(self.origins[&read].span, growing)
@@ -41,7 +41,9 @@ impl Checker<'_> {
                     .hint("write `reply so far …`, or make the value final with `close` or `seal`");
                 self.errors.push(error);
             }
-            (trend @ (Trend::Falls(_) | Trend::Unstable(_)), _) => self.misuse(trend, body.span, Need::Answer),
+            (monotonicity @ (Monotonicity::Falls(_) | Monotonicity::Unstable(_)), _) => {
+                self.misuse(monotonicity, body.span, Need::Answer)
+            }
         }
     }
 

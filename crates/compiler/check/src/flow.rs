@@ -7,12 +7,12 @@ use becalm_ir::{
 };
 use becalm_syntax::Diagnostic;
 
-use crate::growth::{Shape, Trend};
+use crate::growth::{Monotonicity, Shape};
 use crate::holds::HoldState;
 use crate::misuse::{Need, Origin, OriginKind};
 use crate::order::Workflow;
 use crate::retry::{Branch, Fork};
-use crate::values::{Inputs, Snapshot};
+use crate::values::{Inputs, RacyRead};
 use crate::{Bound, Checker, Determinism, Order, StreamType};
 
 /// What is known at one point of one path.
@@ -22,8 +22,8 @@ pub struct Path {
     pub request: Span,
     pub workflow: Option<Workflow>,
     pub holds: Vec<HoldState>,
-    /// The snapshots that decided that the event comes this way, each with the test that looked at it.
-    pub control: BTreeMap<Snapshot, Span>,
+    /// The racy reads that decided that the event comes this way, each with the test that looked at it.
+    pub control: BTreeMap<RacyRead, Span>,
     /// The steps before `once` at which a retry could have gone another way.
     pub forks: Vec<Fork>,
     /// The merge that turned the event's facts away, unless something was stored since.
@@ -102,7 +102,7 @@ impl<'a> Checker<'a> {
                 self.coordinated(step, key, path);
                 self.seal(step, *state, key, path);
                 let inputs = self.values.inputs([&key.value]);
-                self.snapshot(Snapshot { span: step.span, state: *state, name: *name }, &inputs);
+                self.racy_read(RacyRead { span: step.span, state: *state, name: *name }, &inputs);
                 inputs
             }
             Op::Take { amount, key, clauses, name, .. } => {
@@ -138,10 +138,10 @@ impl<'a> Checker<'a> {
         inputs
     }
 
-    fn snapshot(&mut self, snapshot: Snapshot, inputs: &Inputs) {
+    fn racy_read(&mut self, racy_read: RacyRead, inputs: &Inputs) {
         let mut inputs = inputs.clone();
-        inputs.snapshots.insert(snapshot);
-        self.values.bind(snapshot.name, Shape::FIXED, &inputs);
+        inputs.racy_reads.insert(racy_read);
+        self.values.bind(racy_read.name, Shape::FIXED, &inputs);
     }
 
     fn read(
@@ -157,9 +157,9 @@ impl<'a> Checker<'a> {
             StateKind::Lattice { lattice, .. } => Some(lattice),
             StateKind::Bounded | StateKind::Ordered { .. } => None,
         };
-        let is_snapshot = step.ordered.is_some() || lattice.is_none();
+        let is_racy = step.ordered.is_some() || lattice.is_none();
         let (keys, culprit) = self.values.clauses(clauses);
-        if let Some(culprit) = culprit.filter(|_| is_snapshot || until.is_some()) {
+        if let Some(culprit) = culprit.filter(|_| is_racy || until.is_some()) {
             self.misuse(keys, culprit, Need::Key);
         }
         self.state_key(state, key);
@@ -175,10 +175,10 @@ impl<'a> Checker<'a> {
         }
         if let Some(until) = until {
             self.threshold(until, name, state);
-            inputs.snapshots.extend(self.values.snapshots(until));
+            inputs.racy_reads.extend(self.values.racy_reads(until));
         }
-        if is_snapshot {
-            self.snapshot(Snapshot { span: step.span, state, name }, &inputs);
+        if is_racy {
+            self.racy_read(RacyRead { span: step.span, state, name }, &inputs);
         }
         inputs
     }
@@ -197,11 +197,11 @@ impl<'a> Checker<'a> {
             self.misuse(self.values.growth.variable(variable).worst(), until.span, Need::ThresholdOperand);
         }
         match self.values.growth.shape(until).rank(until.span).tested(until.span) {
-            Trend::Fixed => self.errors.push(
+            Monotonicity::Fixed => self.errors.push(
                 Diagnostic::new("no data can end this wait", until.span, "this is true at once or never")
                     .hint(format!("wait for something about `{}`, or test this with `if`", self.variable_name(name))),
             ),
-            trend => self.require_rising(trend, until.span, Need::Threshold),
+            monotonicity => self.require_rising(monotonicity, until.span, Need::Threshold),
         }
     }
 
@@ -230,8 +230,8 @@ impl<'a> Checker<'a> {
     fn fork(&mut self, step: &Step, inputs: &Inputs, path: &mut Path) -> bool {
         let waits = matches!(step.op, Op::Read { until: Some(_), .. });
         if !step.arms.is_empty() || waits {
-            for &snapshot in &inputs.snapshots {
-                path.control.entry(snapshot).or_insert(step.span);
+            for &racy_read in &inputs.racy_reads {
+                path.control.entry(racy_read).or_insert(step.span);
             }
         }
         let is_local = matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. });
@@ -241,7 +241,7 @@ impl<'a> Checker<'a> {
         if let Op::Close { .. } = step.op {
             path.stream.weaken(Determinism::Racy);
         }
-        let can_differ = !is_local || !inputs.snapshots.is_empty() || inputs.setting.is_some();
+        let can_differ = !is_local || !inputs.racy_reads.is_empty() || inputs.setting.is_some();
         path.workflow.is_none() && !step.arms.is_empty() && can_differ
     }
 

@@ -5,12 +5,12 @@
 //! these with what each step needs; `docs/language.md` has them as a table.
 
 mod answer;
+mod finiteness;
 mod flow;
 mod growth;
 mod holds;
 mod merge;
 mod misuse;
-mod novelty;
 mod order;
 mod retry;
 mod rules;
@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use becalm_ir::{Program, StateId, StepId, VarId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
-pub use growth::{Loss, Shape, Trend};
+pub use growth::{Loss, Monotonicity, Shape};
 pub use stream::{Bound, Determinism, Duplication, Location, Order, StreamType};
 
 /// What was inferred about a program that passed.

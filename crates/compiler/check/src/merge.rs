@@ -5,10 +5,10 @@ use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::flow::Path;
-use crate::growth::Trend;
+use crate::growth::Monotonicity;
 use crate::holds::Fate;
 use crate::misuse::Need;
-use crate::values::{Inputs, Snapshot};
+use crate::values::{Inputs, RacyRead};
 
 /// The lattice at the end of a merge's path. Adding to a `Bounded` is like adding to a counter.
 pub fn target<'a>(program: &'a Program, merge: &Merge) -> &'a Lattice {
@@ -29,25 +29,25 @@ impl<'a> Checker<'a> {
         };
         self.monotone(merge, step.span, duplicates);
         if path.workflow.is_none() && *target(self.program, merge) == Lattice::Counter {
-            self.same_delivery_on_retry(merge);
-            self.no_other_delivery_on_retry(step, merge, path);
+            self.same_increment_on_retry(merge);
+            self.no_other_increment_on_retry(step, merge, path);
         }
         let operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let inputs = self.values.inputs(operands);
 
-        let by_data = inputs.snapshots.iter().map(|snapshot| (*snapshot, None));
-        let by_control = path.control.iter().map(|(snapshot, test)| (*snapshot, Some(*test)));
-        // A seal's contents are a snapshot only once it has been released: until then nothing can contradict them.
-        let is_stale = |snapshot: &Snapshot| {
-            path.holds.iter().all(|hold| hold.name != snapshot.name || matches!(hold.fate, Fate::Released(_)))
+        let by_data = inputs.racy_reads.iter().map(|racy_read| (*racy_read, None));
+        let by_control = path.control.iter().map(|(racy_read, test)| (*racy_read, Some(*test)));
+        // A seal's contents are a racy read only once it has been released: until then nothing can contradict them.
+        let is_stale = |racy_read: &RacyRead| {
+            path.holds.iter().all(|hold| hold.name != racy_read.name || matches!(hold.fate, Fate::Released(_)))
         };
-        let stale: Vec<_> = by_control.chain(by_data).filter(|(snapshot, _)| is_stale(snapshot)).collect();
+        let stale: Vec<_> = by_control.chain(by_data).filter(|(racy_read, _)| is_stale(racy_read)).collect();
         let changed = self.feeds.reached_from(merge.state);
-        if let Some(&(snapshot, test)) = stale.iter().find(|(read, _)| changed.contains(&read.state)) {
-            self.check_then_act(step, merge, snapshot, test);
-        } else if let (Some(&(snapshot, test)), None) = (stale.first(), &path.workflow) {
+        if let Some(&(racy_read, test)) = stale.iter().find(|(read, _)| changed.contains(&read.state)) {
+            self.check_then_act(step, merge, racy_read, test);
+        } else if let (Some(&(racy_read, test)), None) = (stale.first(), &path.workflow) {
             let error = Diagnostic::new("what is merged can differ on a retry", step.span, "each try merges its own")
-                .also(snapshot.span, "a retry reads this again, and may see another value")
+                .also(racy_read.span, "a retry reads this again, and may see another value")
                 .explain("One request could leave several different facts, or one that its answer does not tell of.")
                 .hint("put `once` first, so that the read is logged; or wait for a lattice with `read … until`");
             self.errors.push(routed_by(error, test));
@@ -55,20 +55,20 @@ impl<'a> Checker<'a> {
         inputs
     }
 
-    fn check_then_act(&mut self, step: &Step, merge: &Merge, snapshot: Snapshot, test: Option<Span>) {
+    fn check_then_act(&mut self, step: &Step, merge: &Merge, racy_read: RacyRead, test: Option<Span>) {
         let (title, hint) = if *target(self.program, merge) == Lattice::Counter {
             ("check-then-subtract on a merged counter", "make the state `Bounded` and `take` from it, or use `fold`")
         } else {
             ("check-then-act on merged state", "make the state `Ordered`, and check and change it in one `fold`")
         };
-        let read = self.state_name(snapshot.state);
-        let label = if snapshot.state == merge.state {
+        let read = self.state_name(racy_read.state);
+        let label = if racy_read.state == merge.state {
             format!("`{read}` is changed because of what it held")
         } else {
             format!("rules carry this back into `{read}`")
         };
         let error = Diagnostic::new(title, step.span, label)
-            .also(snapshot.span, "this value is out of date as soon as it is read")
+            .also(racy_read.span, "this value is out of date as soon as it is read")
             .explain("Two events can both read before either merges, and both go ahead.")
             .hint(hint);
         self.errors.push(routed_by(error, test));
@@ -78,8 +78,8 @@ impl<'a> Checker<'a> {
     ///
     /// `duplicates` says where the stream that feeds the merge gets, or loses, its duplicates.
     pub(crate) fn monotone(&mut self, merge: &'a Merge, span: Span, duplicates: (Span, &str)) {
-        if let (trend, Some(culprit)) = self.values.clauses(&merge.clauses) {
-            self.require_rising(trend, culprit, Need::Facts);
+        if let (monotonicity, Some(culprit)) = self.values.clauses(&merge.clauses) {
+            self.require_rising(monotonicity, culprit, Need::Facts);
         }
         self.state_key(merge.state, &merge.key);
         entry_keys(&merge.path).for_each(|key| self.require_fixed(key, Need::Key));
@@ -88,26 +88,26 @@ impl<'a> Checker<'a> {
         match target(self.program, merge) {
             Lattice::Max(_) => self.require_rising(rank, at, Need::Maximum),
             Lattice::Flag => self.require_rising(rank, at, Need::Flag),
-            Lattice::Min(_) if matches!(rank, Trend::Tightens(_) | Trend::Falls(_)) => {}
+            Lattice::Min(_) if matches!(rank, Monotonicity::Tightens(_) | Monotonicity::Falls(_)) => {}
             Lattice::Min(_) => self.misuse(rank, at, Need::Minimum),
-            Lattice::Counter => self.delivery(merge, span, duplicates),
+            Lattice::Counter => self.increment(merge, span, duplicates),
             Lattice::Set(_) | Lattice::Map(..) | Lattice::Record(_) => self.require_fixed(&merge.value, Need::Element),
         }
     }
 
     fn identity(&mut self, identity: &Expr) {
         self.require_fixed(identity, Need::Identity);
-        if !self.values.depends_on_event(identity) && self.values.snapshots(identity).is_empty() {
+        if !self.values.depends_on_event(identity) && self.values.racy_reads(identity).is_empty() {
             let error = Diagnostic::new("a constant identity", identity.span, "no data of the event is in this")
                 .explain(
                     "Different events with the same amount would be taken for copies of one, and count once in all.",
                 )
-                .hint("use an id from the request; for one delivery under each key, let the key be the identity");
+                .hint("use an id from the request; for one increment under each key, let the key be the identity");
             self.errors.push(error);
         }
     }
 
-    fn delivery(&mut self, merge: &'a Merge, span: Span, duplicates: (Span, &str)) {
+    fn increment(&mut self, merge: &'a Merge, span: Span, duplicates: (Span, &str)) {
         self.require_fixed(&merge.value, Need::Amount);
         let state = &self.program.states[merge.state];
         if let Some(identity) = &merge.identity {

@@ -6,7 +6,7 @@ use becalm_ir::{Clause, Expr, Span, StateId, StateKind, VarId};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
-use crate::growth::{Loss, Trend};
+use crate::growth::{Loss, Monotonicity};
 
 /// An unmarked read of a lattice, or a watch.
 pub struct Origin {
@@ -99,32 +99,32 @@ impl Need {
 
 impl<'a> Checker<'a> {
     pub(crate) fn require_fixed(&mut self, expr: &Expr, need: Need) {
-        let trend = self.values.growth.shape(expr).worst();
-        self.misuse(trend, expr.span, need);
+        let monotonicity = self.values.growth.shape(expr).worst();
+        self.misuse(monotonicity, expr.span, need);
     }
 
     /// Binds the clauses' variables, and requires that they run over the same items whenever they run.
     pub(crate) fn require_fixed_clauses(&mut self, clauses: &'a [Clause], need: Need) {
-        if let (trend, Some(span)) = self.values.clauses(clauses) {
-            self.misuse(trend, span, need);
+        if let (monotonicity, Some(span)) = self.values.clauses(clauses) {
+            self.misuse(monotonicity, span, need);
         }
     }
 
-    pub(crate) fn require_rising(&mut self, trend: Trend, at: Span, need: Need) {
-        if !matches!(trend, Trend::Rises(_)) {
-            self.misuse(trend, at, need);
+    pub(crate) fn require_rising(&mut self, monotonicity: Monotonicity, at: Span, need: Need) {
+        if !matches!(monotonicity, Monotonicity::Rises(_)) {
+            self.misuse(monotonicity, at, need);
         }
     }
 
-    /// Reports that what is at `at` moves as `trend` says. A fixed trend meets every need.
-    pub(crate) fn misuse(&mut self, trend: Trend, at: Span, need: Need) {
-        let Some(name) = trend.origin() else { return };
+    /// Reports that what is at `at` moves as `monotonicity` says. A fixed monotonicity meets every need.
+    pub(crate) fn misuse(&mut self, monotonicity: Monotonicity, at: Span, need: Need) {
+        let Some(name) = monotonicity.origin() else { return };
         let Some(origin) = self.origins.get_mut(&name).filter(|origin| !origin.blamed) else { return };
         origin.blamed = true;
         let (span, kind) = (origin.span, origin.kind);
         let (title, label, explanation) = need.wording();
         let growing = format!("`{}` is still growing", self.variable_name(name));
-        let cause = trend.loss().and_then(|Loss { cause, .. }| cause);
+        let cause = monotonicity.loss().and_then(|Loss { cause, .. }| cause);
         // One place gets one label, and the cause is the more telling.
         let (label, cause) = match cause {
             Some((place, why)) if place == at => (why, None),

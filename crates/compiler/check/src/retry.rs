@@ -1,6 +1,6 @@
 //! What must be the same on a retry: whatever tells a repeat of an event from a new one.
 //!
-//! Before its `once` nothing is logged, so a retry takes its snapshots anew. It may also meet other settings, because
+//! Before its `once` nothing is logged, so a retry takes its racy reads anew. It may also meet other settings, because
 //! they change by restarting one machine at a time.
 
 use becalm_ir::{Clause, Expr, Key, Merge, PathPart, Span, StateId, Step, StepId};
@@ -36,13 +36,13 @@ pub struct Effect {
     branch: Branch,
     span: Span,
     /// `None` for a `once`.
-    delivery: Option<Delivery>,
+    increment: Option<Increment>,
 }
 
-/// Merges with equal deliveries count once between them. Their clauses can only say whether the delivery is made, since
-/// an operand that uses a variable of a `for` is equal to none of another step.
+/// Merges with equal increments count once between them. Their clauses can only say whether the increment is made,
+/// since an operand that uses a variable of a `for` is equal to none of another step.
 #[derive(Clone, PartialEq)]
-pub struct Delivery {
+pub struct Increment {
     state: StateId,
     fields: Vec<usize>,
     operands: Vec<Number>,
@@ -53,9 +53,9 @@ impl Checker<'_> {
     pub(crate) fn same_on_retry(&mut self, step: &Step, identity: &[Expr], key: &Key, path: &Path) {
         const TITLE: &str = "the identity of an event can differ on a retry";
         for field in std::iter::once(&key.value).chain(identity) {
-            let error = match (self.values.snapshots(field).first(), self.values.setting(field)) {
-                (Some(snapshot), _) => Diagnostic::new(TITLE, field.span, "this can")
-                    .also(snapshot.span, "a retry reads this again, and may see another value")
+            let error = match (self.values.racy_reads(field).first(), self.values.setting(field)) {
+                (Some(racy_read), _) => Diagnostic::new(TITLE, field.span, "this can")
+                    .also(racy_read.span, "a retry reads this again, and may see another value")
                     .hint("identify the event by fields of the request, and read after `once`"),
                 (None, Some(setting)) => decided_by(setting, TITLE, field.span)
                     .hint("identify the event by fields of the request, and use the setting after `once`"),
@@ -67,7 +67,7 @@ impl Checker<'_> {
     }
 
     /// For a merge into a counter that no `once` protects: in a rule, or in a flow that has had none yet.
-    pub(crate) fn same_delivery_on_retry(&mut self, merge: &Merge) {
+    pub(crate) fn same_increment_on_retry(&mut self, merge: &Merge) {
         let mut operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let Some((operand, setting)) = operands.find_map(|it| Some((it.span, self.values.setting(it)?))) else {
             return;
@@ -78,27 +78,27 @@ impl Checker<'_> {
         self.errors.push(error);
     }
 
-    /// A try that went another way must count nothing, or make this very delivery.
-    pub(crate) fn no_other_delivery_on_retry(&mut self, step: &Step, merge: &Merge, path: &Path) {
+    /// A try that went another way must count nothing, or make this very increment.
+    pub(crate) fn no_other_increment_on_retry(&mut self, step: &Step, merge: &Merge, path: &Path) {
         let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
         let fields = merge.path.iter().filter_map(field).collect();
         let operands = address(merge).chain([&merge.value]).map(|operand| self.values.number(operand)).collect();
-        self.on_one_branch(step.span, Some(Delivery { state: merge.state, fields, operands }), path);
+        self.on_one_branch(step.span, Some(Increment { state: merge.state, fields, operands }), path);
     }
 
     /// Notes that something is run or counted at `here`. Only one branch of each fork on the way may do such things,
-    /// unless they are all one and the same delivery.
-    fn on_one_branch(&mut self, here: Span, delivery: Option<Delivery>, path: &Path) {
+    /// unless they are all one and the same increment.
+    fn on_one_branch(&mut self, here: Span, increment: Option<Increment>, path: &Path) {
         for fork in &path.forks {
             let seen = self.effects.entry(fork.step).or_default();
-            let differs = |effect: &&Effect| delivery.is_none() || effect.delivery != delivery;
+            let differs = |effect: &&Effect| increment.is_none() || effect.increment != increment;
             if let Some(other) = seen.iter().filter(differs).find(|effect| effect.branch != fork.branch) {
-                let both_run = delivery.is_none() && other.delivery.is_none();
+                let both_run = increment.is_none() && other.increment.is_none();
                 return self.errors.push(on_two_branches(fork, here, other.span, both_run));
             }
             // Two that differ are enough, since whatever comes later differs from one of them.
             if seen.len() < 2 && seen.iter().all(|effect| differs(&effect)) {
-                seen.push(Effect { branch: fork.branch, span: here, delivery: delivery.clone() });
+                seen.push(Effect { branch: fork.branch, span: here, increment: increment.clone() });
             }
         }
     }

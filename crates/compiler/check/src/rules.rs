@@ -1,14 +1,15 @@
-//! `watch` rules: each is monotone, and every cycle of them comes to rest.
+//! `watch` rules: each is monotone, and every cycle of them reaches a fixpoint.
 //!
 //! Why a cycle rests. The growth analysis lets only *fixed* values be keys, set elements, identities and amounts, and
-//! nothing that is read out of a `Max`, a `Min` or a counter is fixed. [`Novelties`] lets a cycle merge only values
-//! that were there already, constants, and records, variants and written-out collections of those. No type is recursive,
-//! so there are finitely many such values, and sets, counters and flags run out of new facts. They have then been
-//! through finitely many states, which leaves maxima and minima finitely many candidates.
+//! nothing that is read out of a `Max`, a `Min` or a counter is fixed. [`FinitenessAnalysis`] lets a cycle merge only
+//! values that were there already, constants, and records, variants and written-out collections of those. No type is
+//! recursive, so there are finitely many such values, and sets, counters and flags run out of new facts. They have then
+//! been through finitely many states, which leaves maxima and minima finitely many candidates.
 //!
 //! The one exception is `x + n` into a `Min<Int>`, for a fixed `n` that is not negative, as in shortest paths. A number
-//! that has gone all round a cycle comes back no smaller, and so changes nothing. Each fall of a minimum therefore comes
-//! by a path that visits no minimum twice: the rounds are bounded by the number of minima, not by the numbers in them.
+//! that has gone all round a cycle comes back no smaller, and so changes nothing. Each fall of a minimum therefore
+//! comes by a path that visits no minimum twice: the rounds are bounded by the number of minima, not by the numbers in
+//! them.
 
 use std::collections::BTreeSet;
 
@@ -16,10 +17,10 @@ use becalm_ir::{BinaryOp, Expr, ExprKind, Lattice, Program, Rule, StateId, State
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
+use crate::finiteness::{Finiteness, FinitenessAnalysis};
 use crate::growth::Shape;
 use crate::merge::{address, target};
 use crate::misuse::{Origin, OriginKind};
-use crate::novelty::{Novelties, Novelty};
 use crate::values::Inputs;
 
 /// For each state, the states that its rules merge into.
@@ -47,7 +48,7 @@ impl Feeds {
 impl<'a> Checker<'a> {
     /// Checks every rule, and gives those that are recursive.
     pub(crate) fn rules(&mut self) -> BTreeSet<StepId> {
-        let mut novelties = Novelties::new(self.program);
+        let mut analysis = FinitenessAnalysis::new(self.program);
         let mut recursive = BTreeSet::new();
         for rule in &self.program.rules {
             let StateKind::Lattice { lattice, .. } = &self.program.states[rule.state].kind else { continue };
@@ -57,28 +58,28 @@ impl<'a> Checker<'a> {
             self.origins.insert(rule.name, Origin { span, state: rule.state, kind: OriginKind::Watch, blamed: false });
             self.monotone(&rule.merge, rule.merge.value.span, (span, "every replica forwards this, and may repeat it"));
             if *target(self.program, &rule.merge) == Lattice::Counter {
-                self.same_delivery_on_retry(&rule.merge);
+                self.same_increment_on_retry(&rule.merge);
             }
             if self.feeds.reached_from(rule.merge.state).contains(&rule.state) {
                 recursive.insert(rule.id);
-                self.comes_to_rest(rule, &mut novelties);
+                self.reaches_a_fixpoint(rule, &mut analysis);
             }
             self.values.end_step();
         }
         recursive
     }
 
-    fn comes_to_rest(&mut self, rule: &'a Rule, novelties: &mut Novelties) {
+    fn reaches_a_fixpoint(&mut self, rule: &'a Rule, analysis: &mut FinitenessAnalysis) {
         let merge = &rule.merge;
-        novelties.clauses(&merge.clauses);
+        analysis.clauses(&merge.clauses);
         let value = match target(self.program, merge) {
             Lattice::Min(Type::Int(_)) => self.without_lengthening(&merge.value),
             _ => &merge.value,
         };
-        let (culprit, label) = match address(merge).chain([value]).map(|expr| novelties.of(expr)).max() {
-            Some(Novelty::New(at)) => (at, "this makes a new value"),
-            Some(Novelty::Gathered(at)) => (at, "this can make a collection that is larger than any before"),
-            Some(Novelty::Few | Novelty::Old) | None => return,
+        let (culprit, label) = match address(merge).chain([value]).map(|expr| analysis.of(expr)).max() {
+            Some(Finiteness::New(at)) => (at, "this makes a new value"),
+            Some(Finiteness::Gathered(at)) => (at, "this can make a collection that is larger than any before"),
+            Some(Finiteness::Few | Finiteness::Old) | None => return,
         };
         let (from, to) = (self.state_name(rule.state), self.state_name(merge.state));
         let cycle = if rule.state == merge.state {
@@ -86,7 +87,7 @@ impl<'a> Checker<'a> {
         } else {
             format!("what this merges into `{to}` comes back to `{from}`")
         };
-        let error = Diagnostic::new("a recursive rule may never come to rest", culprit, label)
+        let error = Diagnostic::new("a recursive rule may never reach a fixpoint", culprit, label)
             .also(self.program.variables[rule.name].span, cycle)
             .explain("Each new value could give rise to another, for ever.")
             .hint("in a cycle, pass on only values that exist; compute others in a rule whose target is outside it");

@@ -1,15 +1,15 @@
-//! What is known of each variable of a flow: how it grows, whether it depends on the event, which snapshots and
+//! What is known of each variable of a flow: how it grows, whether it depends on the event, which racy reads and
 //! settings it was computed from, and which other values it is equal to.
 
 use std::collections::{BTreeSet, HashMap};
 
 use becalm_ir::{Clause, Expr, ExprKind, Pattern, Program, Span, StateId, VarId};
 
-use crate::growth::{Growth, Loss, Shape, Trend};
+use crate::growth::{Growth, Loss, Monotonicity, Shape};
 
 /// A marked read or a seal: one moment's view of a state, which the next moment may contradict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Snapshot {
+pub struct RacyRead {
     pub span: Span,
     pub state: StateId,
     pub name: VarId,
@@ -20,13 +20,13 @@ pub struct Snapshot {
 pub struct Inputs {
     /// Whether data of the event is in it. A choice among constants has none, even if the event makes the choice.
     pub event: bool,
-    pub snapshots: BTreeSet<Snapshot>,
+    pub racy_reads: BTreeSet<RacyRead>,
     /// A place where a setting comes in.
     pub setting: Option<Span>,
 }
 
 impl Inputs {
-    pub const EVENT: Inputs = Inputs { event: true, snapshots: BTreeSet::new(), setting: None };
+    pub const EVENT: Inputs = Inputs { event: true, racy_reads: BTreeSet::new(), setting: None };
 }
 
 /// Expressions with the same number have the same value for any one event.
@@ -66,9 +66,10 @@ impl<'a> Values<'a> {
 
     /// Binds a value that comes from outside the flow.
     pub fn bind(&mut self, name: VarId, shape: Shape, inputs: &Inputs) {
-        let trend = if inputs.event { Trend::Unstable(Loss { origin: name, cause: None }) } else { Trend::Fixed };
+        let monotonicity =
+            if inputs.event { Monotonicity::Unstable(Loss { origin: name, cause: None }) } else { Monotonicity::Fixed };
         self.growth.bind(name, shape);
-        self.variation.bind(name, Shape::whole(trend));
+        self.variation.bind(name, Shape::whole(monotonicity));
         self.inputs[name] = inputs.clone();
     }
 
@@ -98,7 +99,7 @@ impl<'a> Values<'a> {
     }
 
     /// Binds the pattern's variable, and says how whether it fits can change.
-    pub fn narrow(&mut self, pattern: &Pattern, value: &Expr) -> Trend {
+    pub fn narrow(&mut self, pattern: &Pattern, value: &Expr) -> Monotonicity {
         if let Pattern::Variant(_, Some(name)) = pattern {
             self.inputs[*name] = self.inputs([value]);
         }
@@ -110,13 +111,13 @@ impl<'a> Values<'a> {
     }
 
     /// Binds the variables of a step's clauses. Says how the set of bindings can change, and which clause is to blame.
-    pub fn clauses(&mut self, clauses: &'a [Clause]) -> (Trend, Option<Span>) {
+    pub fn clauses(&mut self, clauses: &'a [Clause]) -> (Monotonicity, Option<Span>) {
         self.variation.clauses(clauses);
-        let (mut all, mut culprit) = (Trend::Fixed, None);
+        let (mut all, mut culprit) = (Monotonicity::Fixed, None);
         for clause in clauses {
-            let trend = all.join(self.growth.clauses(std::slice::from_ref(clause)));
-            if trend != all {
-                (all, culprit) = (trend, Some(clause.input().span));
+            let monotonicity = all.join(self.growth.clauses(std::slice::from_ref(clause)));
+            if monotonicity != all {
+                (all, culprit) = (monotonicity, Some(clause.input().span));
             }
             for name in clause.bound() {
                 self.inputs[name] = self.inputs([clause.input()]);
@@ -138,12 +139,12 @@ impl<'a> Values<'a> {
         !self.variation.shape(expr).is_fixed()
     }
 
-    pub fn snapshots(&self, expr: &Expr) -> BTreeSet<Snapshot> {
-        let mut snapshots = BTreeSet::new();
+    pub fn racy_reads(&self, expr: &Expr) -> BTreeSet<RacyRead> {
+        let mut racy_reads = BTreeSet::new();
         for variable in BTreeSet::from_iter(expr.variables()) {
-            snapshots.extend(&self.inputs[variable].snapshots);
+            racy_reads.extend(&self.inputs[variable].racy_reads);
         }
-        snapshots
+        racy_reads
     }
 
     pub fn setting(&self, expr: &Expr) -> Option<Span> {
@@ -159,7 +160,7 @@ impl<'a> Values<'a> {
         let mut inputs = Inputs::default();
         for expr in exprs {
             inputs.event |= self.depends_on_event(expr);
-            inputs.snapshots.extend(self.snapshots(expr));
+            inputs.racy_reads.extend(self.racy_reads(expr));
             inputs.setting = inputs.setting.or_else(|| self.setting(expr));
         }
         inputs

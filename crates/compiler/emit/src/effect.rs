@@ -1,4 +1,4 @@
-//! The steps that read state, hold it, or call outside.
+//! The steps that read state, hold it, or call an external service.
 
 use becalm_ir::{
     Clause, Expr, Hold, Key, Lattice, Op, Outcome, PathPart, Service, ServiceId, StateId, StateKind, Step, VarId,

@@ -30,7 +30,7 @@ impl Emitter<'_> {
         quote!(let #name = #writes; #branch)
     }
 
-    /// One fact for a lattice, or one delivery to a bounded counter.
+    /// One fact for a lattice, or one increment to a bounded counter.
     fn write(&mut self, merge: &Merge) -> TokenStream {
         let key = self.sent(&merge.key.value);
         let identity = merge.identity.as_ref().map(|identity| self.sent(identity));

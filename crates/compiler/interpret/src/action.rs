@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{RoleId, StateId, StepId};
 
-use crate::{Answer, Facts, OutsideCall, Value};
+use crate::{Answer, ExternalCall, Facts, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -21,7 +21,7 @@ pub enum Action {
     /// Outcome: `Value`, the one before the fold. [`Event::folded`](crate::Event::folded) gives the one after it.
     Fold { state: StateId, key: Value },
     /// Outcome: `Answered`.
-    Call(OutsideCall),
+    Call(ExternalCall),
     /// A seal comes with its note. Outcome: `Done`.
     Commit(Vec<(Held, Option<Value>)>),
     /// Also asked for by a step that faults while its event holds something and has made no call. Outcome: `Done`.

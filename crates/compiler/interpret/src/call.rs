@@ -6,7 +6,7 @@ use crate::{Context, Fault, Outcome, Scope, Value};
 
 /// A request that is sent, unchanged and under one `Idempotency-Key`, until a response settles it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OutsideCall {
+pub struct ExternalCall {
     pub service: ServiceId,
     pub args: Vec<Value>,
     pub method: Method,
@@ -16,8 +16,8 @@ pub struct OutsideCall {
     pub body: String,
 }
 
-impl OutsideCall {
-    pub(crate) fn new(scope: &mut Scope, id: ServiceId, args: &[Expr]) -> Result<OutsideCall, Fault> {
+impl ExternalCall {
+    pub(crate) fn new(scope: &mut Scope, id: ServiceId, args: &[Expr]) -> Result<ExternalCall, Fault> {
         let context = scope.context;
         let service = &context.program.services[id];
         scope.pass(&service.params, args)?;
@@ -33,7 +33,7 @@ impl OutsideCall {
             Encoding::Form => ("application/x-www-form-urlencoded", form(&fields, &service.body.ty)),
         };
         let authorization = service.bearer.map(|secret| format!("Bearer {}", context.settings[secret].text()));
-        Ok(OutsideCall { service: id, args, method: service.method, url, authorization, content_type, body })
+        Ok(ExternalCall { service: id, args, method: service.method, url, authorization, content_type, body })
     }
 
     /// The first of the service's answers that fits a response. With none, the call must be sent again.

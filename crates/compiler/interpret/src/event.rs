@@ -16,7 +16,7 @@ use becalm_ir::{self as ir, End, Flow, Op, Step, StepId, VarId};
 use crate::budget::{TURN, gathered};
 use crate::eval::tally;
 use crate::facts::by_key;
-use crate::{Action, Answer, Context, EVENT_BUDGET, Fault, Held, Outcome, OutsideCall, Place, Routed, Scope, Value};
+use crate::{Action, Answer, Context, EVENT_BUDGET, ExternalCall, Fault, Held, Outcome, Place, Routed, Scope, Value};
 
 #[derive(Clone, Debug)]
 pub struct Event<'p> {
@@ -201,7 +201,7 @@ impl<'p> Event<'p> {
             }
             Op::Call { service, args, .. } => {
                 scope.send_values_for(&ir::expressions_after(self.steps, self.end))?;
-                let call = OutsideCall::new(scope, *service, args)?;
+                let call = ExternalCall::new(scope, *service, args)?;
                 self.has_called = true;
                 Action::Call(call)
             }

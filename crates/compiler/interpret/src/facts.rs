@@ -6,7 +6,7 @@ use becalm_ir::{Expr, Lattice, Merge, PathPart, StateKind};
 
 use crate::{Fault, Scope, Value};
 
-/// The value of one key of a lattice state, or the deliveries to a bounded counter.
+/// The value of one key of a lattice state, or the increments to a bounded counter.
 ///
 /// Merging ignores order, grouping and repetition, and `a.covers(b)` exactly when merging `b` leaves `a` as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +33,7 @@ pub enum Leaf {
     /// Of a minimum.
     AtMost(Value),
     Raised,
-    Delivery {
+    Increment {
         identity: Value,
         amount: i64,
     },
@@ -120,7 +120,7 @@ fn value_of(lattice: &Lattice, facts: &[&Fact], depth: usize) -> Value {
     let mut values = facts.iter().map(|fact| match &fact.leaf {
         Leaf::Element(value) | Leaf::AtLeast(value) | Leaf::AtMost(value) => value.clone(),
         Leaf::Raised => Value::Bool(true),
-        Leaf::Delivery { amount, .. } => Value::Int(*amount),
+        Leaf::Increment { amount, .. } => Value::Int(*amount),
     });
     let under = |place: &Place, inner: &Lattice| {
         let facts: Vec<_> = facts.iter().copied().filter(|fact| fact.path[depth] == *place).collect();
@@ -180,7 +180,7 @@ impl Scope<'_> {
             Lattice::Flag => return Ok(None),
             Lattice::Counter if value.int() < 0 => return Err(Fault::NegativeAmount),
             Lattice::Counter => {
-                Leaf::Delivery { identity: identity.expect("`check` asks for an identity"), amount: value.int() }
+                Leaf::Increment { identity: identity.expect("`check` asks for an identity"), amount: value.int() }
             }
             Lattice::Map(..) | Lattice::Record(_) => panic!("a merge's path ends at a leaf"),
         };

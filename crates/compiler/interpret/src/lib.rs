@@ -26,14 +26,14 @@ mod world;
 pub use action::{Action, Held, Outcome};
 pub use answer::Answer;
 pub use budget::{EVENT_BUDGET, RULE_BUDGET};
-pub use call::OutsideCall;
+pub use call::ExternalCall;
 pub use eval::{Fault, Scope};
 pub use event::{Event, Next, Resumed};
 pub use facts::{Fact, Facts, Leaf, Place};
 pub use json::Invalid;
 pub use route::{HttpRequest, MAX_BODY_BYTES, Routed};
 pub use rules::derive;
-pub use schedule::{Mishap, Schedule};
+pub use schedule::{Anomaly, Schedule};
 pub use value::Value;
 pub use world::World;
 

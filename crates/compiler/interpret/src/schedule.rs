@@ -8,11 +8,11 @@ pub trait Schedule {
     fn pick(&mut self, among: usize) -> usize;
 
     /// Whether this happens now. Each is something that only a late message, or a replica that is behind, brings about.
-    fn allows(&mut self, mishap: Mishap) -> bool;
+    fn allows(&mut self, anomaly: Anomaly) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mishap {
+pub enum Anomaly {
     /// A step with an `unavailable` arm gives up, however far it has got.
     GiveUp,
     /// A merge adds to a key that is at its `limit`.

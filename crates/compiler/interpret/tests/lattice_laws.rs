@@ -19,7 +19,7 @@ fn fact(key: i64, field: usize, int: i64, identity: i64) -> Fact {
         1 => Leaf::AtLeast(Value::Int(int)),
         2 => Leaf::AtMost(Value::Int(int)),
         3 => Leaf::Raised,
-        _ => Leaf::Delivery { identity: Value::Int(identity), amount: int },
+        _ => Leaf::Increment { identity: Value::Int(identity), amount: int },
     };
     Fact { path: vec![Place::Entry(Value::Int(key)), Place::Field(field)], leaf }
 }
@@ -66,9 +66,9 @@ proptest! {
 }
 
 #[test]
-fn a_counter_adds_distinct_deliveries_and_stops_at_the_largest_int() {
-    let total = |deliveries: &[(i64, i64)]| {
-        let facts: Facts = deliveries.iter().map(|&(identity, amount)| fact(0, 4, amount, identity)).collect();
+fn a_counter_adds_distinct_increments_and_stops_at_the_largest_int() {
+    let total = |increments: &[(i64, i64)]| {
+        let facts: Facts = increments.iter().map(|&(identity, amount)| fact(0, 4, amount, identity)).collect();
         facts.value(&lattice()).map()[&Value::Int(0)].fields()[4].int()
     };
     assert_eq!(total(&[(1, 5), (1, 5), (2, 5), (1, 7)]), 17);

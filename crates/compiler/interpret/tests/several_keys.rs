@@ -4,7 +4,7 @@ mod support;
 
 use std::collections::BTreeSet;
 
-use becalm_interpret::{Mishap, Next, Schedule};
+use becalm_interpret::{Anomaly, Next, Schedule};
 use support::{Machine, load};
 
 const PROGRAM: &str = include_str!("../../../tools/sim-tests/several_keys.calm");
@@ -31,11 +31,11 @@ fn a_merge_that_is_cut_short_stays_in_the_keys_that_it_reached() {
 }
 
 #[test]
-fn facts_for_one_key_arrive_together_but_deliveries_do_not() {
+fn facts_for_one_key_arrive_together_but_increments_do_not() {
     let facts = Race::of(&[r#"POST /fill/0 {"numbers":[1,2]}"#, "POST /see [0]"]);
     assert_eq!(facts.answers(), ["{} [[0,[1,2]]]", "{} [[0,[]]]"]);
-    let deliveries = Race::of(&[r#"POST /supply/0 {"amounts":[1,2],"keys":[0]}"#, "POST /left [0]"]);
-    assert_eq!(deliveries.answers(), [0, 1, 2, 3].map(|units| format!("{{}} [[0,{units}]]")));
+    let increments = Race::of(&[r#"POST /supply/0 {"amounts":[1,2],"keys":[0]}"#, "POST /left [0]"]);
+    assert_eq!(increments.answers(), [0, 1, 2, 3].map(|units| format!("{{}} [[0,{units}]]")));
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn keys_that_can_be_merged_are_and_sealed_wins_over_full() {
 fn a_limit_can_be_overshot_and_never_stops_a_maximum_from_rising() {
     let before = &["POST /enter/1 [0]", "POST /enter/2 [0]", "POST /raise/1 [0]"];
     let race =
-        Race { before, mishap: Some(Mishap::Overshoot), ..Race::of(&["POST /enter/3 [0]", "POST /raise/2 [0]"]) };
+        Race { before, anomaly: Some(Anomaly::Overshoot), ..Race::of(&["POST /enter/3 [0]", "POST /raise/2 [0]"]) };
     assert_eq!(race.answers(), ["full {}", "{} {}"]);
 }
 
@@ -118,7 +118,7 @@ fn a_take_that_has_failed_can_still_reserve_until_its_reply() {
     let racing = &["POST /buy/1 [5]", r#"POST /supply/0 {"amounts":[1],"keys":[5]}"#, "POST /browse/2 [5]"];
     let race = Race { after: &["POST /left [5]"], ..Race::of(racing) };
     let made_another_busy = |race: Race| race.answers().contains(&r#"{"short":[5]} {} "busy" [[5,1]]"#.to_owned());
-    let late = Race { mishap: Some(Mishap::LateReservation), ..race };
+    let late = Race { anomaly: Some(Anomaly::LateReservation), ..race };
     assert_eq!([race, late, Race { in_turn: true, ..late }].map(made_another_busy), [false, true, false]);
 
     let racing = &["POST /buy/1 [5]", r#"POST /supply/0 {"amounts":[1],"keys":[5]}"#, "POST /left [5]"];
@@ -129,7 +129,7 @@ fn a_take_that_has_failed_can_still_reserve_until_its_reply() {
 
 #[test]
 fn a_take_that_gives_up_gives_everything_back() {
-    let race = Race { mishap: Some(Mishap::GiveUp), ..among_one_each(&["POST /buy/1 [0,1]"]) };
+    let race = Race { anomaly: Some(Anomaly::GiveUp), ..among_one_each(&["POST /buy/1 [0,1]"]) };
     assert_eq!(race.answers(), [r#""bought" [[0,0],[1,0]]"#.to_owned(), format!(r#""unavailable" {BOTH_LEFT}"#)]);
 }
 
@@ -147,7 +147,7 @@ fn what_a_rule_derives_arrives_fact_by_fact_and_may_come_from_part_of_a_key() {
     let race = Race { program, in_turn: true, ..Race::of(&[r#"POST /fill {"numbers":[1,2]}"#, "POST /see [1,2]"]) };
     let all = ["[[1,2],[2,2]]", "[[1,2],[2,null]]", "[[1,null],[2,2]]", "[[1,null],[2,null]]"];
     assert_eq!(race.answers(), all.map(|it| format!("{{}} {it}")));
-    let partial = Race { mishap: Some(Mishap::PartialView), ..race }.answers();
+    let partial = Race { anomaly: Some(Anomaly::PartialView), ..race }.answers();
     assert!(partial.contains(&"{} [[1,1],[2,null]]".to_owned()));
 }
 
@@ -166,12 +166,12 @@ struct Race {
     /// Whether each racing request is sent only once the one before it is answered. It then races with the background.
     in_turn: bool,
     /// It may happen once.
-    mishap: Option<Mishap>,
+    anomaly: Option<Anomaly>,
 }
 
 impl Race {
     fn of(racing: &'static [&'static str]) -> Race {
-        Race { program: PROGRAM, before: &[], racing, after: &[], in_turn: false, mishap: None }
+        Race { program: PROGRAM, before: &[], racing, after: &[], in_turn: false, anomaly: None }
     }
 
     /// Every distinct list of the answers to `racing` and `after`, without their statuses.
@@ -181,12 +181,12 @@ impl Race {
         machine.events.clear();
         self.racing.iter().for_each(|it| _ = machine.start(&request(it)).unwrap());
         let mut found = BTreeSet::new();
-        self.explore(machine, self.mishap, &mut found);
+        self.explore(machine, self.anomaly, &mut found);
         found.into_iter().collect()
     }
 
     /// Tries every way in which the next turn can go. The turn after the last event's is the background's.
-    fn explore(&self, mut machine: Machine, mishap: Option<Mishap>, found: &mut BTreeSet<String>) {
+    fn explore(&self, mut machine: Machine, anomaly: Option<Anomaly>, found: &mut BTreeSet<String>) {
         let events = machine.events.len();
         let is_answered = |event: usize| {
             matches!(machine.events[event].next(), Next::Answer(_)) && !machine.world.is_giving_back(event as u64)
@@ -195,14 +195,14 @@ impl Race {
         for turn in (0..=events).filter(|&turn| !self.in_turn || turn == events || (0..turn).all(is_answered)) {
             let mut choices = Some(Vec::new());
             while let Some(made) = choices {
-                let (mut next, mut script) = (machine.clone(), Script { made, at: 0, mishap });
+                let (mut next, mut script) = (machine.clone(), Script { made, at: 0, anomaly });
                 let moved = match next.events.get_mut(turn) {
                     Some(event) => next.world.advance(turn as u64, event, &mut script),
                     None => next.world.work_in_background(&mut script),
                 };
                 if moved {
                     is_over = false;
-                    self.explore(next, script.mishap, found);
+                    self.explore(next, script.anomaly, found);
                 }
                 choices = script.next_choices();
             }
@@ -220,7 +220,7 @@ struct Script {
     /// Each choice, and how many there were to choose from.
     made: Vec<(usize, usize)>,
     at: usize,
-    mishap: Option<Mishap>,
+    anomaly: Option<Anomaly>,
 }
 
 impl Script {
@@ -241,7 +241,7 @@ impl Schedule for Script {
         self.made[self.at - 1].0
     }
 
-    fn allows(&mut self, mishap: Mishap) -> bool {
-        self.mishap == Some(mishap) && self.pick(2) == 1 && self.mishap.take().is_some()
+    fn allows(&mut self, anomaly: Anomaly) -> bool {
+        self.anomaly == Some(anomaly) && self.pick(2) == 1 && self.anomaly.take().is_some()
     }
 }

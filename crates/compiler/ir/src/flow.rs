@@ -85,7 +85,7 @@ pub enum Op {
     /// Goes on once the facts are durable. Arms: `sealed` if the state can be sealed (the key is, and lacks one of
     /// the facts), `full` if it has a limit.
     ///
-    /// The facts for one key of a lattice arrive together, and each delivery to a `Bounded` by itself. With several
+    /// The facts for one key of a lattice arrive together, and each increment to a `Bounded` by itself. With several
     /// keys, those that can be merged are, and `sealed` wins over `full`.
     Merge(Merge),
     /// `read state[key] as name [until condition]`, or `read state[key] for … as name`, which gives a map by key.
@@ -148,7 +148,7 @@ pub struct Hold {
 ///
 /// The path leads to a set (the value is an element), a maximum or minimum, a flag (`false` merges nothing) or a
 /// counter. The state may also be `Bounded`. For the last two the value is an amount, of which a negative one is a
-/// fault, and the same identity and amount are the same delivery. A missing identity is for `check` to report.
+/// fault, and the same identity and amount are the same increment. A missing identity is for `check` to report.
 #[derive(Clone, Debug)]
 pub struct Merge {
     pub value: Expr,

@@ -170,7 +170,7 @@ pub enum Segment {
     Param(VarId),
 }
 
-/// An outside HTTP service, which must honour `Idempotency-Key`.
+/// An external HTTP service, which must honour `Idempotency-Key`.
 #[derive(Clone, Debug)]
 pub struct Service {
     pub name: String,

@@ -41,7 +41,7 @@ pub struct Enum {
     pub span: Span,
 }
 
-/// State that can only be merged into. A *fact* is one element of a set, one delivery to a counter, a raised flag,
+/// State that can only be merged into. A *fact* is one element of a set, one increment to a counter, a raised flag,
 /// or the present value of a maximum or minimum.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lattice {

@@ -15,9 +15,9 @@ const STYLE: &str = include_str!("diagram.css");
 
 /// The three kinds of arrow, by their class and meaning. They differ in line and head as well as in colour.
 const KINDS: [(&str, &str); 3] = [
-    ("monotone", "monotone, or a snapshot: no leader"),
+    ("monotone", "monotone, or a racy read: no leader"),
     ("coordinated", "coordinated: agreed for one key"),
-    ("outside", "external call, under an idempotency key"),
+    ("external", "external call, under an idempotency key"),
 ];
 
 /// A whole SVG document. Arrows link to `#L<line>`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_check::{Bound, Checked, Determinism, Duplication, Location, Order, StreamType, Trend};
+use becalm_check::{Bound, Checked, Determinism, Duplication, Location, Monotonicity, Order, StreamType};
 use becalm_ir::{self as ir, Key, Op, Outcome, Program, RoleId, Segment, Span, StateId, StateKind, Step, VarId};
 
 use crate::source::Source;
@@ -265,15 +265,15 @@ impl Planner<'_> {
 
     fn value(&self, step: &Step) -> Option<String> {
         let (name, change) = match step.op {
-            Op::Read { name, .. } if step.ordered.is_some() => (name, "snapshot"),
+            Op::Read { name, .. } if step.ordered.is_some() => (name, "racy read"),
             Op::Seal { name, .. } | Op::Take { name, .. } => (name, "hold"),
             Op::Close { name, .. } => (name, "final"),
             Op::Fold { after: name, .. } | Op::Call { name, .. } => (name, "fixed"),
             Op::Read { name, .. } | Op::Let { name, .. } => match self.checked.shapes[name].worst() {
-                Trend::Fixed => (name, "fixed"),
-                Trend::Rises(_) | Trend::Tightens(_) => (name, "growing"),
-                Trend::Falls(_) => (name, "shrinking"),
-                Trend::Unstable(_) => (name, "unstable"),
+                Monotonicity::Fixed => (name, "fixed"),
+                Monotonicity::Rises(_) | Monotonicity::Tightens(_) => (name, "growing"),
+                Monotonicity::Falls(_) => (name, "shrinking"),
+                Monotonicity::Unstable(_) => (name, "unstable"),
             },
             _ => return None,
         };

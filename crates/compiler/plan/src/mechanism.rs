@@ -8,7 +8,7 @@ use serde::Serialize;
 pub enum Mechanism {
     MajorityMerge,
     MajorityRead,
-    Snapshot,
+    RacyRead,
     Wait,
     Forward,
     Once,
@@ -16,7 +16,7 @@ pub enum Mechanism {
     Take,
     Fold,
     Settle,
-    Delivery,
+    Increment,
     LeaderRead,
     Call,
 }
@@ -28,10 +28,10 @@ impl Mechanism {
         Some(match &step.op {
             Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => return None,
             Op::Merge(merge) if is_lattice(merge.state) => Mechanism::MajorityMerge,
-            Op::Merge(_) => Mechanism::Delivery,
+            Op::Merge(_) => Mechanism::Increment,
             Op::Read { until: Some(_), .. } | Op::Close { .. } => Mechanism::Wait,
             Op::Read { state, .. } if !is_lattice(*state) => Mechanism::LeaderRead,
-            Op::Read { .. } if step.ordered.is_some() => Mechanism::Snapshot,
+            Op::Read { .. } if step.ordered.is_some() => Mechanism::RacyRead,
             Op::Read { .. } => Mechanism::MajorityRead,
             Op::Once { .. } => Mechanism::Once,
             Op::Seal { .. } => Mechanism::Seal,
@@ -45,7 +45,7 @@ impl Mechanism {
     /// Whether it needs a consensus group, and so a leader.
     pub fn is_coordinated(self) -> bool {
         use Mechanism::*;
-        !matches!(self, MajorityMerge | MajorityRead | Snapshot | Wait | Forward)
+        !matches!(self, MajorityMerge | MajorityRead | RacyRead | Wait | Forward)
     }
 
     pub fn name(self) -> &'static str {
@@ -65,7 +65,7 @@ impl Mechanism {
             Mechanism::MajorityRead => {
                 ("majority read", "the union of a majority's copies, written back until a majority holds it")
             }
-            Mechanism::Snapshot => ("snapshot", "a majority read, whose value is used as it stands"),
+            Mechanism::RacyRead => ("racy read", "a majority read, whose value is used as it stands"),
             Mechanism::Wait => ("wait", "majority reads, repeated until the data is there"),
             Mechanism::Forward => ("forward", "each replica durably forwards what it derives, as a majority merge"),
             Mechanism::Once => {
@@ -77,7 +77,7 @@ impl Mechanism {
             Mechanism::Take => ("take", "the leader of the counter's shard decides, many takes to one log entry"),
             Mechanism::Fold => ("fold", "applied in the order of the log of the key's shard"),
             Mechanism::Settle => ("settle", "the logged end of a hold, sent until it is acknowledged"),
-            Mechanism::Delivery => ("delivery", "goes through the log of the counter's shard, in any order"),
+            Mechanism::Increment => ("increment", "goes through the log of the counter's shard, in any order"),
             Mechanism::LeaderRead => ("leader read", "answered by the leader of the key's shard"),
             Mechanism::Call => ("call", "a durable intent, then retries under one key derived from the event"),
         }

@@ -43,7 +43,7 @@ fn of_state(state: &State) -> Vec<(String, Lifetime)> {
             ("a key's count", IS_THE_VALUE),
             ("an open hold", FreedBy("its commit or release, one of which is on every path")),
             ("the deduplication record of a settled hold", WATERMARK),
-            ("a delivery's identity", StaysBecause("a client can repeat it at any time; it is on disk only")),
+            ("an increment's identity", StaysBecause("a client can repeat it at any time; it is on disk only")),
         ],
         StateKind::Ordered { .. } => {
             vec![("a key's value", IS_THE_VALUE), ("the deduplication record of an applied fold", WATERMARK)]

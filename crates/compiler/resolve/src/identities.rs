@@ -1,6 +1,6 @@
 //! Keeps identities of different types apart.
 //!
-//! A value does not carry its type, so `by id` and `by { id }` would be stored alike, and one delivery to a counter
+//! A value does not carry its type, so `by id` and `by { id }` would be stored alike, and one increment to a counter
 //! taken for a repeat of another. Where a state has several types of identity, each is paired with its type's number.
 //! That number is part of the merge, so the fingerprint refuses any edit that would change it.
 

@@ -86,7 +86,7 @@ impl Uses {
             Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => self.expr(value),
             Op::Merge(merge) => self.merge(merge),
             Op::Read { until: Some(_), .. } => self.note("mechanisms", "threshold"),
-            Op::Read { .. } if step.ordered.is_some() => self.note("mechanisms", "snapshot"),
+            Op::Read { .. } if step.ordered.is_some() => self.note("mechanisms", "racy read"),
             Op::Close { .. } => self.note("mechanisms", "manifest"),
             Op::Once { key, .. } => self.coordinated("once", key),
             Op::Seal { key, .. } => self.coordinated("seal", key),

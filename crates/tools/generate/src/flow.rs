@@ -23,8 +23,8 @@ pub(crate) struct Path {
     pub once: Option<Decider>,
     /// The name of each open hold, with the type of its note if it is a seal.
     pub holds: Vec<(String, Option<Type>)>,
-    /// The states of which a snapshot was taken. Merging into them afterwards would be check-then-act.
-    pub snapshots: Vec<StateId>,
+    /// The states of which a racy read was taken. Merging into them afterwards would be check-then-act.
+    pub racy_reads: Vec<StateId>,
     /// Whether a retry might have gone another way by now.
     pub racy: bool,
     /// Whether settings are used before `once`. Nothing is counted there then, and no `once` is left to chance.
@@ -102,7 +102,7 @@ impl Generator {
         match self.dice.below(if path.once.is_some() { 16 } else { 10 }) {
             0 | 1 => Some(self.local_step(path)),
             2..5 => {
-                let is_stale = path.snapshots.iter().any(|&seen| path.once.is_none() || self.reaches(state, seen));
+                let is_stale = path.racy_reads.iter().any(|&seen| path.once.is_none() || self.reaches(state, seen));
                 let mergeable = !matches!(self.states[state].kind, Kind::Ordered(_));
                 let may_count_twice = may_repeat && self.states[state].counts();
                 (may_touch && mergeable && !is_stale && !may_count_twice).then(|| self.merge_step(path, state))
@@ -136,7 +136,7 @@ impl Generator {
     }
 
     fn local_step(&mut self, path: &mut Path) -> String {
-        path.racy |= !path.snapshots.is_empty();
+        path.racy |= !path.racy_reads.is_empty();
         match self.dice.below(4) {
             0 => format!("if {}{}", self.expr(&Type::Bool, 1), self.branch(path, "", None)),
             1 => {
@@ -221,8 +221,8 @@ impl Generator {
         }
         let growing = lattice.filter(|_| self.dice.percent(65));
         if growing.is_none() {
-            step += " ordered \"a snapshot\"";
-            path.snapshots.push(id);
+            step += " ordered \"a racy read\"";
+            path.racy_reads.push(id);
         }
         if let Some(seal) = state.seal() {
             path.racy = true;

@@ -50,7 +50,7 @@ struct Generator {
     hidden: usize,
     /// Variables that hold a lattice as it was read, which must be used monotonically.
     growing: Vec<(String, Lattice)>,
-    /// Inside a recursive rule, which comes to rest only if it computes no new values.
+    /// Inside a recursive rule, which reaches a fixpoint only if it computes no new values.
     recursive: bool,
     /// Whether the request that is being written has a `once` on some path, or counts something after a race.
     has_effect: bool,
@@ -182,7 +182,7 @@ impl State {
         if let Kind::Lattice { seal, .. } = &self.kind { seal.as_ref() } else { None }
     }
 
-    /// Whether a merge into it may be a delivery to a counter.
+    /// Whether a merge into it may be an increment to a counter.
     fn counts(&self) -> bool {
         fn counts(lattice: &Lattice) -> bool {
             match lattice {

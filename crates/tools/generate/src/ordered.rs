@@ -43,7 +43,7 @@ impl Generator {
                 let arms = ["sealed", "busy", "unavailable"].map(|outcome| self.arm(path, outcome, None)).concat();
                 let name = self.bind(&lattice.value_type());
                 path.holds.push((name.clone(), Some(seal.note.clone())));
-                path.snapshots.push(id);
+                path.racy_reads.push(id);
                 Some(format!("seal {place} as {name} {MARK}{arms}"))
             }
         }

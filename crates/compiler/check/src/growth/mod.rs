@@ -3,16 +3,16 @@
 //! Its promise: evaluate an expression twice, with variables related as their shapes say. If neither run faults, the
 //! two results are related as the expression's shape says. `tests/soundness` tries that on random expressions.
 
+mod monotonicity;
 mod operators;
 mod shape;
-mod trend;
 
 use std::collections::HashMap;
 
 use becalm_ir::{BinaryOp, Builtin, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
 
+pub use monotonicity::{Loss, Monotonicity};
 pub use shape::Shape;
-pub use trend::{Loss, Trend};
 
 pub(crate) struct Growth<'a> {
     program: &'a Program,
@@ -42,8 +42,8 @@ impl<'a> Growth<'a> {
         Growth { ignores_choices: true, ..Growth::new(program) }
     }
 
-    fn choice(&self, trend: Trend) -> Trend {
-        if self.ignores_choices { Trend::Fixed } else { trend }
+    fn choice(&self, monotonicity: Monotonicity) -> Monotonicity {
+        if self.ignores_choices { Monotonicity::Fixed } else { monotonicity }
     }
 
     pub fn bind(&mut self, variable: VarId, shape: Shape) {
@@ -69,7 +69,7 @@ impl<'a> Growth<'a> {
         let at = expr.span;
         match &expr.kind {
             ExprKind::Bool(false) | ExprKind::Int(0) => Shape::Least,
-            ExprKind::Int(value) => Shape::Whole { trend: Trend::Fixed, non_negative: *value > 0 },
+            ExprKind::Int(value) => Shape::Whole { monotonicity: Monotonicity::Fixed, non_negative: *value > 0 },
             ExprKind::Bool(true) | ExprKind::Text(_) | ExprKind::Setting(_) => Shape::FIXED,
             ExprKind::Format(parts) => {
                 let parts: Vec<_> = parts.iter().map(|part| self.operand(part, part.ty == Type::Bool)).collect();
@@ -81,7 +81,7 @@ impl<'a> Growth<'a> {
             ExprKind::List(items) if items.is_empty() => Shape::Least,
             ExprKind::List(items) => {
                 let item = self.each(items).iter().fold(Shape::Least, |all, item| all.join(item, at));
-                Shape::collection(Trend::Fixed, item)
+                Shape::collection(Monotonicity::Fixed, item)
             }
             ExprKind::Variant(index, payload) => self.variant(*index, payload.as_deref(), &expr.ty),
             ExprKind::Not(inner) => self.flipped(inner, at, "this can turn false as more arrives"),
@@ -138,7 +138,7 @@ impl<'a> Growth<'a> {
                 payloads[self.payloads_before(index, *id)] = payload;
                 Shape::Parts(payloads)
             }
-            (Some(payload), _) => Shape::option(Trend::Fixed, payload),
+            (Some(payload), _) => Shape::option(Monotonicity::Fixed, payload),
         }
     }
 
@@ -149,13 +149,13 @@ impl<'a> Growth<'a> {
 
     /// Binds the pattern's variable, and says how the choice of variant can change. For an option, it rises when the
     /// option can turn from `none` to `some`.
-    pub fn pattern(&mut self, pattern: &Pattern, shape: &Shape, value: &Expr) -> Trend {
+    pub fn pattern(&mut self, pattern: &Pattern, shape: &Shape, value: &Expr) -> Monotonicity {
         let (choice, payload) = match (shape, pattern, &value.ty) {
             (_, _, Type::Option(_)) => shape.open(&value.ty, value.span),
             (Shape::Parts(payloads), Pattern::Variant(index, Some(_)), Type::Enum(id)) => {
-                (Trend::Fixed, payloads[self.payloads_before(*index, *id)].clone())
+                (Monotonicity::Fixed, payloads[self.payloads_before(*index, *id)].clone())
             }
-            (Shape::Parts(_), ..) => (Trend::Fixed, Shape::FIXED),
+            (Shape::Parts(_), ..) => (Monotonicity::Fixed, Shape::FIXED),
             _ => {
                 let shape = Shape::opaque([shape], value.span, "this can become another variant");
                 (shape.worst(), shape)
@@ -169,7 +169,7 @@ impl<'a> Growth<'a> {
 
     fn matching(&mut self, value: &Expr, arms: &[(Pattern, Expr)], expr: &Expr) -> Shape {
         let shape = self.shape(value);
-        let mut choice = Trend::Fixed;
+        let mut choice = Monotonicity::Fixed;
         let mut results = Vec::new();
         for (pattern, arm) in arms {
             choice = self.pattern(pattern, &shape, value);
@@ -181,7 +181,9 @@ impl<'a> Growth<'a> {
         };
         match (&value.ty, taken_by(1), taken_by(0)) {
             (Type::Option(_), Some(some), Some(none)) => some.when(choice, none, &expr.ty, expr.span),
-            _ if choice == Trend::Fixed => results.iter().fold(Shape::Least, |all, arm| all.join(arm, expr.span)),
+            _ if choice == Monotonicity::Fixed => {
+                results.iter().fold(Shape::Least, |all, arm| all.join(arm, expr.span))
+            }
             _ => Shape::whole(choice),
         }
     }
@@ -206,7 +208,7 @@ impl<'a> Growth<'a> {
         key: &Expr,
         value: &Expr,
         clauses: &[Clause],
-        combine: fn(Trend, &Shape, Span) -> Shape,
+        combine: fn(Monotonicity, &Shape, Span) -> Shape,
         at: Span,
     ) -> Shape {
         let members = self.clauses(clauses);
@@ -220,11 +222,11 @@ impl<'a> Growth<'a> {
     /// Binds the clauses' variables, and says how the set of bindings that they let through can change.
     ///
     /// What their guards imply stays known until the enclosing expression ends, or [`Growth::drop_guards`].
-    pub fn clauses(&mut self, clauses: &[Clause]) -> Trend {
-        clauses.iter().fold(Trend::Fixed, |all, clause| all.join(self.clause(clause)))
+    pub fn clauses(&mut self, clauses: &[Clause]) -> Monotonicity {
+        clauses.iter().fold(Monotonicity::Fixed, |all, clause| all.join(self.clause(clause)))
     }
 
-    fn clause(&mut self, clause: &Clause) -> Trend {
+    fn clause(&mut self, clause: &Clause) -> Monotonicity {
         match clause {
             Clause::Each(name, source) | Clause::EachEntry(_, name, source) => {
                 let (members, item) = self.shape(source).open(&source.ty, source.span);
@@ -237,16 +239,16 @@ impl<'a> Growth<'a> {
             Clause::If(condition) => self.guard(condition),
             Clause::Let(name, value) => {
                 self.shapes[*name] = self.shape(value);
-                Trend::Fixed
+                Monotonicity::Fixed
             }
         }
     }
 
-    /// Gives the trend of a condition, and from here on takes it to be true.
-    fn guard(&mut self, condition: &Expr) -> Trend {
-        let trend = self.shape(condition).rank(condition.span).tested(condition.span);
+    /// Gives the monotonicity of a condition, and from here on takes it to be true.
+    fn guard(&mut self, condition: &Expr) -> Monotonicity {
+        let monotonicity = self.shape(condition).rank(condition.span).tested(condition.span);
         self.assume(condition);
-        self.choice(trend)
+        self.choice(monotonicity)
     }
 
     /// Learns from `x.y >= 0` and the like that a number is not negative.
@@ -260,8 +262,8 @@ impl<'a> Growth<'a> {
         };
         // Anything but a place has been evaluated once already, and to do so again would double with each nested guard.
         if matches!(floor.kind, ExprKind::Int(0..)) && is_place(place) {
-            let trend = self.shape(place).rank(place.span);
-            self.sharpen(place, Shape::Whole { trend, non_negative: true });
+            let monotonicity = self.shape(place).rank(place.span);
+            self.sharpen(place, Shape::Whole { monotonicity, non_negative: true });
         }
     }
 

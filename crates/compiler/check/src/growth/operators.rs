@@ -2,7 +2,7 @@
 
 use becalm_ir::{BinaryOp, Builtin, Expr, Span, Type};
 
-use super::{Shape, Trend};
+use super::{Monotonicity, Shape};
 
 /// An operand: its shape, and its type.
 pub type Operand<'a> = (Shape, &'a Type);
@@ -11,16 +11,16 @@ pub fn binary(op: BinaryOp, left: &Operand, right: &Operand, expr: &Expr) -> Sha
     const TURNS_FALSE: &str = "this can turn false as more arrives";
     let at = expr.span;
     let (a, b) = (&left.0, &right.0);
-    let test = |trend: Trend| Shape::whole(trend.tested(at));
+    let test = |monotonicity: Monotonicity| Shape::whole(monotonicity.tested(at));
     let non_negative = a.non_negative() && b.non_negative();
     match op {
-        BinaryOp::Add => Shape::Whole { trend: a.rank(at).join(b.rank(at)), non_negative },
+        BinaryOp::Add => Shape::Whole { monotonicity: a.rank(at).join(b.rank(at)), non_negative },
         BinaryOp::Subtract => Shape::whole(a.rank(at).join(b.rank(at).flip(at, "this falls as more arrives"))),
         BinaryOp::Multiply if non_negative || scales(a) || scales(b) => {
-            Shape::Whole { trend: a.rank(at).join(b.rank(at)), non_negative }
+            Shape::Whole { monotonicity: a.rank(at).join(b.rank(at)), non_negative }
         }
         BinaryOp::Multiply => Shape::opaque([a, b], at, "a factor may be negative, so this can go either way"),
-        BinaryOp::Divide if scales(b) => Shape::Whole { trend: a.rank(at), non_negative },
+        BinaryOp::Divide if scales(b) => Shape::Whole { monotonicity: a.rank(at), non_negative },
         BinaryOp::Divide | BinaryOp::Remainder => Shape::opaque([a, b], at, "this can go either way"),
         BinaryOp::Equal => test(differ(left, right, at).flip(at, TURNS_FALSE)),
         BinaryOp::NotEqual => test(differ(left, right, at)),
@@ -44,8 +44,8 @@ fn scales(shape: &Shape) -> bool {
     shape.is_fixed() && shape.non_negative()
 }
 
-/// The trend of `left != right`. A moving value can pass through any other, except the least of its type.
-fn differ(left: &Operand, right: &Operand, at: Span) -> Trend {
+/// The monotonicity of `left != right`. A moving value can pass through any other, except the least of its type.
+fn differ(left: &Operand, right: &Operand, at: Span) -> Monotonicity {
     let passing = || Shape::opaque([&left.0, &right.0], at, "a growing value can be equal now and not later").worst();
     let (shape, ty) = match (left, right) {
         (other, (Shape::Least, _)) | ((Shape::Least, _), other) => other,
@@ -63,19 +63,19 @@ pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
     let Some((first, ty)) = args.first() else { return Shape::Least };
     let opaque = |why| Shape::opaque(args.iter().map(|(shape, _)| shape), at, why);
     if builtin == Builtin::Count && matches!(ty, Type::Text(_)) {
-        return Shape::Whole { trend: opaque("a later text can be shorter").worst(), non_negative: true };
+        return Shape::Whole { monotonicity: opaque("a later text can be shorter").worst(), non_negative: true };
     }
     let (members, item) = first.open(ty, at);
     let selector_is_fixed = args.get(1).is_some_and(|(shape, _)| shape.is_fixed());
-    let keeps_positions = members == Trend::Fixed;
+    let keeps_positions = members == Monotonicity::Fixed;
     match builtin {
         Builtin::Empty => Shape::Least,
-        Builtin::Count => Shape::Whole { trend: members, non_negative: true },
+        Builtin::Count => Shape::Whole { monotonicity: members, non_negative: true },
         Builtin::Sum => sum(members, &item, at),
         Builtin::Max => Shape::option(members, extreme(members, &item, at)),
         Builtin::Min => {
             let pull = match members {
-                Trend::Rises(origin) => Trend::Tightens(origin),
+                Monotonicity::Rises(origin) => Monotonicity::Tightens(origin),
                 other => other.flip(at, "the least of fewer items is greater"),
             };
             Shape::option(members, extreme(pull, &item, at))
@@ -84,7 +84,7 @@ pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
         Builtin::Set => opaque("items that change leave the set, and others take their place"),
         // Items that change can swap places, and only fixed members promise positions.
         Builtin::Sorted if keeps_positions => {
-            Shape::collection(item.worst().origin().map_or(Trend::Fixed, Trend::Rises), item)
+            Shape::collection(item.worst().origin().map_or(Monotonicity::Fixed, Monotonicity::Rises), item)
         }
         Builtin::Sorted | Builtin::Values => Shape::collection(members, item),
         Builtin::Keys => Shape::collection(members, key_of(members)),
@@ -104,22 +104,22 @@ pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
     }
 }
 
-/// The shape of a key of a map whose set of keys has this trend.
-pub fn key_of(members: Trend) -> Shape {
-    if matches!(members, Trend::Unstable(_)) { Shape::whole(members) } else { Shape::FIXED }
+/// The shape of a key of a map whose set of keys has this monotonicity.
+pub fn key_of(members: Monotonicity) -> Shape {
+    if matches!(members, Monotonicity::Unstable(_)) { Shape::whole(members) } else { Shape::FIXED }
 }
 
-pub fn sum(members: Trend, item: &Shape, at: Span) -> Shape {
+pub fn sum(members: Monotonicity, item: &Shape, at: Span) -> Shape {
     let non_negative = item.non_negative();
     let why = "an item may be negative (ranges are checked only at the edge), so the sum can go either way";
     let members = if non_negative { members } else { members.scramble(at, why) };
-    Shape::Whole { trend: members.join(item.rank(at)), non_negative }
+    Shape::Whole { monotonicity: members.join(item.rank(at)), non_negative }
 }
 
 /// The greatest or least item, where a change of members pulls it in the direction `pull`.
-pub fn extreme(pull: Trend, item: &Shape, at: Span) -> Shape {
-    if pull == Trend::Fixed && item.is_fixed() {
+pub fn extreme(pull: Monotonicity, item: &Shape, at: Span) -> Shape {
+    if pull == Monotonicity::Fixed && item.is_fixed() {
         return item.clone();
     }
-    Shape::Whole { trend: pull.join(item.rank(at)), non_negative: item.non_negative() }
+    Shape::Whole { monotonicity: pull.join(item.rank(at)), non_negative: item.non_negative() }
 }

@@ -1,17 +1,17 @@
 //! Programs that must pass. Those up to `sealed_key_is_final` are monotone, and have no mark.
 
-use becalm_check::{Shape, Trend};
+use becalm_check::{Monotonicity, Shape};
 
 use crate::{accept, programs};
 
 /// `[members of item]` for a collection, and `{…}` for a record.
 pub fn describe(shape: &Shape) -> String {
-    let word = |trend: Trend| match trend {
-        Trend::Fixed => "fixed",
-        Trend::Rises(_) => "rising",
-        Trend::Tightens(_) => "tightening",
-        Trend::Falls(_) => "falling",
-        Trend::Unstable(_) => "unstable",
+    let word = |monotonicity: Monotonicity| match monotonicity {
+        Monotonicity::Fixed => "fixed",
+        Monotonicity::Rises(_) => "rising",
+        Monotonicity::Tightens(_) => "tightening",
+        Monotonicity::Falls(_) => "falling",
+        Monotonicity::Unstable(_) => "unstable",
     };
     match shape {
         Shape::Items { members, item, .. } if !shape.is_fixed() => {
@@ -98,12 +98,12 @@ programs! { accept;
           |> if count(parts) == 0 => error 422 "empty" "There is nothing in it."
           |> merge count(parts) into numbers[key]
           |> reply { last_part: get(tail(sorted(parts), 1), 0) }"#
-    snapshot_as_an_answer: r#"
+    racy_read_as_an_answer: r#"
         go
           |> read bid[key] as best ordered "the bid of the moment"
           |> let some(current) = best else => error 404 "no_bids" "Nobody has bid."
           |> reply "{current.cents} cents""#
-    snapshot_merged_elsewhere_after_once: r#"
+    racy_read_merged_elsewhere_after_once: r#"
         go
           |> once id at Desk[key] ordered "the first body counts"
           |> read banned[key] as out ordered "a ban applies to what comes after it"
@@ -144,7 +144,7 @@ programs! { accept;
           |> reply count(new)"#
     one_leader_when_it_says_so: r#"
         go
-          |> merge n into units["all"] global "a few deliveries a day" by id
+          |> merge n into units["all"] global "a few increments a day" by id
           |> read log[if n > 0 then "in" else "out"] global "a few readers" as lines ordered "any moment"
           |> once 0 at Desk[if n > 0 then key else "spare"] ordered "one event for each key"
           |> reply lines"#
@@ -169,10 +169,10 @@ programs! { accept;
           |> if fee == 0 => merge 1 into total[key] by id |> reply 0
           |> merge price into spent[key] by id
           |> reply price"#
-    the_same_delivery_on_each_side_of_a_race: r#"
+    the_same_increment_on_each_side_of_a_race: r#"
         go |> read basket[key] as items else sealed => let same = n |> merge same into total[key] by id |> reply "late"
            |> merge n into total[key] by id |> reply "early""#
-    deliveries_on_one_side_of_a_race_or_after_once: r#"
+    increments_on_one_side_of_a_race_or_after_once: r#"
         go |> merge id into basket[key] else sealed => error 409 "sealed" "Too late."
            |> merge 1 into total[key] by id |> merge 2 into spent[key] by id
            |> once id at Desk[get([key], n) ?? "main"] ordered "first"

@@ -73,9 +73,9 @@ programs! { reject;
           |> if id in taken => error 409 "taken" "That name is taken."
           |> merge id into banned[key]
           |> reply {}"#
-    snapshot_merged_by_every_retry: r#"
+    racy_read_merged_by_every_retry: r#"
         go |> read total[key] as so_far ordered "now" |> merge so_far into numbers[key] |> reply {}"#
-    released_seal_is_only_a_snapshot: r#"
+    released_seal_is_only_a_racy_read: r#"
         go
           |> once id at Desk[key] ordered "the first body counts"
           |> seal basket[key] as items ordered "an add lands on one side"
@@ -120,7 +120,7 @@ programs! { reject;
         setting moved: Bool
         go |> if moved => once id at Other[key] ordered "first" |> reply 1
            |> once id at Desk[key] ordered "first" |> reply 2"#
-    setting_in_a_delivery: r#"
+    setting_in_an_increment: r#"
         setting fee: Int
         go
           |> merge n + fee into units[key] by id
@@ -128,11 +128,11 @@ programs! { reject;
           |> merge n into scores[key]["{fee}"] by id
           |> merge n into spent[name] by id for name in [if fee > 0 then key else id]
           |> reply {}"#
-    setting_in_the_delivery_of_a_rule: r#"
+    setting_in_the_increment_of_a_rule: r#"
         setting fee: Int
         watch names[key] as all |> each name in all |> merge fee into total[key] by name
         go |> reply {}"#
-    setting_that_chooses_a_delivery: r#"
+    setting_that_chooses_an_increment: r#"
         setting double: Bool
         go |> if double => merge 2 into total[key] by id |> reply {}
            |> merge 1 into total[key] by id |> reply {}"#
@@ -146,10 +146,10 @@ programs! { reject;
         go |> close numbers[key] by it => it expecting ids as all ordered "a conflict is counted"
                 else conflict => merge 1 into total[key] by id |> merge 1 into spent[key] by id |> reply 0
            |> merge 1 into total[key] by id |> merge 1 into scores[key][id] by id |> reply 1"#
-    race_that_chooses_between_a_delivery_and_a_once: r#"
+    race_that_chooses_between_an_increment_and_a_once: r#"
         go |> read basket[key] as items else sealed => merge 1 into total[key] by id |> reply "late"
            |> once id at Desk[key] ordered "first" |> merge 2 into total[key] by id |> reply "early""#
-    setting_that_chooses_between_a_delivery_and_a_once: r#"
+    setting_that_chooses_between_an_increment_and_a_once: r#"
         setting careful: Bool
         go |> if not careful => merge n into total[key] by id |> reply {}
            |> once id at Desk[key] ordered "first" |> merge n into spent[key] by id |> reply {}"#

@@ -3,13 +3,13 @@
 //! A random expression is evaluated as a lattice grows fact by fact. Every earlier result must stand to every later
 //! one as the analysis said it would.
 
+mod fixpoint;
 mod generate;
-mod rest;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_check::{Shape, Trend};
+use becalm_check::{Monotonicity, Shape};
 use becalm_interpret::{Context, Scope, Value};
 use becalm_ir::Op;
 use becalm_syntax::{Style, render};
@@ -81,11 +81,11 @@ fn related(shape: &Shape, now: &Value, later: &Value) -> bool {
         (Shape::Whole { non_negative: true, .. }, Value::Int(now), Value::Int(later)) if *now < 0 || *later < 0 => {
             false
         }
-        (Shape::Whole { trend, .. }, ..) => match trend {
-            Trend::Fixed => now == later,
-            Trend::Rises(_) => now <= later,
-            Trend::Tightens(_) | Trend::Falls(_) => now >= later,
-            Trend::Unstable(_) => true,
+        (Shape::Whole { monotonicity, .. }, ..) => match monotonicity {
+            Monotonicity::Fixed => now == later,
+            Monotonicity::Rises(_) => now <= later,
+            Monotonicity::Tightens(_) | Monotonicity::Falls(_) => now >= later,
+            Monotonicity::Unstable(_) => true,
         },
         (Shape::Parts(parts), Value::Variant(variant, now), Value::Variant(same, later)) => {
             // Only the first variant of `Choice` has no payload.
@@ -96,12 +96,12 @@ fn related(shape: &Shape, now: &Value, later: &Value) -> bool {
             let (now, later) = (entries(now), entries(later));
             let partners = |i: usize, j: usize| now[i].0 == later[j].0 && related(item, now[i].1, later[j].1);
             match members {
-                Trend::Fixed => now.len() == later.len() && (0..now.len()).all(|i| partners(i, i)),
-                Trend::Rises(_) => each_has_a_partner(now.len(), later.len(), &partners),
-                Trend::Tightens(_) | Trend::Falls(_) => {
+                Monotonicity::Fixed => now.len() == later.len() && (0..now.len()).all(|i| partners(i, i)),
+                Monotonicity::Rises(_) => each_has_a_partner(now.len(), later.len(), &partners),
+                Monotonicity::Tightens(_) | Monotonicity::Falls(_) => {
                     each_has_a_partner(later.len(), now.len(), &|j, i| partners(i, j))
                 }
-                Trend::Unstable(_) => true,
+                Monotonicity::Unstable(_) => true,
             }
         }
     }
@@ -172,10 +172,10 @@ fn judge(choices: &[u8], histories: &[(i64, Vec<Fact>)]) -> Result<Option<&'stat
         }
     }
     Ok(match shape.worst() {
-        Trend::Fixed => Some("fixed"),
-        Trend::Rises(_) | Trend::Tightens(_) => changed.then_some("growing"),
-        Trend::Falls(_) => changed.then_some("shrinking"),
-        Trend::Unstable(_) => changed.then_some("unstable"),
+        Monotonicity::Fixed => Some("fixed"),
+        Monotonicity::Rises(_) | Monotonicity::Tightens(_) => changed.then_some("growing"),
+        Monotonicity::Falls(_) => changed.then_some("shrinking"),
+        Monotonicity::Unstable(_) => changed.then_some("unstable"),
     })
 }
 

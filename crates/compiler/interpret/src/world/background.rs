@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use becalm_ir::StateId;
 
 use super::{Address, World};
-use crate::{Facts, Mishap, Schedule, Value, derive};
+use crate::{Anomaly, Facts, Schedule, Value, derive};
 
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -67,14 +67,15 @@ impl World<'_> {
             Task::Derive(address) => self.run_rules(address, schedule),
             Task::Merge(address, fact) => self.grow(address, &fact, schedule),
             Task::Commit(units) => {
-                let cell = self.cell_mut(&units.address);
-                (cell.held, cell.taken) = (cell.held - units.amount, cell.taken + units.amount);
+                let stored_value = self.stored_value_mut(&units.address);
+                (stored_value.held, stored_value.taken) =
+                    (stored_value.held - units.amount, stored_value.taken + units.amount);
             }
-            Task::GiveBack(units) => self.cell_mut(&units.address).held -= units.amount,
+            Task::GiveBack(units) => self.stored_value_mut(&units.address).held -= units.amount,
             Task::Withdraw(units) => {
-                let cell = self.cell_mut(&units.address);
-                if cell.free() >= units.amount && schedule.allows(Mishap::LateReservation) {
-                    cell.held += units.amount;
+                let stored_value = self.stored_value_mut(&units.address);
+                if stored_value.free() >= units.amount && schedule.allows(Anomaly::LateReservation) {
+                    stored_value.held += units.amount;
                     self.tasks.push(Task::GiveBack(units));
                 }
             }
@@ -82,7 +83,7 @@ impl World<'_> {
     }
 
     pub(super) fn grow(&mut self, address: Address, facts: &Facts, schedule: &mut dyn Schedule) {
-        if self.cell_mut(&address).grow(facts, schedule) {
+        if self.stored_value_mut(&address).grow(facts, schedule) {
             self.changes += 1;
             self.watch(address);
         }
@@ -97,15 +98,16 @@ impl World<'_> {
 
     fn run_rules(&mut self, address: Address, schedule: &mut dyn Schedule) {
         self.grown.remove(&address);
-        let mut facts = self.cell(&address).facts.clone();
-        if schedule.allows(Mishap::PartialView) {
+        let mut facts = self.stored_value(&address).facts.clone();
+        if schedule.allows(Anomaly::PartialView) {
             facts = facts.iter().filter(|_| schedule.pick(2) == 0).cloned().collect();
             self.watch(address.clone());
         }
         for rule in self.context.program.rules.iter().filter(|rule| rule.state == address.0) {
             for (key, derived) in derive(self.context, rule, &address.1, &facts) {
                 let target = (rule.merge.state, key);
-                let news: Vec<_> = derived.singly().filter(|fact| !self.cell(&target).facts.covers(fact)).collect();
+                let news: Vec<_> =
+                    derived.singly().filter(|fact| !self.stored_value(&target).facts.covers(fact)).collect();
                 self.tasks.extend(news.into_iter().map(|fact| Task::Merge(target.clone(), fact)));
             }
         }

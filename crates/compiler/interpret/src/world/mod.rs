@@ -1,31 +1,32 @@
 //! Every key of every state, in one place.
 //!
-//! Nothing here is atomic across keys. An event's turn touches one [`cell`], so a step on several keys takes a turn for
-//! each of its [`parts`], and other events may take theirs in between. Some work is left for the [`background`].
+//! Nothing here is atomic across keys. An event's turn touches one [`stored_value`], so a step on several keys takes a
+//! turn for each of its [`parts`], and other events may take theirs in between. Some work is left for the
+//! [`background`].
 
 mod background;
-mod cell;
 mod parts;
+mod stored_value;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{self as ir, StateId, StateKind, StepId};
 
-use crate::{Action, Answer, Context, Event, Facts, Mishap, Next, Outcome, Resumed, Schedule, Scope, Value};
+use crate::{Action, Anomaly, Answer, Context, Event, Facts, Next, Outcome, Resumed, Schedule, Scope, Value};
 use background::Task;
-use cell::{Cell, Phase, UNTOUCHED};
-use parts::UnderWay;
+use parts::InFlight;
+use stored_value::{Phase, StoredValue, UNTOUCHED};
 
 #[derive(Clone, Debug)]
 pub struct World<'p> {
     context: Context<'p>,
-    cells: BTreeMap<Address, Cell>,
+    stored_values: BTreeMap<Address, StoredValue>,
     /// The answer of the first event through a `once`, when it has one.
-    answers: BTreeMap<Ticket, Option<Answer>>,
-    /// The ticket of each event that is past its `once` and not yet answered.
-    running: BTreeMap<u64, Ticket>,
+    answers: BTreeMap<OnceKey, Option<Answer>>,
+    /// The key of each event that is past its `once` and not yet answered.
+    running: BTreeMap<u64, OnceKey>,
     /// The step that each event is in the middle of.
-    under_way: BTreeMap<u64, UnderWay>,
+    in_flight: BTreeMap<u64, InFlight>,
     tasks: Vec<Task>,
     /// Keys that have grown since the rules last saw them.
     grown: BTreeSet<Address>,
@@ -40,15 +41,16 @@ pub struct World<'p> {
 type Address = (StateId, Value);
 
 /// The step, key and identity of a `once`.
-type Ticket = (StepId, Value, Vec<Value>);
+type OnceKey = (StepId, Value, Vec<Value>);
 
 impl<'p> World<'p> {
     pub fn new(context: Context<'p>) -> World<'p> {
-        let (cells, answers, running, under_way, tasks, grown, waiting) = Default::default();
-        World { context, cells, answers, running, under_way, tasks, grown, changes: 0, waiting }
+        let (stored_values, answers, running, in_flight, tasks, grown, waiting) = Default::default();
+        World { context, stored_values, answers, running, in_flight, tasks, grown, changes: 0, waiting }
     }
 
-    /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under way.
+    /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under
+    /// way.
     ///
     /// Says whether it could use the turn. It cannot if its answer can be given, if it has errored after a call, if it
     /// is at a call, which the caller must make, or if it must wait: for a threshold, a manifest, a held key, or the
@@ -59,8 +61,8 @@ impl<'p> World<'p> {
             Next::Errored(_) => return self.give_back(id, schedule),
             Next::Answer(_) if self.give_back(id, schedule) => return true,
             Next::Answer(answer) => {
-                if let Some(ticket) = self.running.remove(&id) {
-                    self.answers.insert(ticket, Some(answer.clone()));
+                if let Some(once_key) = self.running.remove(&id) {
+                    self.answers.insert(once_key, Some(answer.clone()));
                 }
                 return false;
             }
@@ -83,7 +85,7 @@ impl<'p> World<'p> {
             return false;
         }
         self.waiting.remove(&id);
-        if let Some(mut step) = self.under_way.remove(&id) {
+        if let Some(mut step) = self.in_flight.remove(&id) {
             self.give_up(id, &mut step);
         }
         true
@@ -91,17 +93,17 @@ impl<'p> World<'p> {
 
     /// Every key that has facts.
     pub fn all_facts(&self) -> impl Iterator<Item = (StateId, &Value, &Facts)> {
-        let all = self.cells.iter().map(|((state, key), cell)| (*state, key, &cell.facts));
+        let all = self.stored_values.iter().map(|((state, key), stored_value)| (*state, key, &stored_value.facts));
         all.filter(|(_, _, facts)| !facts.is_empty())
     }
 
     /// What a `read` of the key gives if nothing else is going on.
     pub fn value(&self, state: StateId, key: &Value) -> Value {
-        let cell = self.cell(&(state, key.clone()));
+        let stored_value = self.stored_value(&(state, key.clone()));
         match &self.context.program.states[state].kind {
-            StateKind::Lattice { lattice, .. } => cell.facts.value(lattice),
-            StateKind::Bounded => Value::Int(cell.free().try_into().unwrap_or(i64::MAX)),
-            StateKind::Ordered { initial, .. } => (cell.folded.clone())
+            StateKind::Lattice { lattice, .. } => stored_value.facts.value(lattice),
+            StateKind::Bounded => Value::Int(stored_value.free().try_into().unwrap_or(i64::MAX)),
+            StateKind::Ordered { initial, .. } => (stored_value.folded.clone())
                 .unwrap_or_else(|| Scope::new(self.context).eval(initial).expect("an initial value has no fault")),
         }
     }
@@ -112,7 +114,7 @@ impl<'p> World<'p> {
             return false;
         }
         self.waiting.remove(&id);
-        let mut step = self.under_way.remove(&id).unwrap_or_else(|| self.split(id, action));
+        let mut step = self.in_flight.remove(&id).unwrap_or_else(|| self.split(id, action));
         let ready: Vec<_> = (0..step.parts.len()).filter(|&index| !self.must_wait(&step.parts[index])).collect();
         if !step.parts.is_empty() && gives_up(event, schedule) {
             self.give_up(id, &mut step);
@@ -121,7 +123,7 @@ impl<'p> World<'p> {
             self.do_part(id, &mut step, part, schedule);
         }
         if !step.parts.is_empty() {
-            self.under_way.insert(id, step);
+            self.in_flight.insert(id, step);
             return !ready.is_empty();
         }
         if resume(event, step.outcome) == Resumed::NotYet {
@@ -130,21 +132,21 @@ impl<'p> World<'p> {
         true
     }
 
-    fn once(&mut self, id: u64, ticket: Ticket) -> Option<Outcome> {
-        if let Some(answer) = self.answers.get(&ticket) {
+    fn once(&mut self, id: u64, once_key: OnceKey) -> Option<Outcome> {
+        if let Some(answer) = self.answers.get(&once_key) {
             return answer.clone().map(Outcome::Repeat);
         }
-        self.answers.insert(ticket.clone(), None);
-        self.running.insert(id, ticket);
+        self.answers.insert(once_key.clone(), None);
+        self.running.insert(id, once_key);
         Some(Outcome::Done)
     }
 
     fn seal(&mut self, address: Address) -> Outcome {
-        match self.cell(&address).phase {
+        match self.stored_value(&address).phase {
             Phase::Held => Outcome::Busy,
             Phase::Sealed(_) => Outcome::Sealed,
             Phase::Open => {
-                self.cell_mut(&address).phase = Phase::Held;
+                self.stored_value_mut(&address).phase = Phase::Held;
                 Outcome::Value(self.value(address.0, &address.1))
             }
         }
@@ -153,17 +155,17 @@ impl<'p> World<'p> {
     fn fold(&mut self, event: &Event, address: Address) -> Outcome {
         let before = self.value(address.0, &address.1);
         if let Ok(after) = event.folded(&before) {
-            self.cell_mut(&address).folded = Some(after);
+            self.stored_value_mut(&address).folded = Some(after);
         }
         Outcome::Value(before)
     }
 
-    fn cell(&self, address: &Address) -> &Cell {
-        self.cells.get(address).unwrap_or(&UNTOUCHED)
+    fn stored_value(&self, address: &Address) -> &StoredValue {
+        self.stored_values.get(address).unwrap_or(&UNTOUCHED)
     }
 
-    fn cell_mut(&mut self, address: &Address) -> &mut Cell {
-        self.cells.entry(address.clone()).or_default()
+    fn stored_value_mut(&mut self, address: &Address) -> &mut StoredValue {
+        self.stored_values.entry(address.clone()).or_default()
     }
 }
 
@@ -171,7 +173,7 @@ fn gives_up(event: &Event, schedule: &mut dyn Schedule) -> bool {
     // An event that has errored is still at its step while it releases what it holds, and that it never gives up.
     let is_releasing = matches!(event.next(), Next::Action { action: Action::Release(_), .. });
     let has_arm = event.step().is_some_and(|step| step.arm(&ir::Outcome::Unavailable).is_some());
-    has_arm && !is_releasing && schedule.allows(Mishap::GiveUp)
+    has_arm && !is_releasing && schedule.allows(Anomaly::GiveUp)
 }
 
 fn resume(event: &mut Event, outcome: Outcome) -> Resumed {

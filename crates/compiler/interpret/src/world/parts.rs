@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use becalm_ir::{StateId, StateKind};
 
 use super::background::{Task, Units};
-use super::cell::Phase;
+use super::stored_value::Phase;
 use super::{Address, World};
 use crate::{Action, Facts, Held, Outcome, Schedule, Value};
 
 /// A step that has begun and has no outcome yet.
 #[derive(Clone, Debug)]
-pub struct UnderWay {
+pub struct InFlight {
     /// Those that are left. They are done in any order.
     pub parts: Vec<Part>,
     /// Of the parts so far.
@@ -38,7 +38,7 @@ pub enum Part {
 
 impl World<'_> {
     /// For a merge, a read, a take, a commit or a release.
-    pub(super) fn split(&mut self, id: u64, action: &Action) -> UnderWay {
+    pub(super) fn split(&mut self, id: u64, action: &Action) -> InFlight {
         let mut outcome = Outcome::Done;
         let parts = match action {
             Action::Merge { state, facts } => self.split_merge(*state, facts),
@@ -52,10 +52,10 @@ impl World<'_> {
             Action::Release(holds) => holds.iter().flat_map(|hold| self.settle(id, hold, false, &None)).collect(),
             _ => unreachable!("{action:?} has no parts"),
         };
-        UnderWay { parts, outcome, reserved: Vec::new(), since: self.changes }
+        InFlight { parts, outcome, reserved: Vec::new(), since: self.changes }
     }
 
-    /// The facts for one key of a lattice arrive together. Each delivery to a bounded counter arrives by itself.
+    /// The facts for one key of a lattice arrive together. Each increment to a bounded counter arrives by itself.
     fn split_merge(&self, state: StateId, facts: &BTreeMap<Value, Facts>) -> Vec<Part> {
         let pieces =
             |facts: &Facts| if self.is_lattice(state) { vec![facts.clone()] } else { facts.singly().collect() };
@@ -82,42 +82,44 @@ impl World<'_> {
 
     /// Writers and readers wait for a key that a seal holds.
     pub(super) fn must_wait(&self, part: &Part) -> bool {
-        let is_held = |address| self.cell(address).phase == Phase::Held;
+        let is_held = |address| self.stored_value(address).phase == Phase::Held;
         match part {
-            Part::Merge(address, facts) => is_held(address) && !self.cell(address).facts.covers(facts),
+            Part::Merge(address, facts) => is_held(address) && !self.stored_value(address).facts.covers(facts),
             Part::BeginRead(address) | Part::EndRead(address) => is_held(address),
             Part::Look(_) | Part::Reserve(_) | Part::Unlock(..) => false,
         }
     }
 
-    pub(super) fn do_part(&mut self, id: u64, step: &mut UnderWay, part: Part, schedule: &mut dyn Schedule) {
+    pub(super) fn do_part(&mut self, id: u64, step: &mut InFlight, part: Part, schedule: &mut dyn Schedule) {
         match part {
-            Part::Merge(address, facts) => match self.cell(&address).refusal(&facts, self.limit(address.0), schedule) {
-                Some(refusal) => step.learn(refusal),
-                None => self.grow(address, &facts, schedule),
-            },
+            Part::Merge(address, facts) => {
+                match self.stored_value(&address).refusal(&facts, self.limit(address.0), schedule) {
+                    Some(refusal) => step.learn(refusal),
+                    None => self.grow(address, &facts, schedule),
+                }
+            }
             Part::BeginRead(address) => {
-                let cell = self.cell_mut(&address);
-                cell.readers.insert(id, cell.facts.clone());
+                let stored_value = self.stored_value_mut(&address);
+                stored_value.readers.insert(id, stored_value.facts.clone());
                 step.parts.push(Part::EndRead(address));
             }
             Part::EndRead(address) => step.learn(self.end_read(id, address)),
             Part::Look((state, key)) => step.learn(Outcome::Values([(key.clone(), self.value(state, &key))].into())),
             Part::Reserve(units) => self.reserve(step, units),
             Part::Unlock(address, note) => {
-                self.cell_mut(&address).phase = note.map_or(Phase::Open, Phase::Sealed);
+                self.stored_value_mut(&address).phase = note.map_or(Phase::Open, Phase::Sealed);
                 self.changes += 1;
             }
         }
     }
 
     /// Ends the step with `unavailable`. Whatever a `take` has asked for may still be on its way.
-    pub(super) fn give_up(&mut self, id: u64, step: &mut UnderWay) {
+    pub(super) fn give_up(&mut self, id: u64, step: &mut InFlight) {
         self.tasks.extend(step.reserved.drain(..).map(Task::GiveBack));
         for part in step.parts.drain(..) {
             match part {
                 Part::Reserve(units) => self.tasks.push(Task::Withdraw(units)),
-                Part::EndRead(address) => _ = self.cell_mut(&address).readers.remove(&id),
+                Part::EndRead(address) => _ = self.stored_value_mut(&address).readers.remove(&id),
                 _ => {}
             }
         }
@@ -125,25 +127,25 @@ impl World<'_> {
     }
 
     fn end_read(&mut self, id: u64, address: Address) -> Outcome {
-        let seen = self.cell_mut(&address).readers.remove(&id).expect("the read has begun");
+        let seen = self.stored_value_mut(&address).readers.remove(&id).expect("the read has begun");
         let (state, key) = &address;
         let StateKind::Lattice { lattice, .. } = &self.context.program.states[*state].kind else {
             unreachable!("only a lattice is read in two turns")
         };
-        match &self.cell(&address).phase {
+        match &self.stored_value(&address).phase {
             Phase::Sealed(note) => Outcome::Final { contents: self.value(*state, key), note: note.clone() },
             _ => Outcome::Values([(key.clone(), seen.value(lattice))].into()),
         }
     }
 
     /// Once one key has refused, the rest are still asked, so that `short` names each that is.
-    fn reserve(&mut self, step: &mut UnderWay, units: Units) {
-        let cell = self.cell_mut(&units.address);
-        if cell.free() >= units.amount {
-            cell.held += units.amount;
+    fn reserve(&mut self, step: &mut InFlight, units: Units) {
+        let stored_value = self.stored_value_mut(&units.address);
+        if stored_value.free() >= units.amount {
+            stored_value.held += units.amount;
             step.reserved.push(units);
         } else {
-            let is_short = cell.untaken() < units.amount;
+            let is_short = stored_value.untaken() < units.amount;
             step.learn(if is_short { Outcome::Short([units.address.1.clone()].into()) } else { Outcome::Busy });
             self.tasks.push(Task::Withdraw(units));
         }
@@ -164,7 +166,7 @@ impl World<'_> {
     }
 }
 
-impl UnderWay {
+impl InFlight {
     /// Takes in one part's outcome. Where keys disagree, the refusal that would outlast a retry wins.
     fn learn(&mut self, outcome: Outcome) {
         match (&mut self.outcome, outcome) {

@@ -1,6 +1,6 @@
 //! A program, its world and its events, under a schedule that the test chooses.
 
-use becalm_interpret::{Answer, Context, Event, HttpRequest, Mishap, Next, Schedule, World};
+use becalm_interpret::{Anomaly, Answer, Context, Event, HttpRequest, Next, Schedule, World};
 
 /// Sent with every request.
 pub const TOKEN: &str = "test-token";
@@ -20,7 +20,7 @@ impl Schedule for InOrder {
         0
     }
 
-    fn allows(&mut self, _: Mishap) -> bool {
+    fn allows(&mut self, _: Anomaly) -> bool {
         false
     }
 }

@@ -209,5 +209,5 @@ pub(super) fn threshold_with_else(arm: &ast::Arm, threshold: &ast::Expr) -> Diag
     Diagnostic::new("a threshold has no else branch", arm.head, "this would act on \"not yet\"")
         .also(threshold.span, "the threshold")
         .explain("State that is still growing can show that a threshold has been passed, but never that it won't be.")
-        .hint("remove the arm and wait; or, in a request, test a snapshot: `read … ordered \"why\" |> if …`")
+        .hint("remove the arm and wait; or, in a request, test a racy read: `read … ordered \"why\" |> if …`")
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
-use becalm_interpret::{Action, Answer, Context, Event, Mishap, Next, Resumed, Routed, Schedule, World};
+use becalm_interpret::{Action, Anomaly, Answer, Context, Event, Next, Resumed, Routed, Schedule, World};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -81,7 +81,7 @@ impl Schedule for Chance {
         fastrand::usize(..among)
     }
 
-    fn allows(&mut self, _: Mishap) -> bool {
+    fn allows(&mut self, _: Anomaly) -> bool {
         false
     }
 }

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use becalm_interpret::{Context, Outcome, OutsideCall};
+use becalm_interpret::{Context, ExternalCall, Outcome};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
 use hyper::body::Bytes;
@@ -39,7 +39,7 @@ impl External {
 
     /// Sends the call until a response resolves it. Once the service may have forgotten the idempotency key, sending
     /// the call again could take effect twice, so it then stays unresolved.
-    pub async fn resolve(&self, context: Context<'_>, call: &OutsideCall, name: &str) -> Outcome {
+    pub async fn resolve(&self, context: Context<'_>, call: &ExternalCall, name: &str) -> Outcome {
         let service = &context.program.services[call.service];
         let key = format!("{:016x}-{name}", self.run);
         let (started, mut pause) = (Instant::now(), FIRST_PAUSE);
@@ -60,7 +60,7 @@ impl External {
         std::future::pending().await
     }
 
-    async fn send(&self, call: &OutsideCall, key: &str) -> Result<(u16, Bytes), Box<dyn Error + Send + Sync>> {
+    async fn send(&self, call: &ExternalCall, key: &str) -> Result<(u16, Bytes), Box<dyn Error + Send + Sync>> {
         let mut request = Request::builder()
             .method(call.method.name())
             .uri(&call.url)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_interpret::{self as reference, Action, Answer, Facts, Held, Leaf, OutsideCall, Value};
+use becalm_interpret::{self as reference, Action, Answer, ExternalCall, Facts, Held, Leaf, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{Bytes, Call, Op, Outcome, Reply, Verdict};
 use serde_json::Value as Json;
@@ -66,7 +66,7 @@ impl Judge<'_> {
     fn increments(&self, merge: &ir::Merge, facts: &BTreeMap<Value, Facts>) -> BTreeSet<(Vec<u8>, Vec<u8>, u64)> {
         let each = facts.iter().flat_map(|(key, facts)| facts.iter().map(move |fact| (key, &fact.leaf)));
         each.filter_map(|(key, leaf)| match (leaf, &merge.identity) {
-            (Leaf::Delivery { identity, amount }, Some(expression)) => {
+            (Leaf::Increment { identity, amount }, Some(expression)) => {
                 Some((self.wire.key(merge.state, key), self.wire.encode(identity, &expression.ty), *amount as u64))
             }
             _ => None,
@@ -152,7 +152,7 @@ impl Judge<'_> {
     }
 }
 
-fn is_same_call(expected: &OutsideCall, call: &Call) -> bool {
+fn is_same_call(expected: &ExternalCall, call: &Call) -> bool {
     let same_body = match expected.content_type {
         "application/json" => {
             serde_json::from_slice::<Json>(&call.body).ok() == serde_json::from_str(&expected.body).ok()

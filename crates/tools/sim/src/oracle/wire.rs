@@ -168,7 +168,7 @@ impl<'p> Wire<'p> {
             (Leaf::AtLeast(value), Lattice::Max(ty), _) => (Vec::new(), self.encode(value, ty)),
             (Leaf::AtMost(value), Lattice::Min(ty), _) => (Vec::new(), flipped(&self.encode(value, ty))),
             (Leaf::Raised, ..) => (Vec::new(), Vec::new()),
-            (Leaf::Delivery { identity, amount }, _, Some(expression)) => {
+            (Leaf::Increment { identity, amount }, _, Some(expression)) => {
                 ([self.encode(&Value::Int(*amount), INT), self.encode(identity, &expression.ty)].concat(), Vec::new())
             }
             (leaf, ..) => panic!("{lattice:?} has no {leaf:?}"),
@@ -200,7 +200,7 @@ impl<'p> Wire<'p> {
                 Lattice::Flag => break Leaf::Raised,
                 Lattice::Counter => {
                     let amount = self.take(&mut bytes, INT)?.int();
-                    break Leaf::Delivery { identity: Value::Text(bytes.escape_ascii().to_string()), amount };
+                    break Leaf::Increment { identity: Value::Text(bytes.escape_ascii().to_string()), amount };
                 }
             }
         };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_interpret::{Outcome, OutsideCall};
+use becalm_interpret::{ExternalCall, Outcome};
 use becalm_ir::{self as ir, TextRule};
 use becalm_node::{Call, CallId, MILLISECOND, Micros, SECOND};
 
@@ -96,7 +96,7 @@ impl World<'_> {
         };
         let ir::Service { answers, method, span, name, .. } = &program.services[service];
         let (url, body) = Default::default();
-        let judge = OutsideCall {
+        let judge = ExternalCall {
             service,
             args: Vec::new(),
             method: *method,

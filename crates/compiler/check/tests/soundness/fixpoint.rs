@@ -1,4 +1,4 @@
-//! The test for recursive rules, judged by the reference interpreter: random cycles that pass it come to rest.
+//! The test for recursive rules, judged by the reference interpreter: random cycles that pass it reach a fixpoint.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -111,7 +111,7 @@ fn accepted(rules: &str) -> Option<Program> {
 
 /// `PROPTEST_CASES` makes it run longer.
 #[test]
-fn cycles_that_are_accepted_come_to_rest() {
+fn cycles_that_are_accepted_reach_a_fixpoint() {
     let config = Config { cases: Config::default().cases.max(5_000), failure_persistence: None, ..Config::default() };
     let mut runner = TestRunner::new_with_rng(config, TestRng::deterministic_rng(RngAlgorithm::ChaCha));
     let shift = prop_oneof![Just(0), 0..fields().len()];
@@ -122,7 +122,7 @@ fn cycles_that_are_accepted_come_to_rest() {
         let rules = recipes.iter().enumerate().map(|(number, recipe)| rule(number, recipe));
         let rules: String = rules.filter(|rule| accepted(rule).is_some()).collect();
         let rounds = rounds(&accepted(&rules).expect("each rule was in a cycle already"));
-        prop_assert!(rounds.is_some(), "these do not come to rest:\n{rules}");
+        prop_assert!(rounds.is_some(), "these do not reach a fixpoint:\n{rules}");
         // The first round brings the prelude's facts, and the second what follows from those.
         went_round.set(went_round.get() + usize::from(rounds > Some(2)));
         Ok(())

@@ -1,13 +1,13 @@
-//! One key of one state. Whatever happens to a cell happens at once and as a whole, and nothing larger does.
+//! One key of one state. Whatever happens to a stored value happens at once and as a whole, and nothing larger does.
 
 use std::collections::BTreeMap;
 
-use crate::{Facts, Leaf, Mishap, Outcome, Schedule, Value};
+use crate::{Anomaly, Facts, Leaf, Outcome, Schedule, Value};
 
 /// Each kind of state uses its own fields.
 #[derive(Clone, Debug, Default)]
-pub struct Cell {
-    /// Of a lattice, or the deliveries to a bounded counter.
+pub struct StoredValue {
+    /// Of a lattice, or the increments to a bounded counter.
     pub facts: Facts,
     /// For each event that is in the middle of reading a lattice, what it has seen so far.
     pub readers: BTreeMap<u64, Facts>,
@@ -28,10 +28,10 @@ pub enum Phase {
     Sealed(Value),
 }
 
-pub static UNTOUCHED: Cell =
-    Cell { facts: Facts::EMPTY, readers: BTreeMap::new(), phase: Phase::Open, taken: 0, held: 0, folded: None };
+pub static UNTOUCHED: StoredValue =
+    StoredValue { facts: Facts::EMPTY, readers: BTreeMap::new(), phase: Phase::Open, taken: 0, held: 0, folded: None };
 
-impl Cell {
+impl StoredValue {
     /// Why the key turns these facts away, if it does. One that has them already never does.
     pub fn refusal(&self, facts: &Facts, limit: usize, schedule: &mut dyn Schedule) -> Option<Outcome> {
         if self.facts.covers(facts) {
@@ -43,7 +43,7 @@ impl Cell {
         // A better candidate for a maximum or a minimum takes the place of the old one, and needs no room.
         let after = || self.facts.iter().chain(facts.iter()).cloned().collect::<Facts>().len();
         let lacks_room = self.facts.len() + facts.len() > limit && after() > self.facts.len().max(limit);
-        (lacks_room && !schedule.allows(Mishap::Overshoot)).then_some(Outcome::Full)
+        (lacks_room && !schedule.allows(Anomaly::Overshoot)).then_some(Outcome::Full)
     }
 
     /// Says whether any fact was news. Each read that is under way sees all of the facts or none.
@@ -56,13 +56,14 @@ impl Cell {
         self.facts.merge(facts)
     }
 
-    /// The units that would be free if every hold were released. Unlike a `Counter`, it loses none at the largest `Int`.
+    /// The units that would be free if every hold were released. Unlike a `Counter`, it loses none at the largest
+    /// `Int`.
     pub fn untaken(&self) -> i128 {
-        let delivered = self.facts.iter().map(|fact| match fact.leaf {
-            Leaf::Delivery { amount, .. } => i128::from(amount),
+        let added = self.facts.iter().map(|fact| match fact.leaf {
+            Leaf::Increment { amount, .. } => i128::from(amount),
             _ => 0,
         });
-        delivered.sum::<i128>() - self.taken
+        added.sum::<i128>() - self.taken
     }
 
     pub fn free(&self) -> i128 {

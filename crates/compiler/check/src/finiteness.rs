@@ -6,7 +6,7 @@ use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Pattern, Program, Spa
 
 /// From the most harmless to the least. Each span is of the operation that is to blame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Novelty {
+pub enum Finiteness {
     /// One of finitely many values, whatever is stored: a constant, a test, or anything computed from only those.
     Few,
     /// Something that is stored, or a record, variant or written-out collection of such things.
@@ -16,41 +16,41 @@ pub enum Novelty {
     New(Span),
 }
 
-impl Novelty {
+impl Finiteness {
     /// Of an item of this collection.
-    fn item(self) -> Novelty {
-        if let Novelty::Gathered(_) = self { Novelty::Old } else { self }
+    fn item(self) -> Finiteness {
+        if let Finiteness::Gathered(_) = self { Finiteness::Old } else { self }
     }
 
     /// Of a value that has this one as a part.
-    fn wrapped(self) -> Novelty {
-        if let Novelty::Gathered(at) = self { Novelty::New(at) } else { self }
+    fn wrapped(self) -> Finiteness {
+        if let Finiteness::Gathered(at) = self { Finiteness::New(at) } else { self }
     }
 
     /// Of the result of an operation on this, which is `result` unless this is more harmless or already worse.
-    fn raised_to(self, result: Novelty) -> Novelty {
-        if let Novelty::Few | Novelty::New(_) = self { self } else { result }
+    fn raised_to(self, result: Finiteness) -> Finiteness {
+        if let Finiteness::Few | Finiteness::New(_) = self { self } else { result }
     }
 }
 
-pub struct Novelties<'a> {
+pub struct FinitenessAnalysis<'a> {
     program: &'a Program,
     /// By `VarId`. What a rule watches, and its key, are old.
-    variables: Vec<Novelty>,
+    variables: Vec<Finiteness>,
 }
 
-impl<'a> Novelties<'a> {
+impl<'a> FinitenessAnalysis<'a> {
     pub fn new(program: &'a Program) -> Self {
-        Novelties { program, variables: vec![Novelty::Old; program.variables.len()] }
+        FinitenessAnalysis { program, variables: vec![Finiteness::Old; program.variables.len()] }
     }
 
     /// Follows every call into its function; `resolve` limits a program's size with all of its calls written out.
-    pub fn of(&mut self, expr: &Expr) -> Novelty {
+    pub fn of(&mut self, expr: &Expr) -> Finiteness {
         use Builtin::*;
         if expr.ty == Type::Bool {
-            return Novelty::Few;
+            return Finiteness::Few;
         }
-        let gathered = Novelty::Gathered(expr.span);
+        let gathered = Finiteness::Gathered(expr.span);
         match &expr.kind {
             ExprKind::Var(variable) => self.variables[*variable],
             ExprKind::Field(record, _) => self.of(record),
@@ -85,24 +85,29 @@ impl<'a> Novelties<'a> {
             ExprKind::ListOf(item, clauses) => self.comprehension(clauses, [item], gathered),
             ExprKind::MapOf(key, value, clauses) => self.comprehension(clauses, [key, value], gathered),
             ExprKind::TallyOf(key, value, clauses) => {
-                self.comprehension(clauses, [key, value], gathered).raised_to(Novelty::New(expr.span))
+                self.comprehension(clauses, [key, value], gathered).raised_to(Finiteness::New(expr.span))
             }
-            _ => self.worst(expr.children()).raised_to(Novelty::New(expr.span)),
+            _ => self.worst(expr.children()).raised_to(Finiteness::New(expr.span)),
         }
     }
 
-    fn worst<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Novelty {
-        exprs.into_iter().map(|expr| self.of(expr)).max().unwrap_or(Novelty::Few)
+    fn worst<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Finiteness {
+        exprs.into_iter().map(|expr| self.of(expr)).max().unwrap_or(Finiteness::Few)
     }
 
-    fn comprehension<const N: usize>(&mut self, clauses: &[Clause], parts: [&Expr; N], gathered: Novelty) -> Novelty {
-        let rounds = if self.clauses(clauses) == Novelty::Few { Novelty::Few } else { Novelty::Old };
+    fn comprehension<const N: usize>(
+        &mut self,
+        clauses: &[Clause],
+        parts: [&Expr; N],
+        gathered: Finiteness,
+    ) -> Finiteness {
+        let rounds = if self.clauses(clauses) == Finiteness::Few { Finiteness::Few } else { Finiteness::Old };
         rounds.max(self.worst(parts).wrapped()).raised_to(gathered)
     }
 
     /// Binds the clauses' variables, and gives the worst of their inputs.
-    pub fn clauses(&mut self, clauses: &[Clause]) -> Novelty {
-        let mut worst = Novelty::Few;
+    pub fn clauses(&mut self, clauses: &[Clause]) -> Finiteness {
+        let mut worst = Finiteness::Few;
         for clause in clauses {
             let input = self.of(clause.input());
             let bound = if let Clause::Let(..) = clause { input } else { input.item() };
