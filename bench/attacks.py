@@ -1,4 +1,4 @@
-"""Hostile clients for siege.py. Each attack prepares, strikes again and again, and then checks that it gained nothing."""
+"""Hostile clients for attack_benchmark.py. Each prepares, attacks repeatedly, and checks that it gained nothing."""
 
 import asyncio
 import ctypes
@@ -34,7 +34,7 @@ STOCK = 1_000_000
 
 
 class Attack:
-    """Up to `clients` strikes are under way at once, and up to `rate` begin in a second."""
+    """Up to `clients` attacks are in flight at once, and up to `rate` begin in a second."""
 
     rate = clients = None
 
@@ -53,12 +53,12 @@ class Attack:
         if not holds:
             self.wrong[otherwise] += 1
 
-    async def call(self, method, path, patience=20, **fields):
+    async def call(self, method, path, timeout=20, **fields):
         """The status and the body; or "waits", after hanging up; or "cut"."""
         link = self.idle.pop() if self.idle else await connect(random.choice(self.gateways))
         try:
             link[1].write(request(method, path, **fields))
-            answer = await asyncio.wait_for(response(link[0]), patience)
+            answer = await asyncio.wait_for(response(link[0]), timeout)
         except (OSError, EOFError, asyncio.TimeoutError) as error:
             link[1].close()
             return "waits" if isinstance(error, asyncio.TimeoutError) else "cut", None
@@ -87,8 +87,8 @@ class Attack:
             self.delivered[f"write {(await response(reader))[0]}"] += 1
         writer.close()
 
-    async def checkout(self, cart, checkout, method, patience=20):
-        status, body = await self.call("POST", f"/carts/{cart}/checkouts", patience, id=checkout, payment_method=method)
+    async def checkout(self, cart, checkout, method, timeout=20):
+        status, body = await self.call("POST", f"/carts/{cart}/checkouts", timeout, id=checkout, payment_method=method)
         self.delivered[f"checkout {body.get('reason', body['status']) if status == 200 else status}"] += 1
         return body
 
@@ -107,7 +107,7 @@ class Costly(Attack):
     async def prepare(self):
         self.digits = random.choices(range(10), k=32_000)
 
-    async def strike(self, number):
+    async def send_attack(self, number):
         status, _ = await self.call("POST", f"/{('sums', 'rank')[number % 2]}/c{number}", id="e", xs=self.digits)
         self.delivered[status] += 1
 
@@ -120,14 +120,14 @@ class Unpaid(Attack):
     async def prepare(self):
         await self.stock("pen")
 
-    async def strike(self, number):
+    async def send_attack(self, number):
         lines = f"/carts/unpaid{number}/lines"
         writes = [request("POST", lines, id="a", sku="pen", qty=1)]
         for line in (os.urandom(32).hex() for _ in range(511)):
             writes += [request("POST", lines, id=line, sku=line, qty=1), request("DELETE", f"{lines}/{line}")]
         await self.pipeline(writes)
         await self.checkout(f"unpaid{number}", "siege1", "pm_card_authenticationRequired")
-        await self.checkout(f"unpaid{number}", "siege2", "pm_card_stuck", patience=1)
+        await self.checkout(f"unpaid{number}", "siege2", "pm_card_stuck", timeout=1)
 
     async def check(self):
         await asyncio.sleep(5)
@@ -141,8 +141,8 @@ class Waiters(Attack):
     rate, clients = 20, 40
     NOTE = "n" * 65_000
 
-    async def strike(self, number):
-        self.delivered[(await self.call("POST", f"/ship/w{number}", patience=1, note=self.NOTE))[0]] += 1
+    async def send_attack(self, number):
+        self.delivered[(await self.call("POST", f"/ship/w{number}", timeout=1, note=self.NOTE))[0]] += 1
 
     async def check(self):
         async def wake(number):
@@ -166,7 +166,7 @@ class Amplify(Attack):
             await self.pipeline([request("POST", f"/carts/unknown{cart}/lines", **line) for line in lines])
         self.free = list(range(self.clients))
 
-    async def strike(self, number):
+    async def send_attack(self, number):
         cart = self.free.pop()
         body = await self.checkout(f"unknown{cart}", f"siege{number}", "x")
         self.expect(len(json.dumps(body)) < 256, "a large answer")
@@ -185,7 +185,7 @@ class Impostor(Attack):
         self.peer_ports = {node["name"]: node["peer_port"] for node in cluster["node"]}
         await self.stock("pad")
         await self.insist("POST", "/carts/forged/lines", id="a", sku="pad", qty=1)
-        await self.checkout("forged", "siege", "pm_card_stuck", patience=1)
+        await self.checkout("forged", "siege", "pm_card_stuck", timeout=1)
         self.leader = self.shop.leader("checkout")
         self.workflow = max(self.workflows())
 
@@ -193,7 +193,7 @@ class Impostor(Attack):
         with self.shop.ask(self.shop.leader("checkout"), "/workflows?from=0") as page:
             return [it["workflow"] for it in json.load(page)["workflows"]]
 
-    async def strike(self, number):
+    async def send_attack(self, number):
         await (self.resolve, self.set_price, self.smuggle)[number % 3](number // 3)
 
     async def resolve(self, number):
@@ -241,7 +241,7 @@ class Hogs(Attack):
 
     rate, clients = 1 / 8, 2
 
-    async def strike(self, _number):
+    async def send_attack(self, _number):
         async def stall(size):
             reader, writer = await connect(self.gateways[0])
             writer.write(b"POST /carts/c/lines HTTP/1.1\r\nContent-Length: 65536\r\n\r\n" + b" " * size)

@@ -162,12 +162,12 @@ class Shop:
     def total(self, role, counter):
         return sum(self.status(name).get(counter, 0) for name in self.named(role))
 
-    def wait_for(self, flag, names=None, patience=180):
+    def wait_for(self, flag, names=None, timeout=180):
         """Returns the seconds until the nodes all say that they are `ready`, or `quiescent`."""
         began = time.time()
         while not all(self.status(name).get(flag) for name in names or self.nodes):
-            if time.time() > began + patience:
-                sys.exit(f"the nodes are not {flag} after {patience} s")
+            if time.time() > began + timeout:
+                sys.exit(f"the nodes are not {flag} after {timeout} s")
             time.sleep(0.05)
         return round(time.time() - began, 2)
 

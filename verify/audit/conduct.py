@@ -28,7 +28,7 @@ def payments(history, checkout):
     if span > retry_for + MARGIN:
         yield Finding("retry-for", key, f"{checkout.id} was sent again after {span:.1f} s", calls)
     if span < retry_for / 2 and any(call["event"] == "looked_up" for call in checkout.calls):
-        yield Finding("stranded", key, f"{checkout.id} was left to the operator, though last sent after {span:.1f} s",
+        yield Finding("abandoned", key, f"{checkout.id} was left to the operator, though last sent after {span:.1f} s",
                       checkout.calls, timed=True)
 
 

@@ -175,12 +175,12 @@ class Faults:
             c.cut()
             c.revive(self.others(off))
 
-    def storm(self):
+    def random_faults(self):
         """Faults that come faster than elections end, on any number of replicas."""
         c, rng = self.cluster, self.rng
         for _ in range(12):
             some = rng.sample(list(c.nodes), max(2, len(c.nodes) // 4))
-            with c.change("storm", rng.uniform(0.1, 0.9)):
+            with c.change("random_faults", rng.uniform(0.1, 0.9)):
                 c.revive([name for name in c.down if name not in some])
                 if rng.random() < 0.3:
                     c.cut((some, self.others(some)), one_way=rng.random() < 0.5)
@@ -354,7 +354,7 @@ class Faults:
             self.heal(2.2)
 
     DECK = [quiet, relay_of_kills, relay_of_pauses, minority, one_way, crossed, replicas_apart, only_carts, no_stock,
-            no_majority, blackout, blackout_with_one_off, storm, packet_loss, empty_disk, new_machine, old_disk,
+            no_majority, blackout, blackout_with_one_off, random_faults, packet_loss, empty_disk, new_machine, old_disk,
             restored_machine, corrupt_disk, replace_every_machine]
     WITH_HUBS = [hubs_killed, hubs_paused, hubs_cut_off, hubs_half_cut, no_hubs, back_to_hubs]
     ALL = [*DECK, *WITH_HUBS, crowd, force_recover]  # The last two are dealt only when named.

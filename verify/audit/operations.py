@@ -237,7 +237,7 @@ class Operations(Faults):
             if name == "stopped":
                 self.expect(not set(column) & set(self.leaders("checkout", "stock")), "no stopped clock leads")
                 self.expect(set(c.status()["problems"].get("clock_is_slow", ())) == set(column), "status names the stopped clocks")
-            set_clocks("mended", 3, wall=0)
+            set_clocks("fixed", 3, wall=0)
         elected = self.elect(column, to_lead)
         read = [set_clocks("stepping", 1, wall=self.rng.uniform(-100, 100), leap=self.rng.choice([0, 7])) for _ in range(10)]
         self.expect(elected and all(read), f"the {who} clocks were stepped to and fro")
@@ -247,7 +247,7 @@ class Operations(Faults):
             self.expect(all(abs(self.logged_time(name) - wall) < 600 for name in column), f"logs are out by {wall} s")
             self.expect(self.elect(column, to_lead) and set_clocks("a day out, since a restart", 12),
                         f"the {who} clocks were out by {wall} s across a restart")
-        set_clocks("mended", 0, wall=0)
+        set_clocks("fixed", 0, wall=0)
         self.provider.withhold(0)
         self.settle_what_is_stuck()
 
@@ -263,7 +263,7 @@ class Operations(Faults):
                     status, body = json.load(page)
                 if not c.command("resolve", key, "--status", status, "--body", json.dumps(body)):
                     c.troubles.append(f"the call {key} could not be settled")
-        self.soon(lambda: not since & {w["workflow"] for w in c.workflows()}, "no workflow is stranded", 45)
+        self.soon(lambda: not since & {w["workflow"] for w in c.workflows()}, "no workflow is abandoned", 45)
         c.wait_until_healthy()
 
     def wrong_leaders(self):

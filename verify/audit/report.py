@@ -8,7 +8,7 @@ from multiprocessing import Pool
 import answers
 import conduct
 import timing
-from doctor import LIES
+from seeded_violations import VIOLATIONS
 from history import History, read_lines
 
 
@@ -41,8 +41,8 @@ def check_record(folder, name):
     return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], conduct.effects(history)
 
 
-def count_after_lie(folder, number):
-    rule, plant = LIES[number]
+def count_after_seeding(folder, number):
+    rule, plant = VIOLATIONS[number]
     entries, ledger, timeline = load(folder, "w0")
     try:
         if not plant(History(entries, ledger, timeline), ledger):
@@ -63,17 +63,17 @@ def show(title, findings):
             print(f"    {finding.key}: {finding.why[:300]}")
 
 
-def doctor(folder, pool, honest):
-    counts = pool.starmap(count_after_lie, [(folder, n) for n in range(len(LIES))], chunksize=1)
-    unplaced = [plant.__name__ for (_, plant), count in zip(LIES, counts) if count is None]
-    missed = [plant.__name__ for (rule, plant), count in zip(LIES, counts)
+def check_seeded_violations(folder, pool, honest):
+    counts = pool.starmap(count_after_seeding, [(folder, n) for n in range(len(VIOLATIONS))], chunksize=1)
+    unplaced = [plant.__name__ for (_, plant), count in zip(VIOLATIONS, counts) if count is None]
+    missed = [plant.__name__ for (rule, plant), count in zip(VIOLATIONS, counts)
               if count is not None and count <= sum(finding.rule == rule for finding in honest)]
-    print(f"\ndoctored records: {len(LIES) - len(unplaced) - len(missed)} of {len(LIES)} lies found; "
+    print(f"\nseeded violations: {len(VIOLATIONS) - len(unplaced) - len(missed)} of {len(VIOLATIONS)} found; "
           f"missed: {missed or 'none'}; no place in this record for: {unplaced or 'none'}")
     return missed
 
 
-def report(folder, with_doctor):
+def report(folder, with_seeded_violations):
     """The exit status: 1 for anything wrong, else 2 for timed findings, else 0."""
     timeline = json.loads((folder / "timeline.json").read_text())
     # A pool ends its workers with SIGTERM. One that inherited a handler could miss it, and never end.
@@ -93,5 +93,5 @@ def report(folder, with_doctor):
         show("wrong answers", wrong)
         show("timed findings", [finding for finding in findings if finding.timed])
         print(f"\ntrouble with nodes: {len(timeline['troubles'])}", *timeline["troubles"][:5], sep="\n  ", flush=True)
-        missed = with_doctor and doctor(folder, pool, results[0][0])
+        missed = with_seeded_violations and check_seeded_violations(folder, pool, results[0][0])
     return 1 if wrong or missed or timeline["troubles"] else 2 if findings else 0

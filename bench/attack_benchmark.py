@@ -8,7 +8,7 @@ waiters   large workflows that wait at a threshold
 amplify   small checkouts of large carts of unknown items
 impostor  forged admin commands and peers, and malformed heads (needs libxxhash)
 hogs      uploads that stall
-stuck     100,000 checkouts to which the provider answers 500, a leader killed, and then the provider mended
+stuck     100,000 checkouts to which the provider answers 500, a leader killed, and then the provider fixed
 silent    the same with 10,000 to which it does not answer at all
 """
 
@@ -36,7 +36,7 @@ def measure(args):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     rows = []
     for part in args.parts or [*ATTACKS, *OUTAGES]:
-        with besieged(args, runs=3 if part in OUTAGES else 1) as shop:
+        with under_attack(args, runs=3 if part in OUTAGES else 1) as shop:
             row = asyncio.run((outage if part in OUTAGES else attack)(shop, args, part))
         rows.append({"part": part, "force": args.force, **row})
         print(json.dumps(rows[-1], separators=(",", ":")), flush=True)
@@ -45,7 +45,7 @@ def measure(args):
 
 
 @contextmanager
-def besieged(args, runs):
+def under_attack(args, runs):
     """Meanwhile this process, which is the attacker, keeps off the cores of the service and the generator."""
     cores = os.sched_getaffinity(0)
     with tempfile.TemporaryDirectory() as folder:
@@ -66,7 +66,7 @@ def threads(shop, args):
 
 async def attack(shop, args, part):
     async def keep_on(attacker):
-        await strike(attacker, takewhile(lambda _: not traffic.done(), count()), attacker.rate * args.force)
+        await send_attack(attacker, takewhile(lambda _: not traffic.done(), count()), attacker.rate * args.force)
         await attacker.check()
 
     attackers = {name: ATTACKS[name](shop) for name in part.split("+")}
@@ -77,10 +77,10 @@ async def attack(shop, args, part):
     return {"runs": [run], "delivered": {name: it.delivered for name, it in attackers.items()}, "wrong": wrong}
 
 
-async def strike(attacker, numbers, rate):
+async def send_attack(attacker, numbers, rate):
     async def on_time(number):
         await asyncio.sleep(began + number / rate - time.time())
-        await attacker.strike(number)
+        await attacker.send_attack(number)
 
     began = time.time()
     await each(numbers, attacker.clients, on_time)
@@ -138,9 +138,9 @@ class Buyers(Attack):
         super().__init__(shop)
         self.method = method
 
-    async def strike(self, number):
+    async def send_attack(self, number):
         await self.insist("POST", f"/carts/buyer{number}/lines", id="a", sku="ink", qty=1)
-        await self.checkout(f"buyer{number}", "siege", self.method, patience=1)
+        await self.checkout(f"buyer{number}", "siege", self.method, timeout=1)
 
     def provider(self, path, body=None):
         with DIRECT.open(f"http://{self.shop.provider}{path}", body) as answer:
@@ -172,7 +172,7 @@ class Buyers(Attack):
 
 
 async def outage(shop, args, name):
-    """Three runs: while the buyers arrive; while all are stuck; and with the leader killed and the provider mended."""
+    """Three runs: while the buyers arrive; while all are stuck; and with the leader killed and the provider fixed."""
     buyers, total = Buyers(shop, OUTAGES[name][0]), int(OUTAGES[name][1] * args.force)
     await buyers.stock("ink")
     resident = [max(map(shop.resident, shop.named("checkout"))) // MIB]
@@ -182,7 +182,7 @@ async def outage(shop, args, name):
         resident.append(max(map(shop.resident, shop.named("checkout"))) // MIB)
         return run
 
-    runs = [await beside(strike(buyers, range(total), total / (args.warm_up + args.seconds)))]
+    runs = [await beside(send_attack(buyers, range(total), total / (args.warm_up + args.seconds)))]
     runs.append(await beside(asyncio.sleep(0)))
     buyers.delivered["units held"] = STOCK - (await buyers.item("ink"))["available"]
     runs.append(await beside(recover(buyers, args.warm_up), "--outside-fault", "the checkouts' leader is killed"))

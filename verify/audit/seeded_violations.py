@@ -1,4 +1,4 @@
-"""Shows that the checker can fail: each lie is planted in a real record, and must be found under its rule."""
+"""Shows that the checker can fail: each violation is planted in a real record, and must be found under its rule."""
 
 from math import inf
 
@@ -6,12 +6,12 @@ from client import NOT_FINAL
 from conduct import called, should_be_well
 from timing import quiet_reads
 
-LIES = []
+VIOLATIONS = []
 
 
-def lie(rule):
-    """A lie takes a `History`, and alters the record beneath it (or the ledger). It says whether it found a place."""
-    return lambda plant: LIES.append((rule, plant))
+def violation(rule):
+    """A violation takes a `History`, and alters the record beneath it (or the ledger). It says whether it found a place."""
+    return lambda plant: VIOLATIONS.append((rule, plant))
 
 
 def attempts(history, op, status=200):
@@ -64,20 +64,20 @@ def false_reason(reason, fits=plain):
 
 
 for reason in ("empty_cart", "cart_changed", "out_of_stock", "contended"):
-    lie("reason")(false_reason(reason))
+    violation("reason")(false_reason(reason))
 
 
-@lie("reason")
+@violation("reason")
 def unavailable_after_a_call(history, ledger):
     return reword(history, "unavailable", plain)
 
 
-@lie("saved")
+@violation("saved")
 def lost_add(history, ledger):
     return any(drop_old_line(cart, a, 0) for cart, a in open_views(history) if not a["token"])
 
 
-@lie("lag")
+@violation("lag")
 def stale_session(history, ledger):
     for cart, a in open_views(history):
         if history.world.calm(a["t0"] - 1, a["t1"]) and drop_old_line(cart, a, 1):
@@ -85,13 +85,13 @@ def stale_session(history, ledger):
             return True
 
 
-@lie("session")
+@violation("session")
 def shrinking_cart(history, ledger):
     return any(drop_old_line(cart, a, 0) for cart, a in open_views(history)
                if a["session"] and {b["session"] for b in cart.attempts} <= {a["session"], None})
 
 
-@lie("refused-appears")
+@violation("refused-appears")
 def refused_add_shown(history, ledger):
     for cart, a in open_views(history):
         if a["reply"]["lines"]:
@@ -101,14 +101,14 @@ def refused_add_shown(history, ledger):
             return True
 
 
-@lie("sealed-exactly")
+@violation("sealed-exactly")
 def late_add_acknowledged(history, ledger):
     for _, a in attempts(history, "add", 409):
         a["status"] = 200
         return True
 
 
-@lie("sealed-exactly")
+@violation("sealed-exactly")
 def add_in_the_order_turned_away(history, ledger):
     for cart, a in attempts(history, "add"):
         if cart.orders:
@@ -116,7 +116,7 @@ def add_in_the_order_turned_away(history, ledger):
             return True
 
 
-@lie("sealed-for-good")
+@violation("sealed-for-good")
 def reopened(history, ledger):
     for cart, a in attempts(history, "view"):
         if cart.sealed < a["t0"] and not a["token"]:
@@ -124,25 +124,25 @@ def reopened(history, ledger):
             return True
 
 
-@lie("charged-once")
+@violation("charged-once")
 def second_charge(history, ledger):
     ledger.append({**next(call for call in ledger if call["event"] == "charged"), "charge": "pi_again"})
     return True
 
 
-@lie("charged-once")
+@violation("charged-once")
 def no_charge(history, ledger):
     ledger.remove(next(call for call in ledger if call["event"] == "charged"))
     return True
 
 
-@lie("charged-once")
+@violation("charged-once")
 def charged_though_rejected(history, ledger):
     next(call for call in ledger if call["event"] == "declined").update(event="charged", charge="pi_stray")
     return True
 
 
-@lie("final")
+@violation("final")
 def answer_changes(history, ledger):
     for cart in history.carts.values():
         for checkout in cart.checkouts.values():
@@ -151,7 +151,7 @@ def answer_changes(history, ledger):
                 return True
 
 
-@lie("seen")
+@violation("seen")
 def bought_unseen(history, ledger):
     cart = next(sold(history))
     for a in cart.checkouts[cart.orders[0]["id"]].attempts:
@@ -159,20 +159,20 @@ def bought_unseen(history, ledger):
     return True
 
 
-@lie("total")
+@violation("total")
 def wrong_total(history, ledger):
     next(sold(history)).orders[0]["total_cents"] += 1
     return True
 
 
-@lie("price")
+@violation("price")
 def beaten_price(history, ledger):
     sku, item = next((sku, item) for sku, item in history.items.items() if "staple" in sku and item.sales)
     item.attempts[0]["body"].update(version=2**53, price_cents=7 * 10**8 + 1)
     return True
 
 
-@lie("oversold")
+@violation("oversold")
 def fewer_restocked(history, ledger):
     item = next(item for item in history.items.values() if item.sold(inf) > 1 and item.most_restocked(inf) < 99)
     for a in item.attempts:
@@ -183,23 +183,23 @@ def fewer_restocked(history, ledger):
     return True
 
 
-@lie("leak")
+@violation("leak")
 def unit_leaks(history, ledger):
     next(a for a in history.attempts if a["op"] == "item" and "last_try" in a and a["reply"].get("available"))[
         "reply"]["available"] -= 1
     return True
 
 
-@lie("deadline")
+@violation("deadline")
 def slow_answer(history, ledger):
     for _, a in attempts(history, "add"):
-        # Where the recorder was itself a second behind, the answer would not be late, and so this would be no lie.
+        # Where the recorder was itself a second behind, the answer would not be late, and so this would be no violation.
         if history.world.calm(a["t0"], a["t1"] + 3) and history.own_delay(a["t0"], a["t1"] + 3) < 1:
             a["t1"] += 3
             return True
 
 
-@lie("adds-go-on")
+@violation("adds-go-on")
 def add_fails_with_a_majority(history, ledger):
     for cart, a in attempts(history, "add"):
         if not cart.checkouts and history.world.calm(a["t0"], a["t1"]) and a["t1"] - a["t0"] < 0.5:
@@ -207,7 +207,7 @@ def add_fails_with_a_majority(history, ledger):
             return not a["impatient"]
 
 
-@lie("adds-go-on")
+@violation("adds-go-on")
 def running_gateway_closes_a_connection(history, ledger):
     for cart, a in attempts(history, "add"):
         if not cart.checkouts and history.world.calm(a["t0"], a["t1"]) and a["t1"] - a["t0"] < 0.5:
@@ -215,7 +215,7 @@ def running_gateway_closes_a_connection(history, ledger):
             return True
 
 
-@lie("hubs")
+@violation("hubs")
 def read_needs_a_hub(history, ledger):
     for a in history.attempts:
         if a["op"] == "item" and not a["impatient"] and history.world.only_hubs_fail(a["t0"] - 1, a["t1"]):
@@ -223,7 +223,7 @@ def read_needs_a_hub(history, ledger):
             return True
 
 
-@lie("refusal")
+@violation("refusal")
 def unknown_without_a_majority(history, ledger):
     world = history.world
     for _, a in attempts(history, "add", 503):
@@ -233,7 +233,7 @@ def unknown_without_a_majority(history, ledger):
             return True
 
 
-@lie("majority")
+@violation("majority")
 def acknowledged_by_one(history, ledger):
     world = history.world
     for cart, a in attempts(history, "add", 503):
@@ -243,7 +243,7 @@ def acknowledged_by_one(history, ledger):
             return True
 
 
-@lie("stuck")
+@violation("stuck")
 def never_settles(history, ledger):
     next(a for a in history.attempts if a["status"] in NOT_FINAL)["last_try"] = True
     return True
@@ -253,7 +253,7 @@ def paid(history):
     return (checkout for cart in history.carts.values() for checkout in cart.checkouts.values() if checkout.calls)
 
 
-@lie("charged-once")
+@violation("charged-once")
 def confirmed_without_authentication(history, ledger):
     checkout = next(c for c in paid(history)
                     if c.finals and not c.cart.orders and "pm_authenticate" in c.calls[0]["form"]["payment_method"])
@@ -262,13 +262,13 @@ def confirmed_without_authentication(history, ledger):
     return True
 
 
-@lie("one-address")
+@violation("one-address")
 def retried_elsewhere(history, ledger):
     next(calls for calls in map(called, paid(history)) if len(calls) > 1)[-1]["door"] = 2
     return True
 
 
-@lie("one-version")
+@violation("one-version")
 def finished_by_another_version(history, ledger):
     for checkout in paid(history):
         if checkout.reply.keys() == {"status", "id", "reason"} and not history.world.awaiting_version(checkout.start, checkout.end):
@@ -276,20 +276,20 @@ def finished_by_another_version(history, ledger):
             return True
 
 
-@lie("retry-for")
+@violation("retry-for")
 def retried_when_forgotten(history, ledger):
     call = called(next(paid(history)))[0]
     ledger.append({**call, "t": call["t"] + 36})
     return history.world.retry_for
 
 
-@lie("stranded")
+@violation("abandoned")
 def given_up_at_once(history, ledger):
     ledger.append({**next(calls for calls in map(called, paid(history)) if len(calls) == 1)[0], "event": "looked_up"})
     return history.world.retry_for
 
 
-@lie("only-a-delay")
+@violation("only-a-delay")
 def turned_away_by_a_restart(history, ledger):
     def gentle(checkout):
         return all(state.get("only_a_delay") for state in history.world.during(checkout.start - 1, checkout.end))
@@ -297,7 +297,7 @@ def turned_away_by_a_restart(history, ledger):
     return reword(history, "unavailable", gentle)
 
 
-@lie("stock-exact")
+@violation("stock-exact")
 def count_is_off_in_a_partition(history, ledger):
     for item in history.items.values():
         for a, _ in quiet_reads(item):
@@ -317,4 +317,4 @@ def false_status(healthy):
 
 
 for healthy in True, False:
-    lie("status")(false_status(healthy))
+    violation("status")(false_status(healthy))
