@@ -4,7 +4,8 @@
 
 use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Pattern, Program, Span, Type};
 
-/// From the most harmless to the least. Each span is of the operation that is to blame.
+/// Whether an expression in a recursive rule can invent values, and so keep the rule from reaching a fixpoint. The
+/// variants run from the most harmless to the least. Each span is of the operation that is to blame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Finiteness {
     /// One of finitely many values, whatever is stored: a constant, a test, or anything computed from only those.
@@ -17,17 +18,17 @@ pub enum Finiteness {
 }
 
 impl Finiteness {
-    /// Of an item of this collection.
+    /// Returns the finiteness of an item of this collection.
     fn item(self) -> Finiteness {
         if let Finiteness::Gathered(_) = self { Finiteness::Old } else { self }
     }
 
-    /// Of a value that has this one as a part.
+    /// Returns the finiteness of a value that has this one as a part.
     fn wrapped(self) -> Finiteness {
         if let Finiteness::Gathered(at) = self { Finiteness::New(at) } else { self }
     }
 
-    /// Of the result of an operation on this, which is `result` unless this is more harmless or already worse.
+    /// Returns the finiteness after an operation on this value. That is `result`, except that `Few` and `New` stay.
     fn raised_to(self, result: Finiteness) -> Finiteness {
         if let Finiteness::Few | Finiteness::New(_) = self { self } else { result }
     }
@@ -35,7 +36,7 @@ impl Finiteness {
 
 pub struct FinitenessAnalysis<'a> {
     program: &'a Program,
-    /// By `VarId`. What a rule watches, and its key, are old.
+    /// The finiteness of each variable, indexed by `VarId`. What a rule watches, and its key, are old.
     variables: Vec<Finiteness>,
 }
 

@@ -53,7 +53,7 @@ impl Checker<'_> {
         }
     }
 
-    /// For a step that always depends on order: what to call it, and why it does.
+    /// If the step always depends on order, returns its name and the reason, for use in a diagnostic.
     fn race(&self, op: &Op) -> Option<(&'static str, &'static str)> {
         match op {
             Op::Once { .. } => Some(("`once`", "Of different events with one identity, only the first goes on.")),

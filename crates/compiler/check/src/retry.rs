@@ -66,7 +66,8 @@ impl Checker<'_> {
         self.on_one_branch(step.span, None, path);
     }
 
-    /// For a merge into a counter that no `once` protects: in a rule, or in a flow that has had none yet.
+    /// Checks that a retry would make the same increment. This applies to a merge into a counter that no `once`
+    /// protects: one in a rule, or in a flow before its `once`.
     pub(crate) fn same_increment_on_retry(&mut self, merge: &Merge) {
         let mut operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let Some((operand, setting)) = operands.find_map(|it| Some((it.span, self.values.setting(it)?))) else {

@@ -30,7 +30,7 @@ pub enum Order {
     ByKey(Span),
 }
 
-/// With the fields that identify one event.
+/// Whether a stream can repeat an event, with the fields that identify one event.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Duplication {
     AtLeastOnce(Vec<Span>),

@@ -39,7 +39,7 @@ pub struct Values<'a> {
     pub growth: Growth<'a>,
     /// The same analysis, comparing two events instead of two moments: what it calls fixed is one of a few constants.
     variation: Growth<'a>,
-    /// By `VarId`.
+    /// What each variable depends on, indexed by `VarId`.
     inputs: Vec<Inputs>,
     /// For each function, a place where it uses a setting.
     settings: Vec<Option<Span>>,

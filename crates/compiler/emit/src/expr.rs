@@ -37,7 +37,7 @@ impl<'a> Emitter<'a> {
         quote!(kept(#value)?)
     }
 
-    /// For a method call or a field, which take a value and a reference alike.
+    /// Emits the receiver of a method call or a field access, where a value and a reference work alike.
     fn receiver(&mut self, expr: &Expr) -> TokenStream {
         self.expr(expr).tokens
     }

@@ -41,7 +41,7 @@ pub enum Case {
 pub struct Namespace(HashSet<String>);
 
 impl Namespace {
-    /// That of a module, in which some names are already spoken for.
+    /// Returns the namespace of a module, in which some names are already taken.
     pub fn of_module() -> Namespace {
         Namespace(
             [FROM_DATA, FROM_NODE, ALSO_USED].iter().flat_map(|list| list.split_whitespace()).map(Into::into).collect(),

@@ -6,7 +6,7 @@ use proc_macro2::{Literal, TokenStream};
 use quote::quote;
 use syn::visit_mut::{self, VisitMut};
 
-/// Of the source quoted in one comment.
+/// The greatest length of the source that one generated comment quotes.
 const MAX_QUOTE: usize = 100;
 
 #[derive(Default)]

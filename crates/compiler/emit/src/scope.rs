@@ -84,12 +84,12 @@ impl Code {
         Code { tokens: quote!((sent(#value)?)), kind: Kind::Reference }
     }
 
-    /// As the argument of a function, which borrows what is not as cheap to copy.
+    /// Emits this value as the argument of a function. It is borrowed unless it is as cheap to copy.
     pub fn lent(self, ty: &Type) -> TokenStream {
         if is_copy(ty) { self.owned(ty) } else { self.borrowed() }
     }
 
-    /// For a comparison, which borrows by itself.
+    /// Emits this value as an operand of a comparison, which borrows by itself.
     pub fn operand(self) -> TokenStream {
         let tokens = self.tokens;
         if self.kind == Kind::Reference { quote!((*#tokens)) } else { tokens }

@@ -17,7 +17,7 @@ pub struct Types<'a> {
     /// All names that are declared in a module, since every role's module sees all of the shared one.
     pub names: Namespace,
     enums: Vec<Named>,
-    /// By erased type.
+    /// The generated record types, keyed by their erased type.
     records: BTreeMap<Type, Named>,
     /// The shapes that are declared as constants.
     shapes: BTreeMap<Type, (Ident, TokenStream)>,

@@ -16,7 +16,7 @@ impl Answer {
         Answer { status, body: json!({ "status": status, "code": code, "detail": detail }) }
     }
 
-    /// For an event that is still under way when its client has waited long enough.
+    /// The answer for an event that is still running when its client's time limit has passed.
     pub fn unknown() -> Answer {
         Answer::problem(504, "unknown", "The request could not be settled in time. Send it again to learn the outcome.")
     }

@@ -28,7 +28,7 @@ pub(crate) fn total_size<'v>(values: impl IntoIterator<Item = &'v Value>) -> usi
     values.into_iter().map(Value::size).sum()
 }
 
-/// For what a read of several keys gives.
+/// Checks the size of what a read of several keys returns.
 pub(crate) fn gathered(values: Value) -> Result<Value, Fault> {
     if values.size() > 2 * 1024 * 1024 { Err(Fault::OverBudget) } else { Ok(values) }
 }

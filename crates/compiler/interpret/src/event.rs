@@ -58,7 +58,7 @@ pub enum Resumed {
 /// Where a step sends its event.
 enum Turn {
     Onward,
-    /// With the value that the arm may bind.
+    /// The step takes the arm for this outcome, with the value that the arm may bind.
     Arm(ir::Outcome, Option<Value>),
     Ask(Action),
     Answer(Answer),

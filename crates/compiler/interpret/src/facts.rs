@@ -28,9 +28,9 @@ pub enum Place {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Leaf {
     Element(Value),
-    /// Of a maximum.
+    /// A fact of a `Max`: its value is at least this.
     AtLeast(Value),
-    /// Of a minimum.
+    /// A fact of a `Min`: its value is at most this.
     AtMost(Value),
     Raised,
     Increment {

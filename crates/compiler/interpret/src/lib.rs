@@ -43,7 +43,7 @@ use becalm_ir::Program;
 #[derive(Clone, Copy, Debug)]
 pub struct Context<'p> {
     pub program: &'p Program,
-    /// In the program's order, as [`settings`] gives them.
+    /// The values of the settings, in the program's order, as [`settings`] gives them.
     pub settings: &'p [Value],
 }
 

@@ -18,7 +18,7 @@ pub struct HttpRequest<'r> {
     /// The path and the query string.
     pub target: &'r str,
     pub authorization: Option<&'r str>,
-    /// Of a body that is too large, any prefix that is too large will do.
+    /// The request's body. If it is over the size limit, any prefix that is also over the limit will do.
     pub body: &'r [u8],
 }
 

@@ -69,13 +69,13 @@ pub enum Clause {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BinaryOp {
-    /// On `Int`s. Division rounds towards zero.
+    /// The arithmetic operators work on `Int`s. Division rounds towards zero.
     Add,
     Subtract,
     Multiply,
     Divide,
     Remainder,
-    /// On any two values of one type.
+    /// The comparisons work on any two values of one type.
     Equal,
     NotEqual,
     Less,
@@ -94,11 +94,11 @@ pub enum BinaryOp {
 /// Written as calls, under their names in snake case. A *collection* is a list or a set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Builtin {
-    /// Of a collection or a map; of a text, its bytes.
+    /// The number of items in a collection or a map, or of bytes in a text.
     Count,
-    /// Of a collection of `Int`s, added up in order.
+    /// The sum of a collection of `Int`s, added up in order.
     Sum,
-    /// Of a collection: an `Option`.
+    /// The greatest item of a collection, as an `Option`.
     Max,
     Min,
     /// A collection's elements, as a set.

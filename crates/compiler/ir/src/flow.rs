@@ -38,7 +38,7 @@ pub struct Step {
     pub ordered: Option<Mark>,
     /// `resolve` makes sure that exactly the outcomes that can happen have an arm.
     pub arms: Vec<Arm>,
-    /// From `stream name = …`, on the last step of that pipeline.
+    /// The name given by `stream name = …`. Only the last step of that pipeline has it.
     pub stream: Option<String>,
     /// The operator and its mark, without the arms.
     pub span: Span,
@@ -156,7 +156,7 @@ pub struct Merge {
     pub key: Key,
     pub path: Vec<PathPart>,
     pub identity: Option<Expr>,
-    /// In scope for all of the above. With none, there is one fact.
+    /// The clauses whose variables are in scope for all of the merge's expressions. With none, it merges one fact.
     pub clauses: Vec<Clause>,
 }
 

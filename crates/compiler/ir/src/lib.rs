@@ -57,7 +57,7 @@ pub struct Variable {
 pub struct Setting {
     pub name: String,
     pub ty: Type,
-    /// As it would be written after `--set name=`.
+    /// The default value, as it would be written after `--set name=`.
     pub default: Option<String>,
     pub span: Span,
 }
@@ -96,7 +96,8 @@ pub enum StateKind {
 
 /// The number of facts under one key at which `merge` starts to say `full` to one that needs room.
 ///
-/// It is never said below the limit, but a race, a replica that is behind or a change of leader can let a merge past.
+/// A merge never gets `full` below the limit, but a race, a replica that is behind or a change of leader can let a
+/// merge past.
 #[derive(Clone, Debug)]
 pub struct Limit {
     pub facts: usize,
@@ -142,7 +143,7 @@ impl Method {
         }
     }
 
-    /// If not, a request's parameters are in its query string.
+    /// Whether requests with this method have a body. If not, their parameters are in the query string.
     pub fn has_body(self) -> bool {
         !matches!(self, Method::Get | Method::Delete)
     }

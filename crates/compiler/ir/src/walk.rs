@@ -60,7 +60,7 @@ impl Op {
         in_loops.flat_map(Clause::bound).any(|bound| key.value.variables().any(|used| used == bound))
     }
 
-    /// Its outermost expressions.
+    /// Returns the outermost expressions that this contains, without those nested in them.
     pub fn expressions(&self) -> Vec<&Expr> {
         match self {
             Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => vec![value],
@@ -85,7 +85,7 @@ impl Op {
 }
 
 impl Merge {
-    /// Its outermost expressions.
+    /// Returns the outermost expressions that this contains, without those nested in them.
     pub fn expressions(&self) -> Vec<&Expr> {
         let inputs = self.clauses.iter().map(Clause::input);
         inputs.chain(entry_keys(&self.path)).chain(&self.identity).chain([&self.value, &self.key.value]).collect()
@@ -93,7 +93,7 @@ impl Merge {
 }
 
 impl Flow {
-    /// Its steps, each followed by those of its arms.
+    /// Returns every step, each followed by the steps of its arms.
     pub fn all_steps(&self) -> Vec<&Step> {
         let mut all = Vec::new();
         for step in &self.steps {

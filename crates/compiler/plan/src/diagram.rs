@@ -133,7 +133,7 @@ fn centre(column: usize) -> usize {
     NAMES_WIDTH + column * COLUMN_WIDTH + COLUMN_WIDTH / 2
 }
 
-/// From a role to itself, it is a loop. A coordinated arrow ends in a diamond.
+/// Draws an arrow between two roles. One from a role to itself is a loop. A coordinated arrow ends in a diamond.
 fn arrow(from: usize, to: usize, y: usize, coordinated: bool) -> String {
     let (start, shaft) =
         if from == to { (y - 14, format!("h26a7 7 0 0 1 0 14H{}", to + 6)) } else { (y, format!("H{to}")) };

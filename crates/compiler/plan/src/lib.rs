@@ -66,7 +66,7 @@ pub struct Stream {
     /// None for the source of a flow.
     pub step: Option<StepId>,
     pub line: usize,
-    /// From `stream name = …`.
+    /// The name given by `stream name = …`, if any.
     pub name: Option<String>,
     /// The arms that lead here, outermost first. Empty on the main line.
     pub arms: Vec<String>,

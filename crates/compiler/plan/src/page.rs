@@ -53,7 +53,7 @@ fn listing(plan: &Plan, source: &str) -> String {
     source.lines().zip(1..).map(line).collect()
 }
 
-/// For the content of an element. Nothing that comes from a program is put in an attribute.
+/// Escapes text for use as the content of an HTML element. Nothing that comes from a program is put in an attribute.
 pub(crate) fn escape(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }

@@ -27,7 +27,7 @@ impl Placement {
     }
 }
 
-/// By `RoleId`, with everything in the order of the text.
+/// Returns what is placed on each role, indexed by `RoleId`. Each list is in the order of the source.
 pub fn placement(program: &Program) -> Vec<Placement> {
     let mut roles = vec![Placement::default(); program.roles.len()];
     for (id, state) in program.states.iter().enumerate() {

@@ -32,10 +32,10 @@ pub fn resolve(source: &str) -> Result<Program, Vec<Diagnostic>> {
 /// As much as could be learnt from a text, errors or not. An editor wants this; a compiler wants [`resolve`].
 #[derive(Debug, Default)]
 pub struct Analysis {
-    /// If there are diagnostics, parts of it are missing.
+    /// The resolved program. Parts of it are missing if there are diagnostics.
     pub program: Program,
     pub links: Vec<Link>,
-    /// In the order of the text.
+    /// The errors that were found, in the order of the source.
     pub diagnostics: Vec<Diagnostic>,
 }
 
@@ -84,11 +84,11 @@ struct Resolver {
     names: Names,
     /// What each declared type stands for.
     meanings: Vec<types::Meaning>,
-    /// By `EnumId`.
+    /// The size of each enum, indexed by `EnumId`.
     enum_sizes: Vec<types::Size>,
-    /// By `FunctionId`.
+    /// The cost of each function, indexed by `FunctionId`.
     function_costs: Vec<Cost>,
-    /// Of everything so far. Of its other fields, `Resolver::function` resets those that it measures.
+    /// The cost of everything resolved so far. `Resolver::function` resets the fields that it measures.
     cost: Cost,
     /// What is being resolved, if that is something which may not depend on a setting.
     without_settings: Option<&'static str>,

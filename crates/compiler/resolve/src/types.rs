@@ -36,7 +36,7 @@ pub(crate) struct Meaning {
     pub lattice: Result<Lattice, Span>,
 }
 
-/// Of a type with its enums written out.
+/// The size of a type, with its enums written out.
 #[derive(Clone, Copy)]
 pub(crate) struct Size {
     pub parts: usize,

@@ -43,14 +43,14 @@ struct Printer<'a> {
     text: String,
     /// Innermost last.
     open: Vec<Block>,
-    /// Of the line being written.
+    /// The indentation of the line being written.
     margin: usize,
     /// Where in the source the last token that was written ends.
     end: usize,
 }
 
 struct Block {
-    /// Of the line on which it began.
+    /// The indentation of the line on which the block began.
     margin: usize,
     /// A bracket has none: it is open until its closing token.
     end: Option<usize>,

@@ -10,7 +10,7 @@ pub(crate) enum Kind {
     Word,
     #[regex("[0-9][0-9_]*")]
     Number,
-    /// From quote to quote, with any expressions inside.
+    /// A text literal from quote to quote, including any expressions inside it.
     #[token("\"", text)]
     Text,
     #[regex(r"//[^\n]*", allow_greedy = true)]

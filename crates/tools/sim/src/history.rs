@@ -49,7 +49,7 @@ pub enum Entry<'s> {
     },
     /// Every node says that nothing is in flight, so no finished workflow still holds anything.
     Quiescent,
-    /// From here until any targeted scenario, a majority of every shard is in good health.
+    /// The liveness phase begins. From here until any targeted scenario, a majority of every shard is in good health.
     LivenessPhase,
     TargetedScenario,
     /// A fault, or something else that helps to read a trace.

@@ -39,7 +39,7 @@ pub struct Traffic {
 #[derive(Debug, Default)]
 pub struct Summary {
     pub seeds: u64,
-    /// In the order of their seeds.
+    /// Each seed that failed, with the promise that it broke, in the order of the seeds.
     pub failures: Vec<(u64, Violation)>,
     /// For each kind of thing: how often it happened, and in how many seeds.
     pub counts: BTreeMap<Cow<'static, str>, (u64, u64)>,

@@ -4,7 +4,7 @@ use becalm_ir::{Span, VarId};
 
 /// Compares a value computed now with the same value computed from later, and so larger, lattices.
 ///
-/// Each monotonicity that moves remembers the name of a read that makes it move, so that an error can point there.
+/// Each variant but `Fixed` remembers the name of a read that makes it move, so that an error can point there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Monotonicity {
     Fixed,

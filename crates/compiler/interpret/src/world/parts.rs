@@ -12,9 +12,9 @@ use crate::{Action, Facts, Held, Outcome, Schedule, Value};
 /// A step that has begun and has no outcome yet.
 #[derive(Clone, Debug)]
 pub struct InFlight {
-    /// Those that are left. They are done in any order.
+    /// The parts that are still to do. They are done in any order.
     pub parts: Vec<Part>,
-    /// Of the parts so far.
+    /// The combined outcome of the parts that are done.
     pub outcome: Outcome,
     /// What a `take` has reserved, for as long as no key has refused it.
     reserved: Vec<Units>,
@@ -37,7 +37,7 @@ pub enum Part {
 }
 
 impl World<'_> {
-    /// For a merge, a read, a take, a commit or a release.
+    /// Splits a merge, a read, a take, a commit or a release into parts that each touch one key.
     pub(super) fn split(&mut self, id: u64, action: &Action) -> InFlight {
         let mut outcome = Outcome::Done;
         let parts = match action {

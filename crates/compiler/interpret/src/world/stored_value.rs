@@ -7,15 +7,15 @@ use crate::{Anomaly, Facts, Leaf, Outcome, Schedule, Value};
 /// Each kind of state uses its own fields.
 #[derive(Clone, Debug, Default)]
 pub struct StoredValue {
-    /// Of a lattice, or the increments to a bounded counter.
+    /// The facts of a lattice, or the increments to a bounded counter.
     pub facts: Facts,
     /// For each event that is in the middle of reading a lattice, what it has seen so far.
     pub readers: BTreeMap<u64, Facts>,
     pub phase: Phase,
-    /// Of a bounded counter.
+    /// The units that have been taken from a bounded counter.
     pub taken: i128,
     pub held: i128,
-    /// Of an ordered state, after its first fold.
+    /// The value of an ordered state, once it has had its first fold.
     pub folded: Option<Value>,
 }
 
@@ -24,7 +24,7 @@ pub enum Phase {
     #[default]
     Open,
     Held,
-    /// With the note.
+    /// The key is sealed, with this payload.
     Sealed(Value),
 }
 

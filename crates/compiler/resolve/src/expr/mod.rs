@@ -281,7 +281,7 @@ impl Resolver {
         })
     }
 
-    /// For when any of several types would have done.
+    /// Reports an expression of the wrong type, where any of several types would have been accepted.
     fn unsuitable(&mut self, found: &Expr, wanted: &str) -> Reported {
         self.report(self.wrong_type(found, wanted))
     }

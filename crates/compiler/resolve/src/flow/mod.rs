@@ -11,7 +11,7 @@ use becalm_ir::{End, Flow, Step, Type};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, Name, Op};
 
-/// Of one request. Later stages may recurse along a path.
+/// The most steps that one request may have. The limit lets later stages recurse along a path.
 const MAX_STEPS: usize = 256;
 
 /// At least one step, each with the name of the stream that ends at it.

@@ -21,7 +21,7 @@ impl Resolver {
         Ok((state, self.key(self.program.states[state].role, place)?))
     }
 
-    /// For the steps that act on all that is under a key.
+    /// Resolves a place that must name a whole key, for the steps that act on all that is under one.
     pub(super) fn whole_key(&mut self, place: &Place) -> Resolved<(StateId, Key)> {
         self.no_path(place)?;
         self.state_and_key(place)

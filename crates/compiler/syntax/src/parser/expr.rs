@@ -6,7 +6,7 @@ use crate::ast::{Binding, Clause, Expr, ExprKind, Name, Pattern};
 use crate::lexer::Kind;
 use becalm_ir::BinaryOp;
 
-/// From loosest to tightest.
+/// The precedence of operators, from loosest to tightest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Level {
     Or,

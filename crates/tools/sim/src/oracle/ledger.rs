@@ -63,7 +63,7 @@ pub struct Write {
 pub enum Fate {
     Acknowledged,
     Unknown,
-    /// Its client was told that it left nothing.
+    /// The write's client was told that nothing was stored.
     Refused,
 }
 
@@ -71,7 +71,7 @@ pub enum Fate {
 pub struct Read {
     pub span: Span,
     pub facts: FactMap,
-    /// If the key was sealed.
+    /// The seal's payload, if the read found the key sealed.
     pub payload: Option<Bytes>,
 }
 
@@ -97,7 +97,8 @@ pub struct Ending {
     pub span: Span,
     /// The note, if it was committed.
     pub committed: Option<Bytes>,
-    /// By now every counter has heard: the workflow is over, or the whole cluster has been quiescent.
+    /// The moment by which every counter knows how the hold ended: the workflow is over, or the whole cluster has been
+    /// quiescent.
     pub gone: Moment,
 }
 

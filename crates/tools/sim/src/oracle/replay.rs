@@ -186,7 +186,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         ))
     }
 
-    /// It stops where it was, and its holds are judged as released there.
+    /// Replays a cancelled workflow. The workflow stops where it was, and its holds are judged as released there.
     fn cancellation(&mut self, workflow: &Workflow, answer: Option<Answer>) -> Result<Answer, Violation> {
         require!(answer.is_none(), "an answer is final", "it was cancelled after {answer:?}");
         let call = workflow.steps.iter().find(|it| matches!(it.op, Op::Call { .. }));

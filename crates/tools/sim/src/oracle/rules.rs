@@ -17,7 +17,7 @@ pub type Derivable = BTreeMap<StateKey, Vec<(Moment, FactMap)>>;
 const MOST_ROUNDS: usize = 100_000;
 
 /// Runs the rules to their fixed point after each write, as if every write landed the moment that it was sent.
-/// Only the facts that are `counted` are fed in.
+/// Runs the rules to a fixpoint, to find what they can have derived. Only `counted` facts are fed in.
 pub fn derivable(
     judge: &Judge,
     ledger: &Ledger,

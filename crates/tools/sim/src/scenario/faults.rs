@@ -9,7 +9,7 @@ use crate::release::Release;
 #[derive(Clone, Debug)]
 pub struct Fault {
     pub number: usize,
-    /// Since the fault phase began.
+    /// When the fault is injected, counted from the start of its fault phase.
     pub at: Micros,
     pub lasts: Micros,
     pub kind: FaultKind,
@@ -17,7 +17,7 @@ pub struct Fault {
 
 #[derive(Clone, Debug)]
 pub enum FaultKind {
-    /// Loses or tears whatever was not synced.
+    /// The node crashes. Writes that it had not synced are lost or torn.
     Crash(Victim),
     /// A crash after which the disk is not as it was. The anchor is lost if the operator says `--restored`.
     BadDisk {
@@ -32,7 +32,7 @@ pub enum FaultKind {
     /// One replica of each shard is cut off until all else has been checked.
     IsolateOnePerShard,
     Pause(Victim),
-    /// Packets from the victim to these nodes, from them to it, or both.
+    /// Blocks packets from the victim to these nodes, from them to the victim, or both.
     Isolate {
         victim: Victim,
         from: Vec<NodeId>,
@@ -40,7 +40,7 @@ pub enum FaultKind {
         inward: bool,
         treatment: Treatment,
     },
-    /// Packets from these nodes to the rest, and back unless it is one way.
+    /// A network partition: blocks packets from `side` to the other nodes, and the other way too unless `one_way`.
     Split {
         side: Vec<NodeId>,
         one_way: bool,
@@ -53,7 +53,7 @@ pub enum FaultKind {
     ServiceOutage,
     /// The node is stopped, and started with other code or other settings.
     Deploy(NodeId, Release),
-    /// It hits the replica whose clock is wrong already, if the victim's shard has one.
+    /// The victim's clock goes wrong. If its shard already has a replica with a wrong clock, that one is hit instead.
     WrongClock(Victim, ClockError),
     /// These replicas of one shard restart without a volume, with blanks in place of what was on it, and later with it.
     Unmount(Vec<NodeId>, Volume),
@@ -64,7 +64,7 @@ pub enum FaultKind {
         node: NodeId,
         age: Micros,
         with_memory: bool,
-        /// The replicas that know better, and are in its reach.
+        /// The reachable replicas that have seen the node's later state, and so can detect the rollback.
         witnesses: Vec<NodeId>,
     },
     /// The node starts with an empty disk, and must catch up however busy its leader is.
@@ -83,7 +83,7 @@ pub enum Volume {
     Both,
 }
 
-/// It lasts until the fault is over, and through any restart before then.
+/// The way in which a clock is wrong. The error lasts until the fault is over, even if the node restarts.
 #[derive(Clone, Copy, Debug)]
 pub enum ClockError {
     /// The clock runs at this many thousandths of the right rate.
@@ -115,7 +115,7 @@ pub enum Damage {
 pub enum Treatment {
     Drop,
     DropHalf,
-    /// Delivered when the fault is over, as by a TCP connection that recovers.
+    /// Packets are delivered when the fault is over, as by a TCP connection that recovers.
     Hold,
 }
 

@@ -27,11 +27,11 @@ pub struct Scenario<'s> {
     /// Whether the fault phase begins before the new cluster has formed.
     pub rushed: bool,
     pub fault_phase: FaultPhase,
-    /// Sent once the fault phase is over, when they must succeed.
+    /// The requests of the liveness phase. They are sent once the faults are over, so they must succeed.
     pub liveness_requests: Vec<Request>,
     /// A node whose data and anchor both go back to how they were at the start, when the fault phase is over.
     pub rewound: Option<NodeId>,
-    /// A second fault phase, with one theme, once all is well again after the first.
+    /// The targeted scenario: a second fault phase with one theme, which runs once the cluster has converged.
     pub targeted: Option<FaultPhase>,
 }
 
@@ -44,14 +44,15 @@ pub struct FaultPhase {
     pub faults: Vec<Fault>,
 }
 
-/// The background against which faults are injected. The rates hold only while the fault phase lasts.
+/// The latencies and failure rates that apply beside the injected faults. The rates hold only while the fault phase
+/// lasts.
 #[derive(Clone, Debug)]
 pub struct FaultProfile {
     /// A packet takes between one and four times this, so packets pass each other.
     pub latency: Micros,
     pub drop_rate: f64,
     pub duplicate_rate: f64,
-    /// Of packets that are held up for as much as 20 seconds.
+    /// The share of packets that are delayed, each by up to 20 seconds.
     pub delay_rate: f64,
     pub disk_latency: Micros,
     /// How long a node lets inputs build up before it flushes.
@@ -62,7 +63,7 @@ pub struct FaultProfile {
     pub skew: Micros,
     pub service_latency: Micros,
     pub service_failure_rate: f64,
-    /// Of requests that are sent twice at once.
+    /// The share of requests that a client sends twice at once.
     pub resend_rate: f64,
 }
 

@@ -285,7 +285,7 @@ impl Builder<'_> {
         self.fault_phase.requests.extend(reads.into_values().map(again));
     }
 
-    /// Also decides how long the fault phase lasts.
+    /// Draws the length of the fault phase, between `shortest` and `longest`, and the requests that are sent in it.
     fn requests(&mut self, shortest: Micros, longest: Micros, count: Option<usize>) {
         self.fault_phase.lasts = self.random.span(shortest, longest);
         (self.fault_phase.requests, _) =

@@ -19,7 +19,7 @@ use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 #[derive(Clone, Debug)]
 pub struct Request {
     pub number: usize,
-    /// Since the fault phase, or the liveness phase, began.
+    /// When the request is first sent, counted from the start of its phase.
     pub at: Micros,
     pub http: Http,
     /// Whether the client retries until it has an answer. One that does not leaves its refusals there to be checked.
@@ -62,7 +62,7 @@ struct Domains<'s> {
     /// How many values other names have.
     width: usize,
     literals: &'s Literals,
-    /// Of the run, from 0 to 1.
+    /// How much of the run has passed, from 0 to 1.
     progress: f64,
     /// Set to visit each key in turn.
     key: Option<usize>,

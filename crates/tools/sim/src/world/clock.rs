@@ -12,7 +12,7 @@ const EPOCH: Micros = 1_700_000_000 * SECOND;
 /// The most by which a sound clock runs fast or slow, in thousandths.
 pub const DRIFT: u64 = 100;
 
-/// It showed `reading` at the time `since`, and has run at a rate of its own from then on.
+/// A machine's clock. It showed `reading` at the time `since`, and has run at a rate of its own from then on.
 #[derive(Clone, Copy)]
 pub struct Clock {
     since: Micros,

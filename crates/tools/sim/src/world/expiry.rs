@@ -19,7 +19,7 @@ const FAIR_CHANCE: Micros = 10 * SECOND;
 #[derive(Clone, Copy)]
 struct Replica {
     asleep: bool,
-    /// Its disk went bad, and its shard has not recovered since.
+    /// Whether the replica's disk went bad and its shard has not recovered since.
     bad_disk: bool,
     leads: bool,
 }

@@ -16,7 +16,7 @@ use crate::random::Random;
 use crate::release::Build;
 use crate::scenario::{Damage, FaultKind, Treatment, Victim};
 
-/// Lasts until every replica is ready and settled.
+/// What a shard is recovering from. The recovery lasts until every replica is ready and quiescent.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Recovery {
     /// The shard is new, so every disk is empty.

@@ -31,7 +31,7 @@ pub struct Limits {
 struct SentFact {
     /// The merges of it that were not turned away, and so may have reached some replica.
     merges: usize,
-    /// It has been acknowledged, or shown by a read.
+    /// Whether the fact is known to be on a majority: its merge was acknowledged, or a read showed it.
     is_on_majority: bool,
 }
 

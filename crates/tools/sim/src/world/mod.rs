@@ -44,7 +44,7 @@ pub struct World<'s> {
     /// The fault phase that is running, or that ran last.
     fault_phase: &'s FaultPhase,
     now: Micros,
-    /// By time, then by the order of scheduling; with an index into `events`.
+    /// The scheduled events, ordered by time and then by when they were scheduled. The last field indexes `events`.
     queue: BinaryHeap<Reverse<(Micros, u64, usize)>>,
     events: slab::Slab<Event>,
     scheduled: u64,
@@ -55,16 +55,16 @@ pub struct World<'s> {
     /// Whether the fault profile's rates apply.
     in_fault_phase: bool,
     fault_phase_ends: Micros,
-    /// From this time on nothing is amiss, as far as is known, but for clocks.
+    /// The time from which no fault that is known so far is active, apart from wrong clocks.
     fair_from: Micros,
     /// When each shard was last seen with too few voters to have a leader.
     lacked_voters_at: BTreeMap<Shard, Micros>,
     barriers: Vec<Barrier>,
-    /// Cut off from everyone, beyond the end of the fault phase.
+    /// The nodes that are cut off from all others. They stay so until the liveness phase has ended.
     isolated: BTreeSet<NodeId>,
-    /// Shards that cannot afford a bad disk.
+    /// The shards that are still recovering, and why. No disk fault hits them, since it could lose acknowledged data.
     recovery: BTreeMap<Shard, Recovery>,
-    /// By the index of the fault that will restore each.
+    /// Copies of disks, keyed by the index of the fault that will restore them.
     backups: BTreeMap<usize, BTreeMap<NodeId, Backup>>,
     vm_image: Option<VmImage>,
     unaware: Option<Unaware>,
@@ -85,21 +85,21 @@ enum Event {
         sent: (Micros, Option<u64>),
         bytes: Vec<u8>,
     },
-    /// Lost if the process has ended by then.
+    /// An event inside one process. It is dropped if that process has ended by then.
     Local(Process, Local),
     /// Starts the node again, unless that has happened since this process ended.
     Restart(Process),
-    /// By index, a fault of the scenario.
+    /// Injects the scenario's fault with this index.
     Inject(usize),
     BackUp(usize),
     /// The end of a fault that does not end by itself.
     Lift(usize, NodeId),
-    /// By index, a client.
+    /// The client with this index sends its request, or sends it again.
     Attempt(usize),
     Call(Box<Delivery>),
 }
 
-/// So many events at one instant mean that some node's timer never moves on.
+/// The most events allowed at one instant. More mean that some node keeps asking to be woken at once.
 const LIVELOCK: usize = 100_000;
 
 impl<'s> World<'s> {
@@ -186,7 +186,8 @@ impl<'s> World<'s> {
         }
     }
 
-    /// Chance for one purpose at this instant, whatever has been drawn for others.
+    /// Returns a random generator for one purpose at this instant. It does not depend on what others have drawn, so
+    /// removing one request or fault from a scenario disturbs the rest as little as possible.
     fn random(&self, purpose: Purpose, index: u64) -> Random {
         Random::of(&[self.scenario.seed, self.now, purpose as u64, index])
     }

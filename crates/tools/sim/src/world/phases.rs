@@ -9,11 +9,12 @@ use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::history::Entry;
 
-/// How often the world looks at how the nodes are doing.
+/// How often the simulator polls the nodes' status during a fault phase.
 const POLL_INTERVAL: Micros = 100 * MILLISECOND;
-/// For anything that must happen in the end. An expired call is not shown to the operator for a minute.
+/// The time limit on anything that must eventually happen. It is long because an expired call is not shown to the
+/// operator for a minute.
 const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
-/// For a workflow that waits at a threshold to read again, and for a shard to choose a leader.
+/// Enough time for a workflow that waits at a threshold to read again, and for a shard to choose a leader.
 const QUIET_PERIOD: Micros = 3 * SECOND;
 
 impl World<'_> {
@@ -105,7 +106,7 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Lets time pass until `lacking` has no more to say.
+    /// Lets time pass until `lacking` reports nothing missing. If that takes longer than `limit`, `promise` is broken.
     pub(super) fn wait(
         &mut self,
         promise: &'static str,
