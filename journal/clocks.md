@@ -83,7 +83,7 @@ logged again as its reading less that bound. So a call keeps its age while every
 **The price is D8.** If only two clocks saw a call begin, and one of those then goes wrong or loses its disk before the third has been corrected,
 nothing can show that the call is young. It waits, and `status` reports it. The old estimate went on in that case, and was right more often than not,
 but the same observations fit a leader whose clock stood still, where a retry charges twice. The simulator's rule against stranded calls
-now exempts exactly that case; 14 of 5,000 seeds of `shop` failed without the exemption, before readings were passed on.
+now exempts that case, and [a little more](test-changes.md); 14 of 5,000 seeds of `shop` failed without the exemption, before readings were passed on.
 
 ## What cannot be done
 With one replica away and the other two in disagreement, nothing can tell "this clock jumped a day" from "we were both

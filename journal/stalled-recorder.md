@@ -52,4 +52,4 @@ connections themselves. Why the recorder stalled is not known either, beyond tha
 An attempt's time is taken before the kernel is asked. So a kill either shows there, or falls within the attempt, where the rules know of it.
 
 Asking the kernel would by itself hide a gateway that closes a connection just after answering on it. So the attempt records what it found,
-as `found_closed`, and the rules count that as no answer unless the gateway has been down since the connection's last request began.
+as `found_closed`, and the rules count that as no answer unless the gateway has been killed since the connection's last request began.

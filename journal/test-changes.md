@@ -222,3 +222,44 @@ These notes are by the author of the changes. No limit, workload, seed or draw w
 Each has tests that need no seed, both of what is excused and of what is not: in `oracle/runs.rs`, `world/expiry.rs` and `audit/test_recorder.py`.
 The doctor has one more lie, `running_gateway_closes_a_connection`. Every planted bug is still caught, and `RetryByOwnClock`
 by the same seeds of the shop's first 4,000. Of its first 5,000, 372 suspend a node, and one lacks voters later than `fair_from`.
+
+## A sixth review, from 950eb7d to fc31b3b
+By the independent checker, who wrote none of these changes. The bugs named below were planted for this review, and not kept.
+Every bug in `Bug::ALL` is still caught. The changes to the audit and to the simulator's exemptions were run; most others were only read.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `cannot_be_timed` | Obsolete: a call that no two clocks can time is now reported. | **No.** A reading that was a second old excused a call at any age, so a leader that threw such readings away passed. Now such a clock is excused only by the age of its reading, and that bug fails 1 of the shop's first 4,000 seeds and 2 of 3,000 of `late_faults`. See below. |
+| `watch_voters` | Yes. No leader was possible. | Yes, by reading. None of the shop's first 4,000 seeds needs it. Nor does 205,821 now, which the exemption above covers, so only its unit tests are left. |
+| `EndedAgain` | Yes. The second end was dropped. | Yes. It excuses only a plan that is not carried out, and occurs in 7 of 20,000 seeds of the shop. |
+| Volumes, and their theme's weight from 2 to 4 | Only too narrow | Every old fault remains. But for the shop without skew, a missing data volume fell from 8.0% of themed sequels to 5.9%, and each other theme by 7%. All volume faults together rose to 14.8%. |
+| The operator founds shards, and deploys both versions | Obsolete: nodes no longer guess that they are new, or replay under other code. | Yes. Recovery is forced only where no data is missing, and no loss is excused. Parking under a build with both versions now fails. |
+| The version oracle | Obsolete: the gateway names the version. | **Stricter.** A workflow must be a run of that version, and not of either. `redone_by_other_code` is gone. The other version may stop at a fault before the `once`, which none of 4,000 seeds of the shop needed. |
+| A shard with a parked workflow is not settled | Yes. Parked at a threshold passed for waiting there. | **Stricter.** |
+| A fault after a call; `oddments` | Obsolete: it is no longer answered. | Yes. The path that `oddments` lost, "released its holds at a fault", is demanded of `late_faults`. |
+| `seeds_that_once_charged_twice` | Unchanged | With their bug put back, both fail at 950eb7d and neither does now, because the estimate that it spoiled is gone. They still have wrong clocks, and both charge twice if the lowest age is believed. |
+| `refound.rs`, now `founding.rs` | Obsolete in part: the replica with the longest log founds, even without its anchor. | Yes. All four tests are kept. `what_the_last_member_missed_…` now brings the old disk back later, and its former schedule has a test that demands that nothing is lost. |
+| `edits.rs`; the fingerprint's two tests | Obsolete | Yes. Three tests also edit the gateway, and demand the same answers. The fingerprint refuses more, and what only changes an event now changes the version. |
+| `main.rs`: a logged response that does not fit | Obsolete: that edit is refused. | Yes, for the edits that remain. Nothing now gives a workflow a logged response that its own version cannot read. |
+| `status.rs` | Obsolete: two notices became one. | As exact, but an operator is no longer told whether data is known to be lost. |
+| `the_largest_cart_is_bought_with_room_to_spare` | Obsolete: a call pays beforehand. | **Looser at one step, on purpose.** It takes 1,408 bytes a line off the call's cost, and holds the whole to 80% of the budget. Every other bound, and the purchase itself, are as before. |
+| The audit's `found_closed` | Yes. It blamed a new process for the old one's connection. | **No.** A pause excused a closed connection, though a paused process keeps its connections. Now only a kill does. |
+| The audit's `force_recover` | Obsolete: the command asks every shard for its term. | Yes, in what it demands. But recovery while the other roles are down is no longer possible, and so not tested. |
+| `prepare` in the audit, the load generator, the crash tests and the tests of real processes | Obsolete | Yes. `no_volumes` also demands a refusal first. The crash tests prepare only until a start has succeeded. |
+| `mod operations` in the tests of the examples | No | It had lost its `cfg` for Linux to a new line above it. That is back, and `upgrades`, which uses it, has one too. |
+
+**What the exemption still hides.** Of the shop's first 20,000 seeds, 129 have a reported call that is excused at any age, 11 have one that is
+excused in part, and 1,385 have one that is judged in full. With no exemption, 16 of the first 10,000 fail. The oracle does not follow
+readings that are passed on or starts that are corrected, so 4,000 seeds pass with either mechanism removed. Two scripted tests catch
+the loss of corrections. None caught the loss of passing on, and `a_reading_of_a_replica_that_is_away_outlasts_a_rolling_restart` now does.
+
+**A first draft of the narrower rule was wrong,** and failed seeds 233 and 1,038 of `late_faults`. It bounded a wrong clock by its jumps, which
+leave out a clock that is set ahead. And it counted packets that had arrived while the leader was down as readings. A start now forgets
+those, which is the one respect in which the rule can excuse more than before.
+
+**The review's own two changes** were read by the author of the runtime, who did not write them. Both are stricter. A start does forget the readings, so clearing them is right.
+
+## Changes after the independent reading
+- A `let` before a `once` may no longer be edited. So the fingerprint's test moves `price` after the `once`, keeps every accepted edit of it, and has two more refused edits.
+- For the same reason, the shop's second edit changes its event by using one more setting, and no longer by a `let` before the `once`.
+- The oracle no longer lets the other version stop at a fault if the attempt reached its `once`. That is stricter.

@@ -112,7 +112,8 @@ class Cluster:
     def state(self, name):
         return {"name": name, "from": time.monotonic(), "to": float("inf"), "down": sorted(self.down),
                 "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way,
-                "version_missing": self.version_missing}
+                "version_missing": self.version_missing,
+                "paused": sorted(name for name in self.down if not self.nodes[name].exited())}
 
     @contextlib.contextmanager
     def change(self, name, then_wait=0, **marks):

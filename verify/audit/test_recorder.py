@@ -79,6 +79,11 @@ class Recorder(unittest.IsolatedAsyncioTestCase):
         attempt, states = await self.add_after_a_restart()
         self.assertEqual((attempt["status"], self.broken_rules(attempt, states)), (NO_ANSWER, ["adds-go-on"]))
 
+    async def test_a_gateway_that_was_only_paused_is_blamed_for_closing_the_connection(self):
+        attempt, states = await self.add_after_a_restart()
+        states[1]["paused"] = ["gateway"]
+        self.assertEqual(self.broken_rules(attempt, states), ["adds-go-on"])
+
     async def test_a_running_gateway_that_closes_the_connection_is_blamed(self):
         self.close_unseen()
         self.assertEqual(self.broken_rules(await self.add(), [state("calm", -inf, inf, [])]), ["adds-go-on"])

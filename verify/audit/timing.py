@@ -19,13 +19,16 @@ def hung_up(a):
     return a["status"] <= NO_ANSWER and a["impatient"]
 
 
-def gateway_ran(history, a, since="t0"):
-    return not any(a["gateway"] in state["down"] for state in history.world.during(a[since], a["t1"]))
+def gateway_ran(history, a):
+    return not any(a["gateway"] in state["down"] for state in history.world.during(a["t0"], a["t1"]))
 
 
 def dropped(history, a):
-    """Whether a running gateway closed the connection that this attempt was about to use. That counts as no answer."""
-    return "found_closed" in a and gateway_ran(history, a, since="found_closed")
+    """Whether a gateway closed the connection that this attempt was about to use, without having been killed. That counts
+    as no answer. A pause is no excuse, since the process keeps its connections."""
+    states = history.world.during(a["found_closed"], a["t1"]) if "found_closed" in a else []
+    return bool(states) and not any(a["gateway"] in state["down"] and a["gateway"] not in state.get("paused", ())
+                                    for state in states)
 
 
 def deadlines(history):

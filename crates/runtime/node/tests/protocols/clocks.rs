@@ -264,6 +264,26 @@ fn a_replica_that_was_away_when_a_call_began_does_not_think_it_as_old_as_its_abs
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
 }
 
+/// Neither running process has heard from the absent replica, so its last reading has come from heartbeats.
+#[test]
+fn a_reading_of_a_replica_that_is_away_outlasts_a_rolling_restart() {
+    let (mut cluster, [first, second, away]) = (stocked(1), FLOWS);
+    cluster.wait(SECOND);
+    cluster.kill(away);
+    for node in [first, second] {
+        cluster.start(node);
+        cluster.wait(3 * SECOND);
+    }
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.kill(second);
+    cluster.start(away);
+    cluster.wait(5 * SECOND);
+    cluster.stuck = None;
+    assert_eq!(cluster.ask("buy k 1"), "sealed ");
+}
+
 /// One clock is behind, and is then set right. The third replica was away when the call began, and the leader had not
 /// heard from it since its own start. If the leader's clock had stood still instead, it would have seen the same.
 #[test]

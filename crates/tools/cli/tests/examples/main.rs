@@ -14,6 +14,7 @@ mod late_fault;
 mod launcher;
 #[cfg(target_os = "linux")]
 mod on_the_path;
+#[cfg(target_os = "linux")]
 mod operations;
 mod poll;
 mod reach;
@@ -22,6 +23,7 @@ mod service;
 mod several_keys;
 #[cfg(target_os = "linux")]
 mod starting;
+#[cfg(target_os = "linux")]
 mod upgrades;
 
 use std::net::TcpListener;

@@ -16,6 +16,16 @@ use crate::trace::name;
 /// Enough for a shard to replace its leader twice, and for a call to be made and answered.
 const FAIR_CHANCE: Micros = 10 * SECOND;
 
+/// A replica whose clock a call's leader had read, at some time before the call began.
+#[derive(Clone, Copy)]
+pub struct Timekeeper {
+    node: NodeId,
+    incarnation: u64,
+    read_at: Micros,
+    /// Whether that was in the last second before.
+    is_fresh: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Replica {
     asleep: bool,
@@ -48,10 +58,8 @@ impl World<'_> {
 
     /// Judges a call that its leader shows as past its retries.
     pub(super) fn check_expiry(&self, call: &BegunCall) -> Result<(), Violation> {
-        if self.cannot_be_timed(call) {
-            return Ok(());
-        }
-        let error = self.clock_error(call).saturating_add(self.unopposed_jumps(call));
+        let excess = self.unopposed_jumps(call).max(self.excess_without_timekeepers(call));
+        let error = self.clock_error(call).saturating_add(excess);
         let young_until = call.at.saturating_add(call.retry_for.saturating_sub(error));
         let evidence = |what: &str| format!("the call of {}, begun at {} µs, {what}", name(call.run), call.at);
         if self.now < young_until {
@@ -80,19 +88,25 @@ impl World<'_> {
         }
     }
 
-    /// Notes which replicas a leader had lately heard from when it began a call. Until the call is sent, its start may
-    /// yet be lost with that leader, and be noted again by another.
+    /// Notes when a leader had last heard from each replica, as it began a call. Until the call is sent, its start may yet
+    /// be lost with that leader, and be noted again by another, so the earlier of their two readings counts.
     pub(super) fn note_timekeepers(&mut self, leader: NodeId, trace: &Trace) {
         let Trace::Began { run: run @ Run::Workflow { shard, .. }, step, op: Op::Call { .. } } = trace else { return };
-        let heard = &self.machines[leader as usize].heard;
-        let incarnation_heard = |node: NodeId| match heard.get(&node) {
-            _ if node == leader => self.incarnation_of(node),
-            heard => heard.filter(|(sent, _)| self.now < sent + SECOND)?.1,
+        let timekeeper = |&node: &NodeId| {
+            let heard = self.machines[leader as usize].heard.get(&node).copied();
+            let (read_at, incarnation) = if node == leader { (self.now, self.incarnation_of(node)) } else { heard? };
+            Some(Timekeeper { node, incarnation: incarnation?, read_at, is_fresh: self.now < read_at + SECOND })
         };
-        let replicas = self.scenario.layout.replicas(*shard).iter();
-        let present: Vec<_> = replicas.filter_map(|&node| Some((node, incarnation_heard(node)?))).collect();
+        let present: Vec<_> = self.scenario.layout.replicas(*shard).iter().filter_map(timekeeper).collect();
         for call in self.flows.calls.iter_mut().filter(|it| (it.run, it.step) == (*run, *step) && !it.is_sent) {
-            call.timekeepers.get_or_insert_with(|| present.clone()).retain(|it| present.contains(it));
+            call.timekeepers.get_or_insert_with(|| present.clone()).retain_mut(|old| {
+                let Some(new) = present.iter().find(|it| (it.node, it.incarnation) == (old.node, old.incarnation))
+                else {
+                    return false;
+                };
+                (old.read_at, old.is_fresh) = (old.read_at.min(new.read_at), old.is_fresh && new.is_fresh);
+                true
+            });
         }
     }
 
@@ -100,19 +114,27 @@ impl World<'_> {
         self.machines[node as usize].disk.anchor.map(|anchor| anchor.incarnation.0)
     }
 
-    /// A clock can show that a call is young only if it saw the call begin, and its replica has kept its disk since.
-    /// Where that rules a replica reachable out, and leaves fewer than two sound clocks, the call may be reported at
-    /// any age.
-    fn cannot_be_timed(&self, call: &BegunCall) -> bool {
-        let kept_time = |&node: &NodeId| {
+    /// By how much a call may look too old, if a reachable replica did not see it begin or has lost its disk since, and
+    /// that leaves fewer than two healthy clocks. A healthy clock is too high by the age of its reading, and the second best
+    /// decides. So a call may be reported at any age only if no two healthy clocks have a reading.
+    fn excess_without_timekeepers(&self, call: &BegunCall) -> Micros {
+        let keeper = |node| {
             call.timekeepers
                 .iter()
                 .flatten()
-                .any(|&(keeper, incarnation)| keeper == node && self.incarnation_of(node) == Some(incarnation))
+                .find(|it| (it.node, Some(it.incarnation)) == (node, self.incarnation_of(node)))
         };
+        let saw_it_begin = |&node: &NodeId| keeper(node).is_some_and(|it| it.is_fresh);
         let reachable = || self.replicas_of(call).filter(|node| !self.isolated.contains(node));
-        let sound = reachable().filter(kept_time).filter(|&node| !self.was_wrong(node, call));
-        sound.count() < 2 && !reachable().all(|node| kept_time(&node))
+        let sound = reachable().filter(saw_it_begin).filter(|&node| !self.was_wrong(node, call));
+        if sound.count() >= 2 || reachable().all(|node| saw_it_begin(&node)) {
+            return 0;
+        }
+        let is_sound = |keeper: &&Timekeeper| self.machines[keeper.node as usize].clock_wrong_until <= keeper.read_at;
+        let keepers = reachable().filter_map(keeper).filter(is_sound);
+        let mut excesses: Vec<_> = keepers.map(|keeper| call.at.saturating_sub(keeper.read_at)).collect();
+        excesses.sort_unstable();
+        excesses.get(1).copied().unwrap_or(Micros::MAX)
     }
 
     /// Of two clocks that disagree, nobody can tell which is the wrong one. So unless two healthy ones are reachable, a
@@ -135,12 +157,12 @@ impl World<'_> {
         self.machines[node as usize].clock_wrong_until > during.at
     }
 
-    /// The most by which the shard may be mistaken about the call's age, given how good its sound clocks are.
+    /// The most by which the shard may be mistaken about the call's age, given how good its healthy clocks are.
     fn clock_error(&self, call: &BegunCall) -> Micros {
         if self.replicas_of(call).filter(|&node| self.was_wrong(node, call)).count() > 1 {
             return Micros::MAX;
         }
-        // A restart swaps one sound clock for another, which has been drifting since the run began.
+        // A restart swaps one healthy clock for another, which has been drifting since the run began.
         let skew = self.fault_phase.profile.skew;
         let drift = if skew == 0 { 0 } else { 2 * self.now * DRIFT / (1000 - DRIFT) };
         // Replicas tell each other the time only now and then.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{Call, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace};
 
+use super::expiry::Timekeeper;
 use super::limits::Limits;
 use crate::scenario::Scenario;
 
@@ -31,8 +32,7 @@ pub struct BegunCall {
     pub at: Micros,
     pub retry_for: Micros,
     pub is_sent: bool,
-    /// The replicas whose clocks saw it begin, each with the incarnation that it had then.
-    pub timekeepers: Option<Vec<(NodeId, u64)>>,
+    pub timekeepers: Option<Vec<Timekeeper>>,
 }
 
 impl Flows {

@@ -116,6 +116,7 @@ impl World<'_> {
             trace: true,
         };
         let machine = &mut self.machines[id as usize];
+        machine.heard.clear();
         let profile = &self.fault_phase.profile;
         machine.set_clock(self.now, Clock::roughly_right(random, profile.skew));
         if self.in_fault_phase && profile.start_latency > 0 {
