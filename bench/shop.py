@@ -137,7 +137,7 @@ class Shop:
         return [name for name, node in self.nodes.items() if node["role"] == role]
 
     def ask(self, name, target):
-        """A request to a node's admin port, signed as docs/operations.md says."""
+        """A request to a node's admin port, signed as docs/operations/security.md says."""
         base = self.nodes[name]["admin"]
         if not self.signs:
             return DIRECT.open(base + target, timeout=2)

@@ -51,6 +51,6 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
         let written = std::fs::create_dir_all(path.parent().unwrap_or(&out)).and_then(|()| std::fs::write(&path, text));
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
-    println!("Wrote {} files in {}. docs/operations.md says what to do with them.", files.len(), out.display());
+    println!("Wrote {} files in {}. docs/operations/deploy.md says what to do with them.", files.len(), out.display());
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 #[command(
     after_help = "If volumes are only unmounted, mount them instead: then nothing is lost. This command forgets \
                         whatever only the missing data had, even if it was acknowledged: a request may run twice, and \
-                        units may be taken twice or stay held. It cannot be undone. See docs/operations.md."
+                        units may be taken twice or stay held. It cannot be undone. See docs/operations/recovery.md."
 )]
 pub struct Args {
     #[command(flatten)]

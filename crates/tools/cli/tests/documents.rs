@@ -49,7 +49,7 @@ fn complaint(block: &Block, next: Option<&Block>) -> Option<String> {
 fn programs_in_the_documents_check_or_fail_as_they_say() {
     let (mut complaints, mut programs) = (Vec::new(), 0);
     let root = glob::Pattern::escape(concat!(env!("CARGO_MANIFEST_DIR"), "/../../.."));
-    for path in ["*.md", "docs/*.md"].iter().flat_map(|pattern| glob::glob(&format!("{root}/{pattern}")).unwrap()) {
+    for path in ["*.md", "docs/**/*.md"].iter().flat_map(|pattern| glob::glob(&format!("{root}/{pattern}")).unwrap()) {
         let path = path.unwrap();
         let document = std::fs::read_to_string(&path).unwrap();
         let blocks = blocks(&document);

@@ -1,4 +1,4 @@
-//! What docs/operations.md promises against those who can reach a node, or its machine, but have none of its secrets.
+//! What docs/operations/security.md promises against those who can reach a node, or its machine, but have none of its secrets.
 
 use std::fs;
 use std::io::{Read, Write};

@@ -1,4 +1,4 @@
-//! A request that faults after its external call, and what docs/operations.md tells an operator to do about it.
+//! A request that faults after its external call, and what docs/operations/workflows.md tells an operator to do about it.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;

@@ -1,4 +1,4 @@
-//! What docs/operations.md promises.
+//! What docs/operations/ promises.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};

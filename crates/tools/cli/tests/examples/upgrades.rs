@@ -1,4 +1,4 @@
-//! An edited workflow goes out in two passes and comes back, as docs/operations.md says.
+//! An edited workflow goes out in two passes and comes back, as docs/operations/upgrades.md says.
 
 use std::fs;
 use std::path::Path;
