@@ -1,0 +1,100 @@
+# The log of runs
+
+These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
+
+## The check of ca9cdd6
+[The independent audit](../verify/audit/README.md) ran on commit **ca9cdd6**, after the last change to the compiler or the runtime.
+It recorded 4,247,856 attempts while nodes failed under load, on a real disk, and found **no wrong answer**. Each run was made once.
+**One run failed a timed rule.**
+
+| Faults | Attempts | Timed findings |
+| --- | --- | --- |
+| 20 kinds: kills, pauses, partitions, and lost, old and corrupt disks | 783,224 | 0 |
+| Rolling restarts with new settings and an edited program | 223,682 | 0 |
+| A wrong clock in each shard, on its leader | 523,679 | 0 |
+| The same, on a follower | 496,464 | 0 |
+| Missing volumes, undeclared rollbacks and full disks | 286,692 | 0 |
+| Stuck payments, long partitions, and what `status` says | 577,342 | 0 |
+| Every file of a replica damaged | 33,321 | 0 |
+| 26 kinds, with four shards of each role and three hubs, which fail too | 1,126,564 | **8** |
+| Gateways full of connections, and forced recoveries, on 16 MiB nodes | 196,888 | 0 |
+
+Those eight writes lost their connections, about 1.3 s after every node had been killed and started again. Their recorder was stalled for
+up to 2 s at a time, from before the kill until after they were sent, and such stalls made it use connections that were already dead.
+That [has been reproduced, and the recorder mended](stalled-recorder.md).
+
+On the same commit the simulator ran 225,000 seeds beyond those of `cargo test`, of four programs. **Four failed**, in two ways that were
+[faults of its judgement](sequels.md#where-the-simulator-was-wrong), and have since been mended.
+
+**The audit leaves out** a power cut, a disk that fails a sync or a read, two wrong clocks in a shard, a suspended machine or one
+resumed with its memory, budgets, overload, a `cancel` that succeeds, TLS, five replicas, and every program but Quillmart. It cannot see
+whether replicas converge, and a `retry for` of 30 seconds stands in for 23 hours. It has [the full list](../verify/audit/README.md#not-checked).
+
+These are older. They were made on commit **b0aa309**, and the compiler and the runtime have changed since:
+
+| Check | Size | Result |
+| --- | --- | --- |
+| The audit, under heavy load on 16 MiB nodes | 1,494,969 attempts | No wrong answer and no timed finding |
+| `bench/simulate` | 100,000 seeds of Quillmart, 10,000 of each of seven other programs, and 600 nodes | No divergence |
+| `becalm fuzz --programs 300 --seeds 100` | 30,000 runs | No divergence |
+
+The real power cuts were not repeated either. The one to all twelve machines of a cluster was made before reads were allowed to skip
+the sync, and the one to 6 machines of 600 after that.
+
+**One time limit was once broken.** Connections beyond a gateway's limit used to wait in the kernel, and an earlier audit on
+16 MiB gateways had 16 of 1.5 million attempts answered after up to 3.4 s, where the contract says 2 s. A full gateway now
+closes an idle connection or refuses the new one at once. The heavy run on b0aa309 found no late answer, nor did the run with full
+gateways above.
+
+Second readers of the changes to tests found several excuses wider than they need be, and those have been narrowed; see
+[the journal](test-changes.md).
+
+## The audit, run by run
+On commit **ca9cdd6** the nine runs below were made again, once each; the table is above. None
+had a wrong answer or trouble with a node. **`--seed 7 --hubs 3 --nodes 12` failed**, with eight findings of *adds-go-on* in one recorder, while
+the tests and the simulator were running on the same machine. Taking the first of them as time 0, every node was killed at -1.91 s and back at
+-1.32 s, and the recorder's event loop stalled from -2.46 to -1.07 s and from -1.06 to 0.93 s. Stalls at those times make the recorder reuse
+connections that died in the kill. That [has been reproduced, and the recorder mended](stalled-recorder.md).
+
+On **99142f3** all nine were made twice, with no finding of any kind in 8,402,460 attempts.
+
+On commit **4ffea67**, by a checker who wrote neither the system nor the audit. The seven commands and two runs with hubs ran side
+by side, in 8 minutes, on a real disk and 32 oversubscribed cores. **None had a wrong answer, a timed finding or trouble with a
+node**, in 4,254,870 attempts. No lie was missed, and each of the 36 had a place in some run. The timed rules allow for the time
+by which the recorder was itself behind, so they were looser at those moments.
+
+| Run | Attempts | Recorder behind, at worst | The record also shows |
+| --- | --- | --- | --- |
+| Seed 1 | 795,817 | 0.81 s | 7,137 writes that were only ever refused |
+| Seed 2 | 221,444 | 0.10 s | 22 calls that kept their address, and 23 payments finished by an earlier edition |
+| Seed 3 | 527,478 | 1.05 s | 108 calls that ran out of time and were settled |
+| Seed 4 | 496,472 | 0.31 s | 96 such calls |
+| Seed 5 | 282,003 | 0.33 s | 7,593 writes refused, and 4,208 reads served, on nearly full disks |
+| Seed 6 | 574,356 | 1.30 s | 47 payments that settled after over a minute, and 419 exact counts in a partition |
+| Seed 7 | 34,112 | 0.07 s | |
+| `--seed 7 --hubs 3 --nodes 12` | 1,127,027 | 1.34 s | |
+| `--seed 8 --hubs 3 --nodes 6 --memory 16MiB --only crowd force_recover back_to_hubs` | 196,161 | 0.67 s | |
+
+**Seed 2 was started twice.** Its first start exited with 1 before any load or fault, unable to tell the shards from their
+connections, because `becalm up` had given it the same loopback addresses as seed 3. `up` picks one of 64,000 blocks by the
+cluster's random name, and does not check that it is free. That was not mended. Every other command was started once.
+
+### Earlier runs
+On **f6c77e3** the seven commands had no wrong answer in 2,919,498 attempts, but two failed. One lie was missed, having been planted
+where the recorder was behind. And `status` said nothing of damaged data, where the manual had it fail. It now names the node and
+passes, and the manual and `damage_told` were changed to say so; see [the review](test-changes.md#a-fifth-review-from-486583e-to-b8b9052).
+
+On commit **b0aa309**, once each, up to three at a time on 23 cores and a real disk. **None had a wrong answer, a timed finding
+or trouble with a node.** The recorder was never more than 0.14 s behind.
+
+| Arguments | Attempts | Lies found |
+| --- | --- | --- |
+| none | 762,321 | all 26 that had a place |
+| `--seed 2 --nodes 12` | 779,400 | all 26 that had a place |
+| `--seed 5 --processes 10 --rate 130 --memory 16MiB --seconds 106 --only storm blackout blackout_with_one_off replace_every_machine corrupt_disk crossed replicas_apart one_way packet_loss --no-doctor` | 1,494,969 | not tried |
+| `--seed 7 --hubs 3 --nodes 12` | 1,096,479 | all 27 |
+| `--seed 8 --hubs 3 --nodes 6 --memory 16MiB --only crowd force_recover back_to_hubs` | 183,748 | all 25 that had a place |
+
+An earlier finding no longer stands. Gateways at their limit of connections left new ones in the kernel's queue, and under
+heavy load 16 answers in 1.5 million took 2.6 to 3.4 s. The third of these runs has that load, and in the fifth each gateway was sent
+3,072 idle connections against a limit of 2,048, and kept under 1,900.
