@@ -1,5 +1,7 @@
 //! Housekeeping: the rules about the repository itself that no compiler would notice.
 
+use std::path::Path;
+
 const MAX_LINES: usize = 600;
 
 const RUST: [&str; 4] =
@@ -8,10 +10,25 @@ const RUST: [&str; 4] =
 /// The words of the main example, of which the compiler and the runtime must never have heard.
 const SHOP_WORDS: [&str; 6] = ["cart", "checkout", "quillmart", "restock", "sku", "stock"];
 
+const MARKDOWN: [&str; 8] = [
+    "*.md",
+    "bench/**/*.md",
+    "crates/**/*.md",
+    "docs/**/*.md",
+    "editors/*.md",
+    "examples/**/*.md",
+    "journal/*.md",
+    "verify/**/*.md",
+];
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap()
+}
+
 /// `breaks` is given each file's path from the root, and its text.
 #[track_caller]
 fn assert_no_file(patterns: &[&str], problem: &str, breaks: impl Fn(&str, &str) -> bool) {
-    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).unwrap();
+    let root = root();
     let escaped = glob::Pattern::escape(root.to_str().unwrap());
     let paths = patterns.iter().flat_map(|pattern| glob::glob(&format!("{escaped}/{pattern}")).unwrap());
     let files: Vec<_> = paths.map(Result::unwrap).filter(|path| path.is_file()).collect();
@@ -67,4 +84,39 @@ fn imports_in_the_runtime_point_down() {
         let imported = text.lines().filter_map(|line| height(line.strip_prefix("use crate::")?.split("::").next()?));
         module != "lib" && height(module).is_none_or(|own| imported.max() > Some(own))
     });
+}
+
+#[test]
+fn relative_links_in_the_documents_resolve() {
+    assert_no_file(&MARKDOWN, "has a link that leads nowhere", |name, text| {
+        let links = prose(text).flat_map(|line| line.split("](").skip(1)).filter_map(|rest| rest.split(')').next());
+        let broken: Vec<_> =
+            links.filter(|link| !link.contains("://") && !resolves(&root().join(name), link)).collect();
+        broken.iter().for_each(|link| eprintln!("{name}: {link}"));
+        !broken.is_empty()
+    });
+}
+
+/// The lines of a Markdown document that are not in a block of code.
+fn prose(text: &str) -> impl Iterator<Item = &str> {
+    text.split("```").step_by(2).flat_map(str::lines)
+}
+
+/// Whether the file that a link names exists, and has the heading that follows the link's `#`, if there is one.
+fn resolves(document: &Path, link: &str) -> bool {
+    let (file, fragment) = link.split_once('#').unwrap_or((link, ""));
+    let target = if file.is_empty() { document.to_owned() } else { document.parent().unwrap().join(file) };
+    if fragment.is_empty() {
+        return target.exists();
+    }
+    let text = std::fs::read_to_string(target).unwrap_or_default();
+    prose(&text).filter(|line| line.starts_with('#')).any(|heading| fragment_of(heading) == fragment)
+}
+
+/// The fragment that GitHub gives a heading: its visible words in lower case, joined by hyphens.
+fn fragment_of(heading: &str) -> String {
+    let mut pieces = heading.trim_start_matches('#').trim().split("](");
+    let first = pieces.next();
+    let visible: String = first.into_iter().chain(pieces.filter_map(|rest| Some(rest.split_once(')')?.1))).collect();
+    visible.to_lowercase().replace(' ', "-").replace(|c: char| !c.is_alphanumeric() && c != '-' && c != '_', "")
 }
