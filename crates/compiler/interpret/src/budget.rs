@@ -47,8 +47,9 @@ pub(crate) fn comparison_cost(left: &Value, right: &Value) -> usize {
 
 impl Scope<'_> {
     pub(crate) fn spend(&mut self, cost: usize) -> Result<(), Fault> {
-        self.budget = self.budget.checked_sub(cost).ok_or(Fault::OverBudget)?;
-        Ok(())
+        let left = self.budget.checked_sub(cost);
+        self.budget = left.unwrap_or(0);
+        left.map(drop).ok_or(Fault::OverBudget)
     }
 
     /// Evaluates something that is put into a collection.
