@@ -76,7 +76,7 @@ fn damage(packet: &mut Vec<u8>, [_, at, how, byte]: [u8; 4]) {
 /// It waits for no answer, since damage may cost any of them.
 fn play(cluster: &mut Cluster) {
     let work = |cluster: &mut Cluster, key: &str| {
-        for command in ["deliver u K", "add K a", "add K b", "read K", "buy K 1", "add K c", "count u", "read K"] {
+        for command in ["increment u K", "add K a", "add K b", "read K", "buy K 1", "add K c", "count u", "read K"] {
             cluster.send(&command.replace('K', key));
             cluster.wait(5 * MILLISECOND);
         }
