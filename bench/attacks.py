@@ -156,7 +156,7 @@ class Waiters(Attack):
 
 
 class Amplify(Attack):
-    """Small checkouts of carts of 1,024 unknown items, each of whose answers is kept for good."""
+    """Small checkouts of carts of 1,024 unknown items, each of whose answers is kept permanently."""
 
     rate, clients = 400, 8
 

@@ -31,7 +31,7 @@ fn serve(bytes: &[u8], piece: usize) -> Vec<String> {
         let mut rest = &buffer[..];
         loop {
             match parser.parse(&mut rest, answer) {
-                Parsed::Request(manner, answer) => served.push(format!("{manner:?} {answer}")),
+                Parsed::Request(mode, answer) => served.push(format!("{mode:?} {answer}")),
                 Parsed::Unfinished { .. } => break,
                 Parsed::Malformed(_) => return [served, vec!["malformed".into()]].concat(),
             }

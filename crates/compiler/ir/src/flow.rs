@@ -7,7 +7,7 @@
 //! have taken effect, a fault only stops the event: it keeps its holds, and has no answer until an operator ends it.
 //!
 //! Nothing is atomic across keys. A step on several keys is one small step for each, in any order, and other events
-//! may run between them. Before its `once`, an event may also stop for good between any two.
+//! may run between them. Before its `once`, an event may also stop permanently between any two.
 
 use crate::{Clause, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
 

@@ -27,7 +27,7 @@ impl Cluster {
         self.through_hubs.is_empty() || self.through_hubs.iter().any(fits)
     }
 
-    /// The nodes that this one should call on if it has the choice. Within its zone, their hubs need fewer links.
+    /// The nodes that this one should contact if it has the choice. Within its zone, their hubs need fewer links.
     pub fn near(&self, own: NodeId) -> Vec<NodeId> {
         if !self.nodes.iter().any(Node::is_hub) {
             return Vec::new();
@@ -61,7 +61,7 @@ impl Cluster {
             if self.nodes.iter().any(|other| self.uses_hubs(node(leaf), other)) {
                 by_pool.entry(pool_of(leaf)).or_default().push(leaf);
             } else {
-                // It will never call on its home, so it takes no share.
+                // This node will never contact its home hub, so it takes no share.
                 homes[leaf as usize] = Some([all[0]; 2]);
             }
         }

@@ -62,7 +62,8 @@ impl Storage {
         Ok(made)
     }
 
-    /// Makes the anchor blank, so that the node does not vouch for data that may have been rolled back together with it.
+    /// Makes the anchor blank, so that the node does not count towards a majority with data that may have been rolled
+    /// back together with the anchor.
     pub fn erase_anchor(&self) -> io::Result<()> {
         let lock = create_empty(&self.data.join(LOCK_FILE))?;
         lock.try_lock().map_err(|error| match error {

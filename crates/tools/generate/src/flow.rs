@@ -5,7 +5,7 @@ use becalm_ir::{Lattice, StateId, Type};
 use crate::growth::Walk;
 use crate::ordered::MARK;
 use crate::types::{INT, TEXT, is_scalar, map, set};
-use crate::{Decider, Generator, Kind};
+use crate::{Generator, Kind, OncePlace};
 
 /// What a request does first. The rest of it is left to chance.
 #[derive(Clone, Copy)]
@@ -20,7 +20,7 @@ pub(crate) enum Purpose {
 pub(crate) struct Path {
     /// The request's. They begin with a key of each role, by `RoleId`.
     pub params: Vec<(String, Type)>,
-    pub once: Option<Decider>,
+    pub once: Option<OncePlace>,
     /// The name of each open hold, with the type of its note if it is a seal.
     pub holds: Vec<(String, Option<Type>)>,
     /// The states of which a racy read was taken. Merging into them afterwards would be check-then-act.
@@ -52,8 +52,9 @@ impl Generator {
             Purpose::Merge(state) => steps.push(self.merge_step(&mut path, state)),
             Purpose::Read(state) => steps.push(self.read(&mut path, state)),
             Purpose::Coordinate(state) => {
-                let decider = self.states[state].seal().map(|seal| seal.decider).unwrap_or_else(|| self.decider());
-                steps.push(self.once(&mut path, decider));
+                let once_place =
+                    self.states[state].seal().map(|seal| seal.once_place).unwrap_or_else(|| self.once_place());
+                steps.push(self.once(&mut path, once_place));
                 steps.extend(self.steps(&mut path, 1, Self::any_step));
                 steps.extend(self.coordinate(&mut path, state));
                 steps.extend(self.trap(&path));
@@ -112,8 +113,8 @@ impl Generator {
             9 if path.once.is_some() => self.settle(path),
             9 if may_repeat => None,
             9 => {
-                let decider = self.decider();
-                Some(self.once(path, decider))
+                let once_place = self.once_place();
+                Some(self.once(path, once_place))
             }
             10 | 11 => self.call(path),
             _ => self.coordinate(path, state),
@@ -170,7 +171,7 @@ impl Generator {
         if self.states[state].lattice().is_some() || key == own {
             format!("[{key}]")
         } else if self.dice.percent(20) {
-            self.place(path, Decider { role, global: true })
+            self.place(path, OncePlace { role, global: true })
         } else {
             format!("[if {} then {own} else {key}]", self.expr(&Type::Bool, 1))
         }

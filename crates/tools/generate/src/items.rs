@@ -4,7 +4,7 @@ use becalm_ir::{Enum, Span, StateId, Type};
 
 use crate::flow::{Path, Purpose};
 use crate::types::{INT, TEXT, is_scalar, list, map, option, set};
-use crate::{Decider, Generator, Kind, Role, Seal, Service, Signature, State};
+use crate::{Generator, Kind, OncePlace, Role, Seal, Service, Signature, State};
 
 impl Generator {
     pub(crate) fn program(&mut self) {
@@ -113,16 +113,16 @@ impl Generator {
         let seal = self.dice.percent(30).then(|| {
             let note = self.common_type();
             text += &format!(" sealed with {}", self.spell(&note));
-            let decider = self.decider();
-            let can_decide = decider.global || self.roles[decider.role].key == self.roles[role].key;
-            Seal { note, decider: if can_decide { decider } else { Decider { role, global: false } } }
+            let once_place = self.once_place();
+            let can_decide = once_place.global || self.roles[once_place.role].key == self.roles[role].key;
+            Seal { note, once_place: if can_decide { once_place } else { OncePlace { role, global: false } } }
         });
         (Kind::Lattice { lattice, limited, seal }, text)
     }
 
-    pub(crate) fn decider(&mut self) -> Decider {
+    pub(crate) fn once_place(&mut self) -> OncePlace {
         let role = self.dice.below(self.roles.len());
-        Decider { role, global: self.roles[role].constant.is_some() && self.dice.percent(15) }
+        OncePlace { role, global: self.roles[role].constant.is_some() && self.dice.percent(15) }
     }
 
     fn function(&mut self) -> String {

@@ -82,12 +82,12 @@ enum Kind {
 struct Seal {
     note: Type,
     /// All seals of one state must be decided in one place.
-    decider: Decider,
+    once_place: OncePlace,
 }
 
 /// Where a `once` is.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Decider {
+struct OncePlace {
     role: RoleId,
     global: bool,
 }

@@ -4,23 +4,23 @@ use becalm_ir::{StateId, Type};
 
 use crate::flow::Path;
 use crate::types::{INT, map, set};
-use crate::{Decider, Generator, Kind};
+use crate::{Generator, Kind, OncePlace};
 
 pub(crate) const MARK: &str = "ordered \"any order will do\"";
 const GLOBAL: &str = "global \"one queue will do\"";
 
 impl Generator {
-    pub(crate) fn once(&mut self, path: &mut Path, decider: Decider) -> String {
-        (path.once, self.has_effect, self.hidden) = (Some(decider), true, 0);
+    pub(crate) fn once(&mut self, path: &mut Path, once_place: OncePlace) -> String {
+        (path.once, self.has_effect, self.hidden) = (Some(once_place), true, 0);
         // Mostly every parameter but the keys, so that many events are new and yet some bodies differ.
         let mut identity: Vec<_> = path.params[self.roles.len()..].iter().map(|(name, _)| name.clone()).collect();
         identity.extend(self.dice.percent(50).then(|| self.dice.pick(&path.params).0));
-        let role = self.roles[decider.role].clone();
-        format!("once {} at {}{} {MARK}", identity.join(", "), role.name, self.place(path, decider))
+        let role = self.roles[once_place.role].clone();
+        format!("once {} at {}{} {MARK}", identity.join(", "), role.name, self.place(path, once_place))
     }
 
     /// `[key]`, which is the request's key for the role or else the role's constant.
-    pub(crate) fn place(&self, path: &Path, at: Decider) -> String {
+    pub(crate) fn place(&self, path: &Path, at: OncePlace) -> String {
         match self.roles[at.role].constant.filter(|_| at.global) {
             Some(constant) => format!("[{constant}] {GLOBAL}"),
             None => format!("[{}]", path.params[at.role].0),
@@ -31,15 +31,18 @@ impl Generator {
     pub(crate) fn coordinate(&mut self, path: &mut Path, id: StateId) -> Option<String> {
         let state = self.states[id].clone();
         let global = self.dice.percent(10);
-        let place = format!("{}{}", state.name, self.place(path, Decider { role: state.role, global }));
+        let place = format!("{}{}", state.name, self.place(path, OncePlace { role: state.role, global }));
         match &state.kind {
             Kind::Bounded => Some(self.take(path, id, &place)),
             Kind::Ordered(ty) => Some(self.fold(&place, ty)),
             Kind::Lattice { lattice, seal, .. } => {
-                let seal = seal.as_ref().filter(|seal| path.once == Some(seal.decider) && !path.holds_a_seal())?;
+                let seal = seal.as_ref().filter(|seal| path.once == Some(seal.once_place) && !path.holds_a_seal())?;
                 // The key that is sealed is the key of the `once`, unless that is a constant.
-                let place =
-                    if seal.decider.global { place } else { state.name.clone() + &self.place(path, seal.decider) };
+                let place = if seal.once_place.global {
+                    place
+                } else {
+                    state.name.clone() + &self.place(path, seal.once_place)
+                };
                 let arms = ["sealed", "busy", "unavailable"].map(|outcome| self.arm(path, outcome, None)).concat();
                 let name = self.bind(&lattice.value_type());
                 path.holds.push((name.clone(), Some(seal.note.clone())));

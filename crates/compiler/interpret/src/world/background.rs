@@ -46,7 +46,7 @@ impl Units {
 
 impl World<'_> {
     /// Does one thing that no event waits for. Says `false` once there is none: the rules are then at their fixed
-    /// point, and no units are held but by events that are still under way.
+    /// point, and no units are held but by events that are still in flight.
     pub fn work_in_background(&mut self, schedule: &mut dyn Schedule) -> bool {
         schedule.index(self.tasks.len()).map(|index| self.do_task(index, schedule)).is_some()
     }

@@ -46,7 +46,7 @@ impl StoredValue {
         (lacks_room && !schedule.allows(Anomaly::Overshoot)).then_some(Outcome::Full)
     }
 
-    /// Says whether any fact was news. Each read that is under way sees all of the facts or none.
+    /// Says whether any fact was new. Each read that is in flight sees all of the facts or none.
     pub fn grow(&mut self, facts: &Facts, schedule: &mut dyn Schedule) -> bool {
         for seen in self.readers.values_mut() {
             if !seen.covers(facts) && schedule.pick(2) == 0 {

@@ -121,7 +121,7 @@ impl Resolver {
     }
 
     fn outcomes(&self, op: &Op, after_once: bool) -> Vec<Possible> {
-        let sealed = || Possible::new(Outcome::Sealed, "the key has been sealed for good");
+        let sealed = || Possible::new(Outcome::Sealed, "the key has been sealed permanently");
         let busy = Possible::new(Outcome::Busy, "other events hold what this one needs");
         let unavailable = Possible::new(Outcome::Unavailable, "most of the key's replicas cannot be reached");
         match op {

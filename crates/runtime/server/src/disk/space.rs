@@ -26,7 +26,7 @@ impl DiskState {
             self.metrics.waits_for_space.fetch_add(1, Relaxed);
             self.waiting.0.fetch_add(1, Relaxed);
             while outcome.as_ref().is_err_and(is_full) {
-                // A long attempt takes what room there is while it lasts, so it must not be made all the time.
+                // A long attempt takes what space there is while it lasts, so it must not be made all the time.
                 std::thread::sleep(self.options.look_every.max(began.elapsed()));
                 (began, outcome) = (Instant::now(), write());
             }

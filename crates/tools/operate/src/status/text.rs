@@ -12,9 +12,9 @@ const LINES_SHOWN: usize = 8;
 const IF_DOWN: &str =
     "See each node's log. A replica does not start if its volume is not mounted: mount it, and start it.";
 const IF_BLANK: &str = "If they have had data, mount its volumes and start the nodes again.\n  \
-                        If they are new, or all their disks are gone for good, `becalm init` starts them empty.";
+                        If they are new, or all their disks are permanently gone, `becalm init` starts them empty.";
 const IF_SHORT: &str = "First mount any missing volume, or unmount an old one that hides newer data, and start that node again.\n  \
-                        Only if the data is gone for good, read the manual on `becalm force-recover`, which loses writes.";
+                        Only if the data is permanently gone, read the manual on `becalm force-recover`, which loses writes.";
 const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";
 
 impl Display for Report {

@@ -22,14 +22,14 @@ pub struct Clients<'s> {
 struct Client<'s> {
     request: &'s Request,
     /// Attempts that are scheduled or open.
-    under_way: usize,
+    in_flight: usize,
     done: bool,
 }
 
 impl Clients<'_> {
     /// The numbers of the requests whose clients are still at it.
     pub fn busy(&self) -> Vec<usize> {
-        self.all.iter().filter(|client| client.under_way > 0).map(|client| client.request.number).collect()
+        self.all.iter().filter(|client| client.in_flight > 0).map(|client| client.request.number).collect()
     }
 }
 
@@ -41,7 +41,7 @@ impl<'s> World<'s> {
             if random.chance(self.fault_phase.profile.resend_rate) {
                 times.push(times[0] + random.span(10, SECOND));
             }
-            self.clients.all.push(Client { request, under_way: times.len(), done: false });
+            self.clients.all.push(Client { request, in_flight: times.len(), done: false });
             times.into_iter().for_each(|at| self.schedule(at, Event::Attempt(client)));
         }
     }
@@ -82,7 +82,7 @@ impl<'s> World<'s> {
         let gives_up = satisfied || !self.clients.all[client].request.persistent;
         if !gives_up && !self.in_fault_phase && self.flows.is_behind_a_limit(attempt, self.scenario, &self.isolated) {
             self.counts.add("world: merges at a limit that waited for an isolated replica", 1);
-            self.clients.all[client].under_way -= 1;
+            self.clients.all[client].in_flight -= 1;
             self.clients.deferred.push(client);
         } else {
             self.conclude(client, satisfied);
@@ -92,7 +92,7 @@ impl<'s> World<'s> {
 
     pub(super) fn resume_deferred_clients(&mut self) {
         for client in std::mem::take(&mut self.clients.deferred) {
-            self.clients.all[client].under_way += 1;
+            self.clients.all[client].in_flight += 1;
             self.conclude(client, false);
         }
     }
@@ -107,7 +107,7 @@ impl<'s> World<'s> {
         let client = &mut self.clients.all[index];
         client.done |= satisfied || !client.request.persistent;
         if client.done {
-            client.under_way -= 1;
+            client.in_flight -= 1;
             return;
         }
         let number = client.request.number as u64;

@@ -114,8 +114,8 @@ impl Limits {
         // Or there is no room for it, even once all that can finish have.
         let home = scenario.layout.shard_of(*role, key);
         let there = |run: &Run| matches!(run, Run::Workflow { shard, .. } if *shard == home);
-        let under_way = self.workflows.values().copied().filter(|run| there(run) && self.doing.contains_key(run));
-        let mut staying = under_way.filter(|&run| stuck(run) || waits(run));
+        let in_flight = self.workflows.values().copied().filter(|run| there(run) && self.doing.contains_key(run));
+        let mut staying = in_flight.filter(|&run| stuck(run) || waits(run));
         staying.clone().count() >= scenario.tuning.max_workflows && staying.any(stuck)
     }
 

@@ -61,7 +61,7 @@ enum Step {
 pub struct Options {
     /// Faults to cause in the cluster of --cluster, separated by commas.
     ///
-    /// ACTION is kill, pause, partition, empty-disk, old-disk, corrupt-disk or retire (kill for good, as soon as the
+    /// ACTION is kill, pause, partition, empty-disk, old-disk, corrupt-disk or retire (kill permanently, as soon as the
     /// service works without the nodes); or, with no nodes, slow-provider or lying-provider. NODES are separated by
     /// `/`; each is `all`, a role, a node's name, or ROLE.N for the role's Nth node from 0. Without +SECONDS a fault
     /// is not undone. For example: kill:cart.0@40+10,partition:gateway.0/stock.1@60+5

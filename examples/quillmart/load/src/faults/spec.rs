@@ -28,7 +28,7 @@ pub enum Action {
     EmptyDisk,
     OldDisk,
     CorruptDisk,
-    /// Kills the nodes for good, as soon as the service works without them.
+    /// Kills the nodes permanently, as soon as the service works without them.
     Retire,
     SlowProvider,
     LyingProvider,

@@ -1,4 +1,4 @@
-//! Scripted trouble on a running disk: rot, errors that are not rot, and little room.
+//! Scripted trouble on a running disk: rot, errors that are not rot, and little space.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -193,7 +193,7 @@ fn a_scan_keeps_its_tables_through_a_compaction_and_a_full_disk() {
         node.work(1);
         assert!(held.path.exists());
     });
-    assert!(run.struck.is_some() && !run.has_failed, "the checkpoint was meant to wait for room");
+    assert!(run.struck.is_some() && !run.has_failed, "the checkpoint was meant to wait for space");
 }
 
 #[test]
