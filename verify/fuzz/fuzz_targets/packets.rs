@@ -73,7 +73,8 @@ fn damage(packet: &mut Vec<u8>, [_, at, how, byte]: [u8; 4]) {
     packet.splice(range, new);
 }
 
-/// It waits for no answer, since damage may cost any of them.
+/// Sends requests through partitions, lost disks and restarts. It waits for no answer, since damage may cost any of
+/// them.
 fn play(cluster: &mut Cluster) {
     let work = |cluster: &mut Cluster, key: &str| {
         for command in ["increment u K", "add K a", "add K b", "read K", "buy K 1", "add K c", "count u", "read K"] {

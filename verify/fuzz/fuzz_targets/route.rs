@@ -58,7 +58,7 @@ fn interpreted(request: HttpRequest) -> (u16, Json) {
     }
 }
 
-/// Of all objects, once repeated keys are dropped.
+/// Counts the members of all the objects in `json`, from which repeated keys have been dropped.
 fn members(json: &Json) -> usize {
     match json {
         Json::Array(items) => items.iter().map(members).sum(),

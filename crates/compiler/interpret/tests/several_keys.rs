@@ -165,7 +165,7 @@ struct Race {
     after: &'static [&'static str],
     /// Whether each racing request is sent only once the one before it is answered. It then races with the background.
     in_turn: bool,
-    /// It may happen once.
+    /// The one anomaly that this race allows. It may happen once.
     anomaly: Option<Anomaly>,
 }
 

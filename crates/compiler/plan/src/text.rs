@@ -116,7 +116,7 @@ fn streams(f: &mut Formatter, flow: &Flow) -> fmt::Result {
 
 /// A heading over aligned columns, or nothing if there are no rows.
 fn section<const N: usize>(f: &mut Formatter, heading: &str, rows: impl Iterator<Item = [String; N]>) -> fmt::Result {
-    /// A longer cell pushes its own row out of line, and not every row.
+    /// The most characters that a column is padded to. A longer entry pushes only its own row out of line.
     const WIDEST: usize = 60;
     let rows: Vec<_> = rows.collect();
     if rows.is_empty() {

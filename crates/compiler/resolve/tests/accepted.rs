@@ -23,7 +23,7 @@ fn expression(text: &str) -> (Program, Expr) {
     (program, body)
 }
 
-/// With every operator in brackets.
+/// Prints an expression with every operator in brackets.
 fn bracketed(expr: &Expr) -> String {
     match &expr.kind {
         ExprKind::Int(value) => value.to_string(),

@@ -34,7 +34,7 @@ fn int() -> impl Strategy<Value = i64> {
     prop_oneof![near, 237..243_i64, any::<i64>()]
 }
 
-/// Of every length up to beyond the inline limit, often with a common prefix, and with whatever needs escaping.
+/// Strings of every length up to beyond the inline limit, often with a common prefix, and with whatever needs escaping.
 fn string() -> impl Strategy<Value = String> {
     prop_oneof!["[\0-\x02a]{0,3}", "a{0,60}[\0-\x02\x1f \"\\\\\né\x7f]{0,2}b{0,9}"]
 }

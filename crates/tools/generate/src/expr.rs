@@ -14,7 +14,7 @@ impl Generator {
         self.expr(ty, depth)
     }
 
-    /// For a place that already knows the type, where `none` and `[]` can stand alone.
+    /// Generates an expression for a place that already knows the type, where `none` and `[]` can stand alone.
     pub(crate) fn expected(&mut self, ty: &Type) -> String {
         match ty {
             Type::Option(_) if self.dice.percent(15) => "none".into(),
@@ -202,7 +202,7 @@ impl Generator {
         self.apply(builtin, &[&collection], depth)
     }
 
-    /// Of an item, or of a key and a value.
+    /// Generates a comprehension. `parts` has the type of its items, or the types of its keys and values.
     fn comprehension(&mut self, prefix: &str, parts: &[&Type], depth: usize) -> String {
         self.scoped(|this| {
             let clauses = this.clauses(parts[0], depth);

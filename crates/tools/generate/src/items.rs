@@ -134,7 +134,7 @@ impl Generator {
         })
     }
 
-    /// With `name(params)`, whose parameters are then in scope.
+    /// Generates a signature and its text, `name(params)`. The parameters are then in scope.
     fn signature(&mut self) -> (Signature, String) {
         let (name, params) = (self.global_name(), self.several(0, 3, Self::common_type));
         let written: Vec<_> = params.iter().map(|ty| format!("{}: {}", self.bind(ty), self.spell(ty))).collect();

@@ -22,9 +22,9 @@ const TYPES: &str = "Self Vec String Box Result Some None Ok Err Copy Clone Defa
 #[derive(Default)]
 pub(crate) struct Names {
     global: BTreeSet<String>,
-    /// Of the item that is being written.
+    /// The names used within the item that is being written.
     local: BTreeSet<String>,
-    /// Of the kinds of item that are never mistaken for a value or for each other.
+    /// The names, by kind, of items that are never mistaken for a value or for each other.
     apart: BTreeSet<(&'static str, String)>,
 }
 
@@ -41,7 +41,7 @@ impl Generator {
         name
     }
 
-    /// For a state or a stream, whose name may be that of anything else.
+    /// Picks a name for a state or a stream. It need only differ from the others of its kind.
     pub(crate) fn item_name(&mut self, kind: &'static str) -> String {
         loop {
             let name = self.word(VALUES);

@@ -41,7 +41,8 @@ pub struct Summary {
     pub seeds: u64,
     /// Each seed that failed, with the promise that it broke, in the order of the seeds.
     pub failures: Vec<(u64, Violation)>,
-    /// For each kind of thing: how often it happened, and in how many seeds.
+    /// For each named occurrence, such as a rare branch or a kind of answer: how often it happened, and in how many
+    /// seeds.
     pub counts: BTreeMap<Cow<'static, str>, (u64, u64)>,
 }
 

@@ -23,7 +23,7 @@ pub struct Event {
 /// The part that an attempt played.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Part {
-    /// It ended a shopper's request: the first final answer, or the last failure.
+    /// The attempt ended a shopper's request: it had the first final answer, or the last failure.
     Outcome(Outcome),
     /// A duplicate, an attempt that another overtook, or a retry while settling.
     Extra,

@@ -68,7 +68,7 @@ pub fn replay(options: &Options) -> Result<Findings> {
     Ok(findings)
 }
 
-/// Of each cart that was visited before `until`: the writes that got a final answer, and the last read.
+/// Returns the writes that got a final answer, and the last read, of each cart that was visited before `until`.
 fn early_events(parts: &Parts, until: Micros, threads: u32) -> Result<Vec<Event>> {
     let wanted = |event: &&Event| event.answer.is_final() && (!event.op.is_read() || event.part == Part::FinalRead);
     let found = in_parallel(0..threads, |index| {

@@ -49,7 +49,7 @@ pub struct Report {
     pub started_unix_s: f64,
     pub warm_up_s: f64,
     pub seconds: f64,
-    /// Of a flash sale after those, which only the timeline, the sales and the violations cover.
+    /// The length of a flash sale after the measured seconds. Only the timeline, the sales and the violations cover it.
     pub then_flash_s: f64,
     pub offered_per_s: f64,
     pub goodput_per_s: f64,

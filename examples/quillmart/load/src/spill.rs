@@ -100,7 +100,7 @@ impl Recorder {
     }
 }
 
-/// With room for the event that fills it.
+/// Allocates a chunk, with spare capacity for the event that fills it.
 fn chunk() -> Vec<u8> {
     Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 4)
 }

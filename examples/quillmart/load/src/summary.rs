@@ -58,7 +58,7 @@ pub enum Kind {
     Checkout,
     StockRead,
     Restock,
-    /// It met a checkout of its own cart, and may have waited for the payment.
+    /// A request that met a checkout of its own cart, and may have waited for the payment.
     Raced,
     DeadGateway,
 }

@@ -12,13 +12,14 @@ use serde_json::Value as Json;
 /// What every external service answers, with status 200, unless a test gives the emitted code another response.
 const RESPONSE: &[u8] = br#"{"id": "pi_1", "status": "succeeded", "word": "w", "xs": [3, 1]}"#;
 
-/// All that can be seen of one event.
+/// What the emitted code and the interpreter must agree on for one event: its costs and its response.
 #[derive(Debug, PartialEq)]
 pub struct Passage {
-    /// What it had spent of its budget at each operation, and then at its answer, unless that is a refusal or a fault.
+    /// How much of its budget the event had spent at each operation, and then at its answer, unless that is a refusal
+    /// or a runtime error.
     pub spent: Vec<usize>,
     pub status: u16,
-    /// Only the `code`, of a problem.
+    /// The response's body or, for an error response, only its `code`.
     pub body: Json,
 }
 

@@ -138,7 +138,7 @@ impl<'a> Parser<'a> {
         self
     }
 
-    /// What follows `keyword`, if that is next.
+    /// If `keyword` is next, consumes it and parses what follows.
     fn after<T>(&mut self, keyword: &str, parse: impl FnOnce(&mut Self) -> Parsed<T>) -> Parsed<Option<T>> {
         self.eat(keyword).then(|| parse(self)).transpose()
     }

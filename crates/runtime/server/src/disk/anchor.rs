@@ -49,7 +49,9 @@ impl AnchorFile {
         Ok((AnchorFile { file, owner, writes: found.as_ref().map_or(0, |found| found.writes) }, found))
     }
 
-    /// Makes durable what has been appended to `log`, and with it `anchor`. If the disk is full, it may be called again.
+    /// Makes durable what has been appended to `log`, and with it `anchor`. That takes one sync if the log's sync also
+    /// covers the anchor's file, and the anchor can carry a copy of the log's last write. Otherwise the log is synced
+    /// first, and then the anchor. If the disk is full, this may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
         let patch = log.write()?;
         // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.

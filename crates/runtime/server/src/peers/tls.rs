@@ -115,7 +115,7 @@ fn names(certificate: &CertificateDer, node: &str) -> bool {
     rustls::client::verify_server_name(&parsed, &name).is_ok()
 }
 
-/// At least one item.
+/// Reads the items of a PEM file, and fails if there are none.
 fn read_pem<T: PemObject>(path: &Path) -> anyhow::Result<Vec<T>> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let items = T::pem_slice_iter(&bytes).collect::<Result<Vec<T>, _>>().ok().filter(|items| !items.is_empty());

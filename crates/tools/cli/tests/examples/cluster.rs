@@ -8,11 +8,11 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use serde_json::Value;
 
 pub struct Cluster {
-    /// Of the first gateway.
+    /// The first gateway's address.
     pub address: SocketAddr,
     /// All that was printed once it was up.
     pub announcement: String,
-    /// From `cluster.json`.
+    /// The nodes that `cluster.json` lists.
     pub nodes: Vec<Value>,
     process: Child,
     _output: Lines<BufReader<ChildStdout>>,

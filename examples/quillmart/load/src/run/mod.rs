@@ -87,7 +87,7 @@ struct Run<'a> {
     threads: u32,
     client: Client,
     providers: Vec<SocketAddr>,
-    /// For one thread.
+    /// The schedule of one thread.
     schedule: Schedule,
     /// This run's part of the shuffled stored carts.
     stored: Range<u64>,

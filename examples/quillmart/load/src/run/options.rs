@@ -83,7 +83,7 @@ pub struct Options {
 }
 
 impl Options {
-    /// Until then the run is judged as one without faults.
+    /// The time until which the run is judged as one without faults.
     pub(super) fn calm_until(&self) -> Micros {
         if self.then_flash > 0 { (self.warm_up + self.seconds) * SECOND } else { 0 }
     }

@@ -45,9 +45,9 @@ pub struct Site {
 
 #[derive(Clone, Debug)]
 pub enum Fault {
-    /// That call fails with this error.
+    /// The system call at this site fails with this error.
     Once(Site, i32),
-    /// From that call on, this many find the disk full.
+    /// This many system calls find the disk full, from the one at this site onwards.
     Full(Site, usize),
 }
 

@@ -24,7 +24,8 @@ enum Node {
 }
 
 pub enum Change {
-    /// `in_device` is for a direct write, which a sync of any file on the device saves if it needs no new blocks.
+    /// A write to a file. If it is direct (`O_DIRECT`) and does not extend the file, `in_device` is the device in whose
+    /// cache it waits. A sync of any file on that device then makes it durable.
     Write {
         file: Inode,
         offset: usize,
