@@ -1,5 +1,5 @@
-//! A gateway's room for requests. Each role has a bulkhead of its own, so that one which is down cannot take the room
-//! of the others. A request keeps to the bulkhead of the role that it calls on first.
+//! A gateway's capacity for requests. Each role has a bulkhead of its own, so that a role which is down cannot use up
+//! the capacity of the others. A request stays in the bulkhead of the role that it contacts first.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -8,7 +8,8 @@ use crate::Op;
 use crate::env::Env;
 use crate::sim_hooks::covered;
 
-/// Each bulkhead is the weight of its requests, and the count of references to it is their number.
+/// One bulkhead for each role. Its value is the sum of its requests' memory estimates, and each request holds one
+/// reference to it.
 pub struct Bulkheads(Vec<Rc<Cell<usize>>>);
 
 pub struct Permit {
@@ -37,7 +38,7 @@ impl Bulkheads {
 }
 
 impl Permit {
-    /// Whether there is room.
+    /// Changes this request's memory estimate if the new one fits, and returns whether it did.
     pub fn grow_to(&mut self, env: &Env, memory_estimate: usize) -> bool {
         let (capacity, others) =
             (env.config.tuning.flow_bytes / env.schema.roles.len(), self.bulkhead.get() - self.memory_estimate);
@@ -58,8 +59,9 @@ impl Drop for Permit {
     }
 }
 
-/// A newcomer gets at most a quarter of what is free, so as the room fills the heavy are refused first. But while it is
-/// nearly empty anything fits, or the heaviest could never be served.
+/// Whether `memory_estimate` bytes fit in `capacity`, of which `others` are in use. One request may have at most a
+/// quarter of what is free, so the largest are refused first as memory fills. But while under a quarter is in use
+/// anything fits, or the largest could never be served.
 pub fn fits(memory_estimate: usize, others: usize, capacity: usize) -> bool {
     memory_estimate <= capacity.saturating_sub(others) / 4 || others < capacity / 4
 }

@@ -120,7 +120,7 @@ pub enum WaitsFor {
     /// A read, most likely one with a threshold or a manifest.
     Data,
     Call,
-    /// The workflow's own shard or another, to store something.
+    /// A shard, to store something: the workflow's own for a journal entry, or another for an effect.
     Shard,
     /// The version of the program that admitted the workflow, which this leader lacks.
     Program,

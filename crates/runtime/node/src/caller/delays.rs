@@ -2,7 +2,7 @@
 //!
 //! Connections rarely lose a message, and resending to a shard that has a queue lengthens the queue. So while a shard
 //! goes on finishing sub-requests, each is given twice as long as the newest of those took. One that has stopped gets
-//! no grace.
+//! no extra time.
 
 use super::peers::Need;
 use crate::env::Env;
@@ -66,7 +66,7 @@ impl Delay {
 mod tests {
     use super::*;
 
-    /// In milliseconds: sub-requests that began and finished at these times, and the grace of one that began at 1000.
+    /// In milliseconds: sub-requests that began and finished at these times, and when one begun at 1000 may be resent.
     fn resend_not_before(finished: &[(Micros, Micros)]) -> Micros {
         let mut delay = Delay::default();
         finished

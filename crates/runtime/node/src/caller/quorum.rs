@@ -30,7 +30,8 @@ pub struct Quorum {
     /// The replicas that have been asked, as a mask of replica indexes. The next three fields are such masks too.
     asked: u8,
     votes: u8,
-    /// The replicas that are full, for a merge; or that hold all of `facts`, for a read.
+    /// For a merge, the replicas at which the key has reached its size limit. For a read, those that hold all of
+    /// `facts`.
     flagged: u8,
     /// The replicas that said they were frozen, and have not been unfrozen since.
     frozen: u8,
@@ -250,6 +251,7 @@ impl Quorum {
         }
     }
 
+    /// Ends the exchange if a majority has voted. Otherwise it begins a repair if one is needed, or goes on waiting.
     fn judge(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
         let replicas = env.replicas(self.shard).len() as u32;
         let majority = |mask: u8| mask.count_ones() > replicas / 2;

@@ -1,8 +1,8 @@
 //! A call to an external service: sent again under one idempotency key, with one body, until a response resolves it.
 //!
 //! Once the service may have forgotten the key, another attempt could take effect a second time. So two of the shard's
-//! clocks must have only just said that the call is still young. For the first attempt, the packet that committed it
-//! usually does; any other waits for a ReadIndex round.
+//! clocks must have only just said that the call is still *young*: that its age is below `retry_for`. For the first
+//! attempt, the packet that committed it usually does; any other waits for a ReadIndex round.
 //!
 //! Retries have a budget, or the calls that a service keeps failing would crowd out those that it would answer. When a
 //! client sends its request, the next retry of that request's call is exempt. The other retries share a window of
