@@ -8,7 +8,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use becalm_node::Anchor;
+use becalm_node::{Anchor, Incarnation, Position};
 use becalm_server::fuzz::{AnchorFile, Log};
 use libfuzzer_sys::fuzz_target;
 
@@ -23,7 +23,7 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
     let scratch = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let (folder, anchor_path) = (scratch.path().join("log"), scratch.path().join("anchor"));
     let (mut written, mut anchored) = (Vec::<Vec<u8>>::new(), Vec::new());
-    let (mut checkpoint, mut durable) = (0, 0);
+    let (mut checkpoint, mut durable) = (Position(0), Position(0));
     for ((writes, damages), incarnation) in incarnations.into_iter().take(5).chain([Default::default()]).zip(0..) {
         // A missing anchor is made blank, as by `becalm prepare`.
         fs::File::options().create(true).append(true).open(&anchor_path).unwrap();
@@ -35,12 +35,12 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
         let mut log = Log::recover(&folder, checkpoint, SEGMENT_BYTES).unwrap();
         assert!(log.last() >= durable, "an undamaged log lost a committed batch");
         let recovered: Vec<_> = log.replay(checkpoint).map(Result::unwrap).collect();
-        assert_eq!(recovered, written[checkpoint as usize..log.last() as usize]);
-        written.truncate(log.last() as usize);
+        assert_eq!(recovered, written[checkpoint.0 as usize..log.last().0 as usize]);
+        written.truncate(log.last().0 as usize);
         durable = log.last();
 
         for (batch, commit, release) in writes.into_iter().take(40) {
-            let anchor = Anchor { incarnation, position: log.last() + 1 };
+            let anchor = Anchor { incarnation: Incarnation(incarnation), position: log.last() + 1 };
             log.append(anchor.position, &batch).unwrap();
             written.push(batch);
             if commit {
