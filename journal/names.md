@@ -39,7 +39,22 @@ Lower-case and compound forms follow the same way, and ★ marks what users see.
 | Simulator: world | `Happening` → `Event`, `glance` → `poll_after`, `LULL` → `QUIET_PERIOD`, `PATIENCE` → `LIVENESS_TIMEOUT`, `strike` → `inject` (`world/inject.rs`), `Subject` → `ProgramUnderTest` (`under_test.rs`), `stranded` → `isolated`, `Strand` → `IsolateOnePerShard`, straggler → delayed packet, `excuse` → `is_exempt`, `Mending` → `Recovery`, a suspended machine → `Hibernated`, a machine's `Snapshot` → `VmImage`, parked clients → deferred |
 | Simulator: oracle | `strays` → `unexpected_steps`, `Rebuff` → `Rejection`, `census.rs` → `coverage.rs`, `Cell` → `StateKey`, `Slots` → `FactMap`, `slot` → `path`, `Cut` → `SealedValue` |
 | Simulator: promises ★ | no call is stranded → abandoned; takes never exceed deliveries → increments; a cut → a sealed value |
-| Compiler | `Trend` → `Monotonicity`, `Novelty` → `Finiteness`, `Mishap` → `Anomaly`, `OutsideCall` → `ExternalCall`, `Cell` → `StoredValue`, `Ticket` → `OnceKey`, `UnderWay` → `InFlight`, `Delivery` → `Increment`, `Snapshot` → `RacyRead` |
+| Compiler | `Trend` → `Monotonicity`, `Novelty` → `Finiteness`, `Mishap` → `Anomaly`, `OutsideCall` → `ExternalCall`, `Cell` → `StoredValue`, `Ticket` → `OnceKey`, `generate`'s `Decider` → `OncePlace`, `UnderWay` → `InFlight`, `Delivery` → `Increment`, `Snapshot` → `RacyRead` |
 | Diagnostics and `explain` ★ | come to rest → reach a fixpoint, delivery → increment, snapshot → racy read, the diagram's class `outside` → `external` |
 | Audit ★ | `doctor.py`, lies → `seeded_violations.py`, `--no-doctor` → `--no-seeded-violations`, the fault `storm` → `random_faults`, the rule `stranded` → `abandoned` |
 | Benchmarks ★ | `siege.py` → `attack_benchmark.py`, `strike` → `send_attack`, `patience` → `timeout` |
+| Model of the seal | `Coordinator` → `Leader`, `cut` → `sealed_value`, round → token, `Announce` → `SealDecision`, `WriteBack` → `ReadRepair`, `vouches` → `acknowledges`, `WATCHED` → `TRACKED`; the names of its cases follow |
+
+## A newcomer's trial
+A reader who had seen only ARCHITECTURE.md and the glossary looked for three things, and then explained 20 of the 4,265 comments, drawn at
+random, from each one's text and path before reading its code.
+
+- **The three questions.** Each took one search, because all 52 `Type::item` names in ARCHITECTURE.md exist. The page misled on the seal:
+  `Workflow::seal` only journals the fence, a frozen replica does not keep an add waiting, and `Phase` was not mentioned. On the payment it left
+  out half of the reason: one id starts one workflow, and the provider must honour the key.
+- **The comments.** 12 were understood, 6 were guessed rightly but could not be known from their words, and 2 were partly misread. Those 8 were
+  rewritten. Most named no subject. The sample is small, but suggests that many others are as unclear.
+- **Undefined words:** found, phase, sealed value, stored value, caller, host, table, leaf, manifest, note, racy read and a *young* call.
+- **What the renaming had broken, unseen.** `verify/fuzz` is outside the workspace, and `.ci/run` does not build it. Its `log` target no longer
+  compiled, and `packets` still sent `deliver`, which its program had come to treat as a workflow, so it fuzzed no increment.
+- **Still in the old words:** `Fault` for a runtime error, in the compiler and `data`; and `patience`, in the load generator and the audit.
