@@ -28,7 +28,7 @@ impl Bulkheads {
             Op::Merge { table, .. }
             | Op::Read { table, .. }
             | Op::Increment { table, .. }
-            | Op::LeaderRead { table, .. } => env.schema.tables[table as usize].role,
+            | Op::LeaderRead { table, .. } => env.known_table(table).role,
             _ => unreachable!("no flow begins with {first:?}"),
         };
         let bulkhead = &self.0[role as usize];

@@ -9,9 +9,10 @@ use crate::{Bytes, Cx, Facts};
 
 /// Indexes [`Schema::roles`].
 pub type RoleId = u16;
-/// Indexes [`Schema::tables`].
+/// A state of the source program, which [`Schema::table`] finds. It follows from the name of the state, and is never 0.
 pub type TableId = u16;
-/// A step of the source program. An event passes each at most once, unless it says [`Op::Poll`](crate::Op::Poll).
+/// A step of the source program. An event passes each at most once, unless it says [`Op::Poll`](crate::Op::Poll). Ids
+/// follow from names, and say nothing about the order of steps.
 pub type StepId = u32;
 /// A digest of source code: of a whole program, or of one workflow with all that builds its event and all that it runs.
 pub type Version = u64;
@@ -26,6 +27,13 @@ pub struct Schema {
     pub settings: &'static [Setting],
     pub roles: &'static [Role],
     pub tables: &'static [Table],
+}
+
+impl Schema {
+    /// Finds the state with this id. A program has few states, so this looks at each in turn.
+    pub fn table(&self, id: TableId) -> Option<&'static Table> {
+        self.tables.iter().find(|table| table.id == id)
+    }
 }
 
 #[derive(Debug)]
@@ -63,6 +71,7 @@ pub struct Role {
 /// One `state` of the program.
 #[derive(Debug)]
 pub struct Table {
+    pub id: TableId,
     pub name: &'static str,
     pub role: RoleId,
     pub kind: TableKind,

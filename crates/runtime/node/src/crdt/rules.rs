@@ -91,7 +91,7 @@ impl RuleEvaluator {
             let Some(consequences) = rule(&env.settings[0], key, facts) else {
                 env.counts.rules_over_budget += 1;
                 if env.counts.rules_over_budget.is_power_of_two() {
-                    let state = env.schema.tables[table as usize].name;
+                    let state = env.known_table(table).name;
                     env.notice(format!("a rule is over its budget on a key of `{state}`, and derives no more from it"));
                 }
                 continue;
