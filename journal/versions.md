@@ -28,7 +28,7 @@ compile until someone has decided about it. One walk gives both digests: a workf
 because the first frame is limited to 4 KiB and is sent before the other side has proved anything. So `build --keep` and a replica name the
 declaration, and a gateway says only that it differs.
 
-**Step numbers.** The emitter had its own numbering, which the simulator did not use. Now `resolve` numbers the `let`s last, and all use that.
+**Step numbers.** The emitter had its own numbering, which the simulator did not use. Now `resolve` numbers the `let`s last, and all use that. ([Ids have since come to follow from names](lasting-ids.md).)
 
 **Settings.** Each carried version finds its settings by name. The first plan was to require all of them. But then a setting that has been removed, or
 whose range has changed, would stop `up` until three more builds had pushed its version out. Only the served version needs what gateways read.

@@ -12,16 +12,30 @@ const PROGRAMS: [(&str, &str); 4] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
 ];
 
+/// A state and a request that the module `extended` has in front of all of Quillmart's.
+const REFUNDS: &str = r#"
+state refunds at Cart: Set<Id>
+request refund(cart: Id, id: Id) = POST "/carts/{cart}/refunds"
+refund |> once id at Checkout[cart] ordered "the first counts" |> merge id into refunds[cart] |> reply {}
+"#;
+
 fn main() {
     let mut code = String::new();
     for (name, path) in PROGRAMS {
         println!("cargo::rerun-if-changed={path}");
-        let text = &fs::read_to_string(path).expect("the program can be read");
-        let program = becalm_resolve::resolve(text).expect("the program resolves");
-        becalm_check::check(&program).expect("the program passes");
-        let emitted = becalm_emit::library(Source { name, text, program: &program });
-        code += &format!("pub mod {name} {{ {emitted} pub const SOURCE: &str = {text:?}; }}\n");
+        let text = fs::read_to_string(path).expect("the program can be read");
+        code += &module(name, &text);
+        if name == "quillmart" {
+            code += &module("extended", &format!("{REFUNDS}{text}"));
+        }
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
+}
+
+fn module(name: &str, text: &str) -> String {
+    let program = becalm_resolve::resolve(text).expect("the program resolves");
+    becalm_check::check(&program).expect("the program passes");
+    let emitted = becalm_emit::library(Source { name, text, program: &program });
+    format!("pub mod {name} {{ {emitted} pub const SOURCE: &str = {text:?}; }}\n")
 }

@@ -65,7 +65,10 @@ const MISCOMPILED: [(&str, &str, Mistake); 4] = [
     (
         "merge_not_awaited",
         "poll",
-        Mistake::Emitted("BALLOTS.merge(&cx, 0, writes).await", "drop(BALLOTS.merge(&cx, 0, writes))"),
+        Mistake::Emitted(
+            "BALLOTS.merge(&cx, 0x2e0d8181, writes).await",
+            "drop(BALLOTS.merge(&cx, 0x2e0d8181, writes))",
+        ),
     ),
 ];
 

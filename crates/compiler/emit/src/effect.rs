@@ -7,7 +7,7 @@ use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::Emitter;
-use crate::print::number;
+use crate::print;
 use crate::scope::Kind;
 
 impl Emitter<'_> {
@@ -162,7 +162,7 @@ impl Emitter<'_> {
     pub fn settle(&mut self, step: &Step, verdicts: Vec<(Hold, TokenStream)>) -> TokenStream {
         let holds = verdicts.iter().map(|(hold, verdict)| {
             let (_, taken) = self.scope.holds.iter().find(|it| it.0 == hold.name).expect("`check` found this hold");
-            let taken = number(*taken);
+            let taken = print::id(*taken);
             quote!((#taken, #verdict))
         });
         let number = self.number(step);

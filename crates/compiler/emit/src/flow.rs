@@ -5,7 +5,7 @@ use proc_macro2::{Literal, TokenStream};
 use quote::quote;
 
 use crate::Emitter;
-use crate::print::number;
+use crate::print;
 use crate::scope::{Input, Kind};
 use crate::walk::Rest;
 
@@ -138,6 +138,6 @@ impl Emitter<'_> {
     }
 
     pub fn number(&self, step: &Step) -> Literal {
-        number(step.id)
+        print::id(step.id)
     }
 }

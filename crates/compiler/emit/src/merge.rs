@@ -6,7 +6,7 @@ use quote::quote;
 
 use crate::Emitter;
 use crate::names::Case;
-use crate::print::number;
+use crate::print::{self, number};
 use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
@@ -90,7 +90,7 @@ impl Emitter<'_> {
                 }
             }
         });
-        let (heading, table) = (self.heading(rule.span), number(rule.state));
+        let (heading, table) = (self.heading(rule.span), print::id(self.program.states[rule.state].table));
         let host = self.host(rule.id);
         let part = &mut self.parts[host];
         part.items.extend([heading, item]);

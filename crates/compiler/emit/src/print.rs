@@ -81,6 +81,11 @@ pub fn option(value: Option<impl quote::ToTokens>) -> TokenStream {
     value.map_or(quote!(None), |value| quote!(Some(#value)))
 }
 
+/// The id of a step or a state, which is a hash.
+pub fn id(id: impl Into<u32>) -> Literal {
+    format!("{:#x}", id.into()).parse().expect("hexadecimal is a literal")
+}
+
 pub fn hexadecimal(digest: u64) -> Literal {
     format!("{digest:#018x}").parse().expect("hexadecimal is a literal")
 }

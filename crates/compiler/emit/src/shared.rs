@@ -5,7 +5,7 @@ use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
 use crate::names::{Case, Namespace, imports};
-use crate::print::{hexadecimal, number, option};
+use crate::print::{self, hexadecimal, number, option};
 use crate::scope::{Input, Kind};
 use crate::types::Named;
 use crate::{Emitter, fingerprint, walk};
@@ -32,7 +32,7 @@ impl<'a> Emitter<'a> {
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
         });
         let tables = program.states.iter().map(|state| {
-            let (name, role) = (&state.name, number(state.role));
+            let (id, name, role) = (print::id(state.table), &state.name, number(state.role));
             let kind = match &state.kind {
                 StateKind::Lattice { limit, .. } => {
                     let limit = option(limit.as_ref().map(|limit| number(limit.facts)));
@@ -41,7 +41,7 @@ impl<'a> Emitter<'a> {
                 StateKind::Bounded => quote!(Bounded),
                 StateKind::Ordered { .. } => quote!(Ordered),
             };
-            quote!(Table { name: #name, role: #role, kind: TableKind::#kind })
+            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind })
         });
         quote! {
             pub static SCHEMA: Schema = Schema {
@@ -75,7 +75,8 @@ impl<'a> Emitter<'a> {
     }
 
     fn state(&mut self, id: StateId) -> TokenStream {
-        let (state, name, table) = (&self.program.states[id], self.globals.states[id].clone(), number(id));
+        let (state, name) = (&self.program.states[id], self.globals.states[id].clone());
+        let table = print::id(state.table);
         let (heading, key) = (self.heading(state.span), self.types.rust(&self.program.roles[state.role].key));
         match &state.kind {
             StateKind::Lattice { lattice, .. } => {

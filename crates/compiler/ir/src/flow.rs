@@ -11,9 +11,9 @@
 
 use crate::{Clause, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
 
-/// Numbers the steps of the whole program from 0: request by request, a step before its arms and those before the
-/// next step; and then the rules. The `let` steps come after all of those, so that adding one moves no other number.
-pub type StepId = usize;
+/// Identifies a step or a rule in the whole program. It is a hash of the step's request, its operator and what that acts
+/// on, and so says nothing about where the step is. It is never `StepId::MAX`, which the runtime keeps for itself.
+pub type StepId = u32;
 
 #[derive(Clone, Debug)]
 pub struct Flow {

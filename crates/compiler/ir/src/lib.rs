@@ -17,6 +17,9 @@ pub type SettingId = usize;
 pub type EnumId = usize;
 pub type RoleId = usize;
 pub type StateId = usize;
+/// What stored keys and messages call a state. It is a hash of the state's name. It is never 0, which the runtime keeps
+/// for keys that belong to no state.
+pub type TableId = u16;
 pub type FunctionId = usize;
 pub type ServiceId = usize;
 /// An index into [`Program::variables`]. Every binding in the program has its own, so nothing is ever shadowed.
@@ -77,6 +80,7 @@ pub struct Role {
 #[derive(Clone, Debug)]
 pub struct State {
     pub name: String,
+    pub table: TableId,
     pub role: RoleId,
     pub kind: StateKind,
     pub span: Span,

@@ -153,7 +153,8 @@ impl Resolver {
             if let (Ok(()), Ok(role), Ok(kind)) = (declared, self.lookup(Kind::Role, &item.role), self.state_kind(item))
             {
                 self.define(Kind::State, &item.name, self.program.states.len());
-                self.program.states.push(State { name: item.name.text.clone(), role, kind, span: item.span });
+                let table = crate::ids::table(&item.name.text);
+                self.program.states.push(State { name: item.name.text.clone(), table, role, kind, span: item.span });
             }
         }
     }

@@ -10,9 +10,9 @@ mod describe;
 mod expr;
 mod flow;
 mod identities;
+mod ids;
 mod items;
 mod names;
-mod numbering;
 mod order;
 mod routes;
 mod types;
@@ -63,7 +63,10 @@ pub fn analyse(source: &str) -> Analysis {
     resolver.rules(&module.rules);
     let Resolver { mut program, links, mut diagnostics, .. } = resolver;
     identities::tell_apart(&mut program);
-    numbering::number_steps(&mut program);
+    ids::give_to_steps(&mut program);
+    if diagnostics.is_empty() {
+        diagnostics.extend(ids::collisions(&program).take(MAX_DIAGNOSTICS));
+    }
     diagnostics.sort_by_key(|diagnostic| diagnostic.primary.span);
     Analysis { program, links, diagnostics }
 }

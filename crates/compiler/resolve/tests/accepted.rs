@@ -1,5 +1,7 @@
 //! What correct text resolves to.
 
+use std::collections::BTreeSet;
+
 use becalm_ir::{End, Expr, ExprKind, Op, Outcome, Program, Segment};
 use becalm_resolve::{describe, resolve};
 use becalm_syntax::{Style, render};
@@ -116,9 +118,10 @@ fn streams_are_spliced_into_their_request_whatever_their_order() {
         type Number = Int"#,
     );
     let request = &program.requests[0];
-    let steps: Vec<_> = request.flow.steps.iter().map(|step| (step.id, step.stream.as_deref())).collect();
-    assert_eq!(steps, [(1, Some("first")), (0, None), (3, Some("second")), (4, None)]);
-    assert_eq!(request.flow.steps[1].arm(&Outcome::Diverted).unwrap().flow.steps[0].id, 2);
+    let steps: Vec<_> = request.flow.steps.iter().map(|step| step.stream.as_deref()).collect();
+    assert_eq!(steps, [Some("first"), None, Some("second"), None]);
+    assert_eq!(request.flow.steps[1].arm(&Outcome::Diverted).unwrap().flow.steps.len(), 1);
+    assert_eq!(request.flow.all_steps().iter().map(|step| step.id).collect::<BTreeSet<_>>().len(), 5);
     assert_eq!(request.path, [Segment::Literal("go".to_owned()), Segment::Param(request.params[0])]);
     assert_eq!(program.functions.iter().map(|function| &function.name).collect::<Vec<_>>(), ["plus", "twice"]);
 }
@@ -156,8 +159,9 @@ fn an_arm_is_copied_for_each_outcome_that_it_names() {
         go |> take 1 from units[k] as held else unavailable, short, busy => let n = k |> reply n |> reply 1"#,
     );
     let arms = &program.requests[0].flow.steps[0].arms;
-    let arms: Vec<_> = arms.iter().map(|arm| (&arm.outcome, arm.flow.steps[0].id)).collect();
-    assert_eq!(arms, [(&Outcome::Unavailable, 1), (&Outcome::Short, 2), (&Outcome::Busy, 3)]);
+    let outcomes: Vec<_> = arms.iter().map(|arm| &arm.outcome).collect();
+    assert_eq!(outcomes, [&Outcome::Unavailable, &Outcome::Short, &Outcome::Busy]);
+    assert_eq!(arms.iter().map(|arm| arm.flow.steps[0].id).collect::<BTreeSet<_>>().len(), 3);
 }
 
 #[test]

@@ -68,11 +68,11 @@ impl ProgramUnderTest {
         self
     }
 
-    pub(crate) fn step(&self, id: becalm_node::StepId) -> &Step {
-        &self.steps[&(id as StepId)]
+    pub(crate) fn step(&self, id: StepId) -> &Step {
+        &self.steps[&id]
     }
 
-    pub(crate) fn line_of(&self, step: becalm_node::StepId) -> usize {
+    pub(crate) fn line_of(&self, step: StepId) -> usize {
         1 + self.source[..self.step(step).span.start].matches('\n').count()
     }
 }

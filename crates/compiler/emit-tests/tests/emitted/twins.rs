@@ -6,7 +6,9 @@ use std::rc::Rc;
 use becalm_data::budget;
 use becalm_interpret::{self as reference, Action, Answer, Context, Event, HttpRequest, Resumed, Scope, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
-use becalm_node::{Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request};
+use becalm_node::{
+    Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request, StepId,
+};
 use serde_json::Value as Json;
 
 /// What every external service answers, with status 200, unless a test gives the emitted code another response.
@@ -46,7 +48,15 @@ impl Twins {
         let context = Context { program, settings: becalm_interpret::settings(program, &given).unwrap().leak() };
         let settings = given.into_iter().map(|(_, value)| value).collect();
         Twins {
-            emitted: Emitted { gateway, roles, settings, facts: BTreeMap::new(), response: RESPONSE.into(), calls: 0 },
+            emitted: Emitted {
+                gateway,
+                roles,
+                settings,
+                facts: BTreeMap::new(),
+                response: RESPONSE.into(),
+                calls: 0,
+                performed: Vec::new(),
+            },
             reference: Reference { context, facts: BTreeMap::new() },
         }
     }
@@ -84,6 +94,8 @@ pub struct Emitted {
     pub response: Vec<u8>,
     /// How many external calls have been made.
     pub calls: usize,
+    /// Every operation so far, with its step.
+    pub performed: Vec<(StepId, Op)>,
 }
 
 impl Emitted {
@@ -103,6 +115,9 @@ impl Emitted {
         loop {
             let next = flow.resume(outcome);
             spent.push(budget::EVENT - budget::left().unwrap_or(0));
+            if let Next::Perform(step, op) = &next {
+                self.performed.push((*step, op.clone()));
+            }
             outcome = Some(match next {
                 Next::Reply(reply) | Next::RuntimeError(reply) => return reply,
                 Next::Perform(step, Op::Once { role, event, .. }) => {

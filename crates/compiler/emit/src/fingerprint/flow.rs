@@ -32,9 +32,11 @@ impl Digester<'_> {
         }
     }
 
-    /// Gives `None` for a step that is not covered. A step's `id` follows from the steps that are.
+    /// Gives `None` for a step that is not covered.
     fn step(&mut self, step: &Step, in_workflow: bool, is_covered: bool) -> Option<u64> {
-        let Step { id: _, op, ordered, arms, stream: _, span: _ } = step;
+        let Step { id, op, ordered, arms, stream: _, span: _ } = step;
+        // The runtime never sees the id of a `let`, and an allowed edit of another `let` may change it.
+        let id = if matches!(op, Op::Let { .. }) { 0 } else { u64::from(*id) };
         self.steps += u64::from(is_covered);
         let position = self.steps;
         let [operands, digest] = [false, in_workflow].map(|are_editable| {
@@ -51,7 +53,7 @@ impl Digester<'_> {
             binds.iter().for_each(|&name| self.variables[name] = list([self.variables[name], operands]));
             list([variant(outcome), list(bound), self.flow(flow, in_workflow)])
         });
-        Some(list([digest, mark(ordered), list(arms)])).filter(|_| is_covered)
+        Some(list([id, digest, mark(ordered), list(arms)])).filter(|_| is_covered)
     }
 
     fn op(&mut self, op: &Op, in_workflow: bool) -> u64 {

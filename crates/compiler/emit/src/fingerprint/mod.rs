@@ -27,8 +27,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::walk::{self, Rest};
 
-/// Each declaration that may not be edited, as a message names it, with its digest. Their order matters too, because
-/// the runtime knows roles, states and steps by their numbers.
+/// Each declaration that may not be edited, as a message names it, with its digest. Their order is covered too,
+/// though the runtime knows only roles by their positions.
 pub type Fingerprint = Vec<(String, u64)>;
 
 pub fn of(program: &Program) -> Fingerprint {
@@ -125,7 +125,7 @@ impl<'a> Digester<'a> {
         list(secret.map(|id| text(&self.program.settings[id].name)))
     }
 
-    fn state(&mut self, State { name, role, kind, span: _ }: &State) -> u64 {
+    fn state(&mut self, State { name, table, role, kind, span: _ }: &State) -> u64 {
         self.binding = (0, 0);
         let kind = match kind {
             StateKind::Lattice { lattice, limit, seal_note } => {
@@ -136,7 +136,7 @@ impl<'a> Digester<'a> {
             StateKind::Bounded => text("bounded"),
             StateKind::Ordered { ty, initial } => node("ordered", [self.ty(ty), self.expr(initial)]),
         };
-        node(name, [text(&self.program.roles[*role].name), kind])
+        node(name, [u64::from(*table), text(&self.program.roles[*role].name), kind])
     }
 
     fn function(&mut self, Function { name: _, params, body, span: _ }: &Function) -> u64 {

@@ -44,7 +44,7 @@ impl Resolver {
         Ok(Flow { steps: steps?, end: end? })
     }
 
-    /// Leaves the step's name in scope for those that follow. Steps are numbered when all are known.
+    /// Leaves the step's name in scope for those that follow. Steps get their ids when all are known.
     fn step(&mut self, step: &ast::Step, stream: Option<&Name>, after_once: bool) -> Resolved<Step> {
         self.go_on()?;
         let op = self.scoped(|resolver| resolver.op(step));

@@ -63,7 +63,7 @@ impl Judge<'_> {
             Op::Take { table, amounts } => ("take", table, amounts.iter().map(|(key, _)| key).collect()),
             _ => return None,
         };
-        let role = self.context.program.states[usize::from(*table)].role as becalm_node::RoleId;
+        let role = self.context.program.states[self.state(*table)].role as becalm_node::RoleId;
         let shards: BTreeSet<_> = keys.into_iter().map(|key| self.layout.shard_of(role, key)).collect();
         (shards.len() > 1).then_some(kind)
     }

@@ -84,12 +84,12 @@ impl<'s> Case<'s> {
     pub fn keys(&self) -> Vec<(TableId, Bytes)> {
         let Ledger { lattices, counters, folds, .. } = &self.replayed.ledger;
         let state_keys = lattices.keys().chain(counters.keys()).chain(folds.keys());
-        state_keys.map(|(state, key)| (*state as TableId, key.clone())).collect()
+        state_keys.map(|(state, key)| (self.judge.context.program.states[*state].table, key.clone())).collect()
     }
 
     /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over.
     pub fn close(mut self, last: Vec<Outcome>, counts: &mut Counts) -> Result<(), Violation> {
-        let last = self.keys().into_iter().map(|(table, key)| (table.into(), key)).zip(last).collect();
+        let last = self.keys().into_iter().map(|(table, key)| (self.judge.state(table), key)).zip(last).collect();
         let Case { judge, replayed, derivable } = &mut self;
         replayed.finish(judge, last)?;
         coverage::take(&replayed.ledger, counts);

@@ -144,7 +144,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             let _ = event.resume(reference::Outcome::Done);
         }
         let answer = if errored { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
-        let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id as StepId);
+        let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id);
         let answer = if matches!(event.next(), Next::Errored(_)) || errored && event.has_called() {
             Some(self.abandonment(workflow)?)
         } else if workflow.cancelled.is_some() {
@@ -218,7 +218,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             let span = Span { run: Some(run), began, ended };
             let expected = event.next().clone();
             let action = match (&expected, event.step()) {
-                (Next::Action { step: id, action }, Some(source)) if *id == step as usize && !errored => {
+                (Next::Action { step: id, action }, Some(source)) if *id == step && !errored => {
                     Some(action).filter(|action| self.judge.is_same_operation(source, action, op))
                 }
                 _ => None,
@@ -242,7 +242,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             match (op, outcome) {
                 (Op::Fold { table, key, .. }, Some(Outcome::RuntimeError)) => {
                     let access = Access { span, kind: AccessKind::Errored(Box::new(event.clone())) };
-                    self.replayed.ledger.folds.entry(((*table).into(), key.clone())).or_default().push(access);
+                    self.replayed.ledger.folds.entry((self.judge.state(*table), key.clone())).or_default().push(access);
                     self.counts.add("workflow: a fold errored", 1);
                     errored = true;
                 }

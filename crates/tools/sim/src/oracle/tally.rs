@@ -19,12 +19,9 @@ pub struct Tally<'h> {
     pub ending: Ending,
 }
 
-fn state_key(table: &TableId, key: &Bytes) -> StateKey {
-    ((*table).into(), key.clone())
-}
-
 impl Ledger<'_> {
     pub fn enter(&mut self, judge: &Judge, Tally { span, op, outcome, refused, ending }: Tally) {
+        let state_key = |table: &TableId, key: &Bytes| (judge.state(*table), key.clone());
         let fate = match outcome {
             Some(Outcome::Done) => Fate::Acknowledged,
             _ if refused => Fate::Refused,
@@ -58,7 +55,7 @@ impl Ledger<'_> {
                 self.take(span, amounts.collect(), outcome, &ending);
             }
             (Op::Fold { table, key, .. }, Some(Outcome::Folded { before, after })) => {
-                let value = |stored| judge.ordered((*table).into(), stored).expect("the replay decoded it");
+                let value = |stored| judge.ordered(judge.state(*table), stored).expect("the replay decoded it");
                 let kind = AccessKind::Changed { before: value(before.as_ref()), after: value(Some(after)) };
                 self.folds.entry(state_key(table, key)).or_default().push(Access { span, kind });
             }

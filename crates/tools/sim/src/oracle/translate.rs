@@ -4,17 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_interpret::{self as reference, Action, Answer, ExternalCall, Facts, Held, Leaf, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
-use becalm_node::{Bytes, Call, Op, Outcome, Reply, Verdict};
+use becalm_node::{Bytes, Call, Op, Outcome, Reply, TableId, Verdict};
 use serde_json::Value as Json;
 
 use super::Judge;
 use super::wire::FactMap;
 
 impl Judge<'_> {
+    /// The state that the runtime knows by this id.
+    pub fn state(&self, table: TableId) -> StateId {
+        self.context.program.states.iter().position(|state| state.table == table).expect("a table is a state")
+    }
+
     /// Whether the operation is the action that the reference asks for at this step.
     pub fn is_same_operation(&self, step: &ir::Step, action: &Action, op: &Op) -> bool {
         let wire = self.wire;
-        let is = |state: &StateId, table: &u16| *state == usize::from(*table);
+        let is = |state: &StateId, table: &TableId| *state == self.state(*table);
         match (action, op, &step.op) {
             (Action::Merge { state, facts }, Op::Merge { table, writes }, ir::Op::Merge(merge)) => {
                 let expected =
@@ -43,7 +48,7 @@ impl Judge<'_> {
                 let identity: Vec<_> =
                     identity.iter().zip(parts).flat_map(|(it, part)| wire.encode(it, &part.ty)).collect();
                 let key = wire.encode(key, &wire.0.roles[*role].key);
-                is(role, given_role) && key == given_key.0 && identity == given_identity.0
+                *role == usize::from(*given_role) && key == given_key.0 && identity == given_identity.0
             }
             (Action::Seal { state, key }, Op::Seal { table, key: given }, _)
             | (Action::Fold { state, key }, Op::Fold { table, key: given, .. }, _) => {
@@ -75,7 +80,7 @@ impl Judge<'_> {
     }
 
     fn verdicts(&self, action: &Action) -> BTreeMap<becalm_node::StepId, Verdict> {
-        let step = |(Held::Key { step, .. } | Held::Units { step, .. }): &Held| *step as becalm_node::StepId;
+        let step = |(Held::Key { step, .. } | Held::Units { step, .. }): &Held| *step;
         let commit = |(held, payload): &(Held, Option<Value>)| {
             let payload = match (held, payload) {
                 (Held::Key { state, .. }, Some(payload)) => {

@@ -30,6 +30,7 @@ impl World<'_> {
     /// The outcome of a read of each key. The reads are left out of the history.
     pub fn inspect(&mut self, keys: &[(TableId, Bytes)]) -> Result<Vec<Outcome>, Violation> {
         let (gateway, inspector) = (self.scenario.gateways[0], self.scenario.variant.inspector);
+        let declared = |table: &TableId| inspector.schema.table(*table).expect("a table is a state");
         let before = self.history.len();
         self.crash(&mut self.random(Purpose::Start, gateway.into()), gateway);
         self.machines[gateway as usize].release = Release::FIRST;
@@ -39,7 +40,7 @@ impl World<'_> {
         for some in keys.chunks(self.scenario.tuning.max_requests) {
             let first = self.clients.attempts + 1 + outcomes.len() as u64;
             for ((table, key), id) in some.iter().zip(first..) {
-                let is_lattice = matches!(inspector.schema.tables[*table as usize].kind, TableKind::Lattice { .. });
+                let is_lattice = matches!(declared(table).kind, TableKind::Lattice { .. });
                 let (method, target) = (if is_lattice { READ } else { PEEK }, &table.to_string());
                 let request = Request { method, target, authorization: None, body: Some(key) };
                 self.handle(gateway, Input::Request { id, request, waited: 0 });
@@ -55,7 +56,7 @@ impl World<'_> {
             self.wait("the last reads are answered", 30 * SECOND, lacking)?;
             for ((table, key), reply) in some.iter().zip(replies(self).into_values()) {
                 let outcome = postcard::from_bytes(&reply.body).ok().filter(|_| reply.status == 200);
-                let name = inspector.schema.tables[*table as usize].name;
+                let name = declared(table).name;
                 let stuck =
                     || Violation::new("no hold is left", format!("a last read of {name}[{key:?}] got {reply:?}"));
                 outcomes.push(outcome.ok_or_else(stuck)?);
