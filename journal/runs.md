@@ -2,6 +2,27 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## Following the manual at ba87e58
+Someone new to the code followed `docs/operations` and the section on edits in `docs/up.md`, with Quillmart as 12 processes on
+loopback, over TLS. Each procedure was done once cleanly and once with a node killed part of the way through. Three clients wrote
+throughout, and after each procedure every acknowledged line and order was read back and compared with the provider's charges.
+**Nothing acknowledged was lost, and nobody was charged twice.** Volumes were folders that were renamed, and full disks were small tmpfs mounts.
+Not tried: systemd, Kubernetes, a failing sync or read, and a majority lost while the survivor was behind.
+
+Five procedures did not work as they were written. In each case the manual was changed and not the system, and the new steps were followed again.
+
+| Procedure | What happened | Now |
+| --- | --- | --- |
+| Changing a provider's address and secret | A workflow that waited for data was not a call, so the manual let it be. It later sent the new secret to the old address. | Wait for every workflow, and start the gateways last |
+| Going back before the second pass | With `serve` taken out, a node that crashed came back on the new binaries, and stopped for lack of a new setting. | Leave `serve` |
+| Changing addresses or ports | `status --ready` could not pass in the rolling restart. Moving one machine at a time let it pass, but checkouts stopped while the next machine was down. | Restart the whole cluster |
+| Changing `admin_key` | `status --ready` could not pass until the last machine. | Go by `/ready` |
+| Forced recovery, with the founder killed | Two recent calls were no longer retried, as the guarantees allow, so the last step, `status --wait`, never passed. | Use `--ready`, and resolve the calls |
+
+The reproductions of part D were run with `prepare` and `init` added. D1, D3, D4's fold, D5 to D7, D14 and D15 gave what they expect.
+D2, D4's event, D11, D12 and D17 to D19 were refused before any harm. In D13 the nodes do not start; if the bare mount points are prepared
+against the manual, the shards wait and answer 503. D8 to D10 were seen only through the scripted tests in `clocks.rs`, and D16's clocks were not tried.
+
 ## The check of ca9cdd6
 [The independent audit](../verify/audit/README.md) ran on commit **ca9cdd6**, after the last change to the compiler or the runtime.
 It recorded 4,247,856 attempts while nodes failed under load, on a real disk, and found **no wrong answer**. Each run was made once.
