@@ -1,4 +1,5 @@
 //! The gateway: runs each request's flow up to its answer, or up to its `once`. It stores nothing.
+//! A *front* is a storage node that runs a gateway too. That calls on its own node as on any other, by packets.
 //!
 //! The gateway's one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has
 //! answered recently, and a request that has sent a write is never refused, since a late copy may still land.
@@ -63,7 +64,8 @@ impl Gateway {
         let is_selected =
             |program: &Program| env.config.version.is_none_or(|version| version == program.schema.version);
         let selected = program.versions().zip(&env.settings).find(|(program, _)| is_selected(program));
-        let Some((&Program { part: Part::Gateway { route }, .. }, settings)) = selected else {
+        let Some((&Program { part: Part::Gateway { route } | Part::Role { route, .. }, .. }, settings)) = selected
+        else {
             panic!("the host selects only a version that the gateway carries")
         };
         Gateway {
@@ -99,6 +101,18 @@ impl Gateway {
             waits: TaskWait::Tick,
         };
         self.resume(env, caller, id, Box::new(task), None);
+    }
+
+    /// Refuses a request at a front that other nodes would not listen to.
+    pub fn refuse(env: &mut Env, id: RequestId) {
+        covered("refused by a front without its data");
+        env.counts.requests += 1;
+        respond(env, id, Reply::refused("This node is out of service. Nothing was stored; try another."));
+    }
+
+    /// Answers every request in flight, because this front's disk has failed.
+    pub fn abandon(&mut self, env: &mut Env) {
+        self.tasks.drain().for_each(|(id, _)| respond(env, id, Reply::unknown()));
     }
 
     pub fn finish_step(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, outcome: Outcome) {

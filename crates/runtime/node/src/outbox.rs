@@ -79,6 +79,13 @@ impl Outbox {
         packets
     }
 
+    /// Takes the packets that are ready for one node, and leaves the others to grow.
+    pub fn take_ready_for(&mut self, node: NodeId) -> Vec<Packet> {
+        let mut packets = self.ready.take_for(node);
+        packets.append(&mut self.bulk.take_for(node));
+        packets
+    }
+
     /// Drops every queued message. What an ended incarnation was about to say must not go out under the next one's
     /// header.
     pub fn clear(&mut self) {
@@ -103,6 +110,15 @@ impl Packets {
     fn take(&mut self) -> Vec<Packet> {
         self.list.iter().for_each(|(to, _)| self.queued[*to as usize] = 0);
         std::mem::take(&mut self.list)
+    }
+
+    fn take_for(&mut self, node: NodeId) -> Vec<Packet> {
+        let taken: Vec<_> = self.list.extract_if(.., |(to, _)| *to == node).collect();
+        if !taken.is_empty() {
+            self.queued[node as usize] = 0;
+            self.list.iter().enumerate().for_each(|(at, (to, _))| self.latest[*to as usize] = at);
+        }
+        taken
     }
 
     fn unfilled_packet(&self, to: NodeId) -> Option<usize> {
@@ -139,7 +155,7 @@ impl Packets {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::CorrelationId;
+    use crate::wire::{CorrelationId, ToLeader};
 
     fn memory_for(node: NodeId, packets: &[Packet]) -> usize {
         packets.iter().filter(|packet| packet.0 == node).map(|packet| packet.1.capacity()).sum()
@@ -149,11 +165,8 @@ mod tests {
     fn a_flood_for_one_node_is_bounded_and_costs_no_other_a_message() {
         let (mut outbox, long) = (Outbox::new(2), vec![0; 100_000]);
         for _ in 0..2 {
-            let message = Message::ToLeader {
-                correlation_id: CorrelationId { rpc: 0, sub_request: 0 },
-                request: &long,
-                forward: false,
-            };
+            let message =
+                Message::ToLeader(CorrelationId { rpc: 0, sub_request: 0 }, ToLeader { group: 0, request: &long });
             (0..1000).for_each(|_| outbox.send(0, &message));
             outbox.send(1, &Message::Pong);
             let packets = outbox.take_ready();

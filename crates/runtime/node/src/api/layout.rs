@@ -1,5 +1,7 @@
 //! Which nodes hold which keys.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::RoleId;
@@ -8,14 +10,19 @@ pub type NodeId = u32;
 
 /// Keys hash to this many partitions, whatever the size of the cluster.
 pub const PARTITIONS: usize = 1 << 14;
+pub type Partition = u16;
 
-/// The map from partitions to nodes.
+/// The most Raft groups that one shard can have.
+pub const MAX_GROUPS: usize = 8;
+
+/// The map from keys to nodes.
 ///
 /// A role's nodes form *shards*: 3 (or 5) nodes that hold the same run of partitions, and share none with any other
 /// node. So a node has two peers however large the cluster is, and everything that it replicates goes in one batch.
+/// A shard's partitions are split among its Raft *groups*, so that each of its nodes can lead a share of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// The layout's version. Nodes whose versions differ do not talk to each other.
+    /// The layout's version. Every packet names it, and is dropped by a node that has another.
     pub version: u64,
     /// The seed of the hashes that place keys. It is a secret, so that no client can aim its keys at one shard or
     /// bucket.
@@ -23,6 +30,9 @@ pub struct Layout {
     /// The replicas of each shard, by role and then by shard. Every role has a shard, and a node is in at most one. The
     /// rest are gateways.
     pub roles: Vec<Vec<Vec<NodeId>>>,
+    /// The ranges of each role's partitions, in ascending order: where each begins, and the group that owns it. A
+    /// shard's groups are next to each other, in the order of their indexes.
+    pub ranges: Vec<Vec<(Partition, GroupId)>>,
     /// The number of nodes. Their ids run from 0 to one less than this.
     pub nodes: usize,
 }
@@ -33,18 +43,61 @@ pub struct Shard {
     pub index: u16,
 }
 
+/// One of a shard's Raft groups. A role with only lattices runs no Raft, so its groups are only ranges of keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId {
+    pub shard: Shard,
+    pub index: u8,
+}
+
 impl Layout {
+    /// Splits each role's partitions evenly among its shards, and each shard's among as many groups as `groups` says
+    /// for the role.
+    pub fn new(
+        version: u64,
+        seed: u64,
+        roles: Vec<Vec<Vec<NodeId>>>,
+        nodes: usize,
+        groups: impl Fn(RoleId) -> usize,
+    ) -> Layout {
+        let ranges = roles.iter().zip(0..).map(|(shards, role)| {
+            let (groups, all) = (groups(role), shards.len() * groups(role));
+            assert!((1..=MAX_GROUPS).contains(&groups) && all <= PARTITIONS, "every group needs a partition");
+            let id =
+                |at: usize| GroupId { shard: Shard { role, index: (at / groups) as u16 }, index: (at % groups) as u8 };
+            (0..all).map(|at| ((at * PARTITIONS).div_ceil(all) as Partition, id(at))).collect()
+        });
+        Layout { version, seed, ranges: ranges.collect(), roles, nodes }
+    }
+
+    pub fn group_of(&self, role: RoleId, key: &[u8]) -> GroupId {
+        let ranges = &self.ranges[role as usize];
+        if let [(_, only)] = ranges[..] {
+            return only;
+        }
+        let partition = partition_of_hash(hash_key(self.seed, key));
+        ranges[ranges.partition_point(|range| range.0 <= partition) - 1].1
+    }
+
     pub fn shard_of(&self, role: RoleId, key: &[u8]) -> Shard {
-        let partition = xxhash_rust::xxh3::xxh3_64_with_seed(key, self.seed) as usize % PARTITIONS;
-        Shard { role, index: (partition * self.roles[role as usize].len() / PARTITIONS) as u16 }
+        self.group_of(role, key).shard
+    }
+
+    /// A shard's groups, in the order of their indexes, each with its partitions.
+    pub fn groups(&self, shard: Shard) -> impl Iterator<Item = (GroupId, Range<Partition>)> {
+        let ranges = self.ranges.get(shard.role as usize).map_or(&[][..], Vec::as_slice);
+        let ranges = &ranges[ranges.partition_point(|range| range.1.shard < shard)..];
+        let ends = ranges.iter().skip(1).map(|range| range.0).chain([PARTITIONS as Partition]);
+        let own = ranges.iter().take_while(move |range| range.1.shard == shard);
+        own.zip(ends).map(|(&(first, group), end)| (group, first..end))
     }
 
     pub fn replicas(&self, shard: Shard) -> &[NodeId] {
         &self.roles[shard.role as usize][shard.index as usize]
     }
 
-    pub fn has(&self, shard: Shard) -> bool {
-        self.roles.get(shard.role as usize).is_some_and(|shards| (shard.index as usize) < shards.len())
+    pub fn has(&self, group: GroupId) -> bool {
+        self.groups(group.shard).any(|(known, _)| known == group)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
@@ -58,16 +111,38 @@ impl Layout {
     }
 }
 
+/// The bits of a key's hash that follow its partition.
+pub(crate) const BITS_IN_PARTITION: u32 = 32 - PARTITIONS.ilog2();
+
+pub(crate) fn hash_key(seed: u64, key: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, seed) as u32
+}
+
+pub(crate) fn partition_of_hash(hash: u32) -> Partition {
+    (hash >> BITS_IN_PARTITION) as Partition
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn keys_aimed_at_one_shard_under_one_seed_are_spread_under_another() {
-        let layout = |seed| Layout { version: 1, seed, roles: vec![vec![Vec::new(); 4]], nodes: 0 };
+        let layout = |seed| Layout::new(1, seed, vec![vec![Vec::new(); 4]], 0, |_| 1);
         let (guessed, secret, mut counts) = (layout(0), layout(0x5eed), [0; 4]);
         let aimed = (0u32..).map(u32::to_le_bytes).filter(|key| guessed.shard_of(0, key).index == 0);
         aimed.take(1000).for_each(|key| counts[usize::from(secret.shard_of(0, &key).index)] += 1);
         assert!(counts.iter().all(|count| (200..300).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn each_key_is_in_the_range_of_its_group_and_in_no_other() {
+        let layout = Layout::new(1, 7, vec![vec![Vec::new(); 5]], 0, |_| 3);
+        let groups: Vec<_> = layout.shards().flat_map(|shard| layout.groups(shard)).collect();
+        assert_eq!(groups.iter().map(|(_, range)| range.len()).sum::<usize>(), PARTITIONS);
+        for key in (0..50_000u32).map(u32::to_le_bytes) {
+            let owners = groups.iter().filter(|(_, range)| range.contains(&partition_of_hash(hash_key(7, &key))));
+            assert!(owners.map(|owner| owner.0).eq([layout.group_of(0, &key)]));
+        }
     }
 }

@@ -41,7 +41,7 @@ numbers! {
     pub(crate) OperationNumber,
     /// Tells one attempt to seal a key from the others. A replica obeys only the greatest that it has seen.
     pub(crate) FencingToken,
-    /// Tells a workflow from all others of its Raft group, for ever.
+    /// Tells a workflow from all others of its shard, for ever.
     pub(crate) WorkflowId,
 }
 
@@ -81,6 +81,13 @@ impl Sub for Time {
 
     fn sub(self, earlier: Time) -> Micros {
         self.0 - earlier.0
+    }
+}
+
+impl WorkflowId {
+    /// The index of the workflow's group in its shard. Every number that a leader gives out has that in its low bits.
+    pub(crate) fn group(self) -> u8 {
+        (self.0 % crate::MAX_GROUPS as u64) as u8
     }
 }
 

@@ -63,7 +63,7 @@ pub type Settings = [String];
 #[derive(Debug)]
 pub struct Role {
     pub name: &'static str,
-    /// Whether each shard runs a Raft group: the role has a workflow, or a table that is not a lattice.
+    /// Whether each shard runs Raft groups: the role has a workflow, or a table that is not a lattice.
     pub coordinated: bool,
     pub replicas: usize,
 }
@@ -126,6 +126,8 @@ pub enum Part {
     },
     Role {
         role: RoleId,
+        /// The same routes as the gateway has, which a front serves.
+        route: RouteFn,
         /// What follows each `once` at this role, by its step and its version.
         workflows: &'static [(StepId, Version, WorkflowFn)],
         /// The update of each `fold` on this role's state, by its step and the version of its workflow.

@@ -7,7 +7,8 @@ use crate::{NodeId, Term, Version};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// Whether the node is ready. A replica is when it counts towards majorities. A gateway is once it has heard from a
-    /// majority of every shard, and of a leader in each that needs one; or after 15 s, if that holds for some shard.
+    /// majority of every shard, and of a leader in each group; or after 15 s, if that holds for some shard.
+    /// A front is ready when both hold.
     pub ready: bool,
     pub disk_failed: bool,
     /// Whether the node's disk is nearly full, so that it asks not to be sent new writes.
@@ -20,21 +21,21 @@ pub struct Status {
     /// Whether a rule has gone over its budget on some key since the node started. What follows from that key is then
     /// incomplete.
     pub rules_stopped: bool,
-    /// Whether this node leads, and has no capacity for new workflows.
+    /// Whether this node leads a group that has no capacity for new workflows.
     pub full: bool,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
-    /// Whether the shard needs a leader.
-    pub coordinated: bool,
-    pub leader: bool,
+    /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.
+    pub groups: u8,
+    pub leads: Vec<u8>,
     /// The shard can go on only if an operator founds it, and this replica is the one that would lose the least.
     pub needs_founding: bool,
     /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
     /// The highest Raft term that this node has heard of, in any shard.
     pub highest_term: Term,
-    /// The term and index of the last entry in this node's Raft log.
-    pub log_end: (Term, u64),
+    /// The term and index of the last entry in this node's log of each Raft group.
+    pub log_ends: Vec<(Term, u64)>,
     /// Nothing is in flight, and nothing is known to differ from a peer.
     pub quiescent: bool,
     /// A digest of all lattice state, equal on replicas that have converged.

@@ -6,15 +6,15 @@
 
 use super::peers::Need;
 use crate::env::Env;
-use crate::{MILLISECOND, Micros, Shard, Time};
+use crate::{MAX_GROUPS, MILLISECOND, Micros, Shard, Time};
 
 /// A shard that has finished nothing for this long has stopped.
 const SILENCE: Micros = 100 * MILLISECOND;
 /// This leaves time for a resend before the request's own limit.
 const MAX_RESEND_DELAY: Micros = 1000 * MILLISECOND;
 
-/// By role and shard: for a majority, and for the leader.
-pub struct Delays(Vec<Vec<[Delay; 2]>>);
+/// By role and shard: for a majority, and for each group's leader.
+pub struct Delays(Vec<Vec<[Delay; 1 + MAX_GROUPS]>>);
 
 #[derive(Clone, Copy, Default)]
 struct Delay {
@@ -45,8 +45,8 @@ impl Delays {
 fn kind(need: Need) -> Option<usize> {
     match need {
         Need::Majority => Some(0),
-        Need::Leader => Some(1),
-        Need::NewWorkflow => None,
+        Need::Leader(group) => Some(1 + usize::from(group)),
+        Need::NewWorkflow(_) => None,
     }
 }
 

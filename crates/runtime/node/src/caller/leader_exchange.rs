@@ -1,17 +1,19 @@
-//! One request for a shard's leader, sent until it is answered. Every request is safe to repeat.
+//! One request for a group's leader, sent until it is answered. Every request is safe to repeat.
 
 use super::peers::{Need, Peers};
 use super::{Responder, SubRequestStatus};
 use crate::bytes::encode;
 use crate::env::Env;
-use crate::wire::{CorrelationId, LeaderRequest, Message};
-use crate::{MILLISECOND, Micros, NodeId, Shard};
+use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
+use crate::{GroupId, MILLISECOND, Micros, NodeId, Shard};
 
 const ELECTION_POLL: Micros = 50 * MILLISECOND;
 
 pub struct LeaderExchange {
-    shard: Shard,
+    group: GroupId,
     request: Vec<u8>,
+    /// Whether followers may be asked to forward the request, which they may unless it has been forwarded already.
+    pub may_forward: bool,
     pub need: Need,
     /// The leader that was last asked.
     asked: Option<NodeId>,
@@ -20,21 +22,22 @@ pub struct LeaderExchange {
 }
 
 impl LeaderExchange {
-    pub fn new(shard: Shard, request: &LeaderRequest) -> LeaderExchange {
-        let need = if matches!(request, LeaderRequest::Once(_)) { Need::NewWorkflow } else { Need::Leader };
-        LeaderExchange { shard, request: encode(request), need, asked: None, unanswered_attempts: 0 }
+    pub fn new(group: GroupId, request: &LeaderRequest) -> LeaderExchange {
+        let need =
+            if matches!(request, LeaderRequest::Once(_)) { Need::NewWorkflow } else { Need::Leader }(group.index);
+        LeaderExchange { group, request: encode(request), may_forward: true, need, asked: None, unanswered_attempts: 0 }
     }
 
     pub fn shard(&self) -> Shard {
-        self.shard
+        self.group.shard
     }
 
     pub fn begin(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
-        self.send(env, correlation_id, peers.leader(self.shard));
+        self.send(env, correlation_id, peers.leader(self.group));
     }
 
     pub fn retry(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
-        let leader = peers.lively_leader(env, self.shard);
+        let leader = peers.live_leader(env, self.group);
         self.unanswered_attempts = if leader.is_some() { 0 } else { self.unanswered_attempts + 1 };
         self.send(env, correlation_id, leader);
     }
@@ -47,11 +50,11 @@ impl LeaderExchange {
         correlation_id: CorrelationId,
         from: &Responder,
     ) -> SubRequestStatus {
-        if self.asked.is_some() && peers.leader(self.shard) != self.asked {
+        if self.asked.is_some() && peers.leader(self.group) != self.asked {
             self.begin(env, peers, correlation_id);
             return SubRequestStatus::Waiting;
         }
-        match from.header.leader {
+        match from.header.leaders[usize::from(self.group.index)] {
             Some((_, replica_index)) if usize::from(replica_index) != from.replica_index => SubRequestStatus::Waiting,
             _ => SubRequestStatus::RetryIn(ELECTION_POLL),
         }
@@ -61,10 +64,14 @@ impl LeaderExchange {
     /// unreachable from this node alone, so followers are asked to forward the request.
     fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>) {
         self.asked = leader;
-        let replicas = env.config.layout.replicas(self.shard);
-        let forward = self.unanswered_attempts > 1 && !replicas.contains(&env.config.node);
+        let request = ToLeader { group: self.group.index, request: &self.request };
+        let message = match self.may_forward && self.unanswered_attempts > 1 {
+            true => Message::Forward(correlation_id, Forwarded::Leader(request)),
+            false => Message::ToLeader(correlation_id, request),
+        };
+        let replicas = env.config.layout.replicas(self.group.shard);
         for &node in replicas.iter().filter(|&&node| leader.is_none_or(|leader| leader == node)) {
-            env.outbox.send(node, &Message::ToLeader { correlation_id, request: &self.request, forward });
+            env.outbox.send(node, &message);
         }
     }
 }

@@ -7,7 +7,7 @@ use super::peers::Peers;
 use super::{Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{CorrelationId, FromReplica, Incarnations, KeyRef, Message, Phase, ToReplica};
+use crate::wire::{CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, ToReplica};
 use crate::{Bytes, Facts, FactsRef, FencingToken, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId};
 
 /// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
@@ -116,7 +116,9 @@ impl Quorum {
         self.coordinator = peers.coordinator(env, self.shard);
         if let Some(coordinator) = self.coordinator {
             let key = KeyRef { table: self.table, key: &self.key };
-            return env.outbox.send(coordinator, &Message::Coordinate(correlation_id, key, self.request()));
+            return env
+                .outbox
+                .send(coordinator, &Message::Forward(correlation_id, Forwarded::Quorum(key, self.request())));
         }
         let replica_mask = match self.stage {
             Stage::Read => peers.readers(env, self.shard, correlation_id.rpc as usize),

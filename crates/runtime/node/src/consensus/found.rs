@@ -16,14 +16,10 @@ const TERMS_SKIPPED: u64 = 1 << 10;
 impl Group {
     /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
     /// added as they begin their new incarnations, and get the state as a snapshot.
-    pub fn found(env: &Env, disk: &mut Disk, lifecycle: &Lifecycle, old: Option<Group>) -> Group {
-        let mut saved = old.map_or_else(Saved::default, |mut old| Saved {
-            log: std::mem::take(old.raft.mut_store()),
-            resident: old.resident,
-        });
+    pub fn found(env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle, index: u8, mut saved: Saved) -> Group {
         let term = saved.log.hard_state.term.max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let mut log = |saved: &mut Saved, record: GroupRecord| {
-            disk.log(&Record::Group(record.clone()));
+            disk.log(&Record::Group(index, record.clone()));
             saved.replay(disk, record);
         };
         if saved.log.end().1 == 0 {
@@ -49,11 +45,15 @@ impl Group {
         }
         let hard_state = RaftHardState { term, vote: 0, commit: saved.log.end().1 };
         log(&mut saved, GroupRecord::HardState(hard_state));
-        Group::start(env, lifecycle, saved)
+        let mut group = Group::start(env, lifecycle, index, saved);
+        group.pump(env, disk);
+        // The only voter need not wait for a timeout.
+        _ = group.raft.campaign();
+        group
     }
 
-    /// Stands for election at once, and not after a timeout.
-    pub fn campaign(&mut self) {
-        _ = self.raft.campaign();
+    /// Stops Raft, and gives what it had made durable or applied.
+    pub fn into_saved(mut self) -> Saved {
+        Saved { log: std::mem::take(self.raft.mut_store()), resident: self.resident }
     }
 }

@@ -15,9 +15,9 @@ pub struct Saved {
 }
 
 impl Saved {
-    pub fn recover(disk: &mut Disk) -> Saved {
+    pub fn recover(disk: &mut Disk, index: u8) -> Saved {
         let mut saved = Saved::default();
-        for record in disk.meta::<Vec<Bytes>>(Meta::Group).unwrap_or_default() {
+        for record in disk.meta::<Vec<Bytes>>(Meta::Group(index)).unwrap_or_default() {
             saved.replay(disk, decode(&record));
         }
         saved
@@ -51,6 +51,6 @@ impl Group {
         let records = [GroupRecord::HardState(log.hard_state), GroupRecord::SnapshotMeta(self.snapshot_meta())]
             .into_iter()
             .chain(entries);
-        Meta::Group.entry(&records.map(|record| Bytes(encode(&record))).collect::<Vec<_>>())
+        Meta::Group(self.id.index).entry(&records.map(|record| Bytes(encode(&record))).collect::<Vec<_>>())
     }
 }

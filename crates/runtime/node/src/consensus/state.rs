@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::bytes::decode_all;
 use crate::storage::Cache;
 use crate::wire::{OperationId, Watermark};
-use crate::{Bytes, OperationNumber, Shard, WorkflowId};
+use crate::{Bytes, GroupId, OperationNumber, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
@@ -22,7 +22,7 @@ pub enum Change<'a> {
     /// Drops a workflow's resident journal.
     End(WorkflowId),
     Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
-    Watermark(Shard, Watermark),
+    Watermark(GroupId, Watermark),
     Suspended(SuspendedSize),
 }
 
@@ -45,7 +45,7 @@ pub struct SuspendedSize {
 /// What has been done for other workflows' operation ids, kept until their senders say that they have ended.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DedupTable {
-    senders: BTreeMap<Shard, Sender>,
+    senders: BTreeMap<GroupId, Sender>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl DedupTable {
     /// Raises a sender's low watermark, and drops the deduplication records behind it. Such a record had two uses left.
     /// It turned duplicates away, which the watermark does from now on. And if it is a hold it has yet to be settled,
     /// so the leader has first moved it to the store.
-    pub fn raise(&mut self, sender: Shard, mut watermark: Watermark) {
+    pub fn raise(&mut self, sender: GroupId, mut watermark: Watermark) {
         let sender = self.senders.entry(sender).or_default();
         if watermark.below >= sender.watermark.below {
             watermark.live.retain(|&number| !sender.watermark.has_passed(number));
@@ -102,13 +102,13 @@ impl DedupTable {
         }
     }
 
-    /// The shards that have deduplication records here.
-    pub fn senders(&self) -> impl Iterator<Item = Shard> {
-        self.senders.iter().filter(|(_, sender)| !sender.dedup_records.is_empty()).map(|(&shard, _)| shard)
+    /// The groups that have deduplication records here.
+    pub fn senders(&self) -> impl Iterator<Item = GroupId> {
+        self.senders.iter().filter(|(_, sender)| !sender.dedup_records.is_empty()).map(|(&group, _)| group)
     }
 
     /// The deduplication records that raising the watermark to this would drop.
-    pub fn behind(&self, sender: Shard, watermark: &Watermark) -> impl Iterator<Item = (OperationId, &[u8])> {
+    pub fn behind(&self, sender: GroupId, watermark: &Watermark) -> impl Iterator<Item = (OperationId, &[u8])> {
         let known = self.senders.get(&sender).filter(|known| watermark.below >= known.watermark.below);
         let behind = known
             .into_iter()

@@ -6,9 +6,10 @@ use crate::bytes::{decode, encode};
 use crate::storage::Disk;
 use crate::storage::key::{Key, Space, split};
 use crate::wire::OperationId;
-use crate::{Bytes, Increment, Outcome, Reply, StepId, TableId, WorkflowId};
+use crate::{Bytes, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
 
-/// The group's stored keys.
+/// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
+/// name that key is given the partition.
 #[derive(Serialize)]
 pub enum Name<'a> {
     /// A bounded counter or an ordered value.
@@ -19,12 +20,14 @@ pub enum Name<'a> {
         key: &'a Bytes,
         identity: &'a Bytes,
     },
-    /// The deduplication record of a take whose workflow is suspended.
-    Hold(OperationId),
-    /// A suspended workflow's journal. This variant and the next two make up the shard's suspended set.
-    Journal(WorkflowId),
-    SuspendedAt(u64),
-    Lock(&'a Bytes),
+    /// The units of one counter that a take holds, while its workflow is suspended.
+    Hold(OperationId, &'a Bytes),
+    /// A suspended workflow's journal, and a key that it has frozen, in the partition of its answer.
+    Journal(#[serde(skip)] Partition, WorkflowId),
+    Lock(#[serde(skip)] Partition, &'a Bytes),
+    /// The two indexes of the suspended set, which are in the group's first partition. They follow from the journals.
+    SuspendedAt(#[serde(skip)] Partition, u64),
+    PartitionOf(#[serde(skip)] Partition, WorkflowId),
 }
 
 /// What is stored under [`Name::Answer`].
@@ -40,9 +43,20 @@ impl Name<'_> {
     pub const ANSWER: u8 = 2;
     pub const HOLD: u8 = 3;
     pub const JOURNAL: u8 = 4;
+    pub const PARTITION_OF: u8 = 7;
 
     pub fn key(&self, disk: &Disk, table: TableId) -> Key {
-        disk.keys.key(Space::Group, table, &encode(self))
+        let partition = match *self {
+            Name::Value(key)
+            | Name::Increment(Increment { key, .. })
+            | Name::Answer { key, .. }
+            | Name::Hold(_, key) => disk.keys.partition(key),
+            Name::Journal(partition, _)
+            | Name::Lock(partition, _)
+            | Name::SuspendedAt(partition, _)
+            | Name::PartitionOf(partition, _) => partition,
+        };
+        disk.keys.of_group(partition, table, &encode(self))
     }
 
     /// The key and the identity in the stored key of an answer.
@@ -61,13 +75,13 @@ pub struct Counter {
     pub held: u128,
 }
 
-/// What has been done for an operation id.
+/// What has been done for an operation id. A record names its keys, and says nothing of any other.
 #[derive(Serialize, Deserialize)]
 pub enum DedupRecord {
     Held(TableId, Vec<(Bytes, u64)>),
     /// The hold was committed or released. A release that overtook its take leaves this record too.
-    Settled,
-    Folded(Outcome),
+    Settled(TableId, Vec<Bytes>),
+    Folded(TableId, Bytes, Outcome),
 }
 
 impl Counter {

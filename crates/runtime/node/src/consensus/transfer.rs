@@ -9,6 +9,7 @@
 //! entry to be elected, and applies them all before it leads.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use raft::eraftpb::{Message, MessageType};
 
@@ -16,12 +17,12 @@ use super::validate::is_stored;
 use super::{Change, Group};
 use crate::bytes::decode_each;
 use crate::env::Env;
-use crate::incarnation::Lifecycle;
+
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::storage::key::Space;
+use crate::storage::key::{hash_of, hashes};
 use crate::storage::{Disk, GroupRecord, Record};
-use crate::wire::{self, Chunk, Copied, Entries, PeerMessage, SnapshotMeta};
-use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, SECOND, Time};
+use crate::wire::{self, Chunk, Copied, Entries, GroupMessage, PeerMessage, SnapshotMeta};
+use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, Partition, SECOND, Time};
 
 const RESEND: Micros = 500 * MILLISECOND;
 const PAUSE: Micros = 2 * MILLISECOND;
@@ -78,14 +79,17 @@ impl Group {
         _ = self.raft.step(message);
     }
 
-    pub(super) fn drive_transfer(&mut self, env: &mut Env, lifecycle: &Lifecycle) {
+    pub(super) fn drive_transfer(&mut self, env: &mut Env) {
         let applied = self.applied();
         self.transfer.take_if(|transfer| transfer.applied != applied);
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| env.now >= transfer.send_at) {
             transfer.send_at = env.now + RESEND;
-            let fetch = PeerMessage::Fetch { request: transfer.request, copied: transfer.copied };
+            let fetch = PeerMessage::Group(
+                self.id.index,
+                GroupMessage::Fetch { request: transfer.request, copied: transfer.copied },
+            );
             env.outbox.send_durably(
-                env.replicas(lifecycle.shard)[Incarnation(transfer.leader).replica_index()],
+                env.replicas(self.id.shard)[Incarnation(transfer.leader).replica_index()],
                 &wire::Message::Peer(fetch),
             );
         }
@@ -99,29 +103,33 @@ impl Group {
         request: u64,
         had: Copied,
     ) {
+        let all = hashes(&self.partitions);
         // Not `leading_term`: this follower may be needed to commit the term's first entry.
-        if self.raft.raft.state != raft::StateRole::Leader || had.end >= disk.keys.buckets() {
+        if self.raft.raft.state != raft::StateRole::Leader || had.end >= all.end - all.start {
             return;
         }
         let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
-        let (writes, mut copied) =
-            self.writes_since(disk, had, WRITES_PER_CHUNK * budget).unwrap_or((Vec::new(), anew));
+        let (writes, mut copied) = self.writes_since(had, WRITES_PER_CHUNK * budget).unwrap_or((Vec::new(), anew));
         let (first, mut keys) = (copied.end, Entries::new());
         if copied.index == self.applied() {
-            (keys, copied.end) = disk.cache.scan(Space::Group, first..disk.keys.buckets(), budget);
+            let (found, end) = disk.cache.scan_groups(all.start + first..all.end, budget);
+            (keys, copied.end) = (found, end - all.start);
         }
         let needed = if first == 0 { anew } else { had };
         if self.pins[replica_index].copied != needed {
             self.pins[replica_index] = Pin { copied: needed, until: env.now + PIN_TIMEOUT };
         }
-        let snapshot_meta = (copied.end == disk.keys.buckets()).then(|| self.snapshot_meta());
+        let snapshot_meta = (all.start + copied.end == all.end).then(|| self.snapshot_meta());
         let chunk = Chunk { term: self.raft.raft.term, first, writes, keys, copied, snapshot_meta };
-        env.outbox.send(node, &wire::Message::Peer(PeerMessage::Fetched { request, chunk }));
+        env.outbox.send(
+            node,
+            &wire::Message::Peer(PeerMessage::Group(self.id.index, GroupMessage::Fetched { request, chunk })),
+        );
     }
 
     /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer. `None` if nothing has been
     /// copied yet, or the log cannot tell.
-    fn writes_since(&self, disk: &Disk, mut copied: Copied, budget: usize) -> Option<(Entries, Copied)> {
+    fn writes_since(&self, mut copied: Copied, budget: usize) -> Option<(Entries, Copied)> {
         let (mut writes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), 0);
         for entry in self.raft.store().applied_after(copied.index).filter(|_| copied.end > 0)? {
             if size > budget {
@@ -129,7 +137,7 @@ impl Group {
             }
             for change in decode_each(&entry.data) {
                 if let Change::Put(key, value) = change
-                    && disk.keys.bucket(key) < copied.end
+                    && u64::from(hash_of(key)) < hashes(&self.partitions).start + copied.end
                     && !planted(Bug::SnapshotMissesWrites)
                 {
                     covered("snapshot caught up with a write");
@@ -153,15 +161,16 @@ impl Group {
         let is_awaited = (transfer.request, transfer.applied) == (request, applied) && chunk.term >= transfer.term;
         let is_awaited = is_awaited || planted(Bug::StaleSnapshotChunk);
         let follows = [0, transfer.copied.end].contains(&chunk.first) && chunk.copied.index >= applied;
-        if !(is_awaited && follows && chunk.is_well_formed(env, disk)) {
+        if !(is_awaited && follows && chunk.is_well_formed(env, &self.partitions)) {
             return;
         }
-        // After a forced recovery, an earlier incarnation may have stored keys that the group has forgotten.
-        let (mut forgotten, _) = disk.cache.scan(Space::Group, chunk.first..chunk.copied.end, usize::MAX);
+        // The group may have deleted some of this member's keys, or forgotten them in a forced recovery.
+        let start = hashes(&self.partitions).start;
+        let (mut forgotten, _) = disk.cache.scan_groups(start + chunk.first..start + chunk.copied.end, usize::MAX);
         forgotten.retain(|(key, _)| chunk.keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
         forgotten.iter_mut().for_each(|(_, value)| value.clear());
         for (key, value) in forgotten.iter().chain(&chunk.writes).chain(&chunk.keys) {
-            disk.log(&Record::Group(GroupRecord::Put(key, value)));
+            disk.log(&Record::Group(self.id.index, GroupRecord::Put(key, value)));
             disk.cache.put(key, value);
         }
         let (request, term, send_at) = (request.wrapping_add(1), chunk.term, env.now + PAUSE);
@@ -177,11 +186,12 @@ impl Group {
 }
 
 impl Chunk {
-    fn is_well_formed(&self, env: &Env, disk: &Disk) -> bool {
-        let is_last = self.copied.end == disk.keys.buckets();
-        (self.first..=disk.keys.buckets()).contains(&self.copied.end)
+    fn is_well_formed(&self, env: &Env, own: &Range<Partition>) -> bool {
+        let length = hashes(own).end - hashes(own).start;
+        let is_last = self.copied.end == length;
+        (self.first..=length).contains(&self.copied.end)
             && (1..1 << 62).contains(&self.term)
-            && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, key, value))
+            && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, own, key, value))
             && self.snapshot_meta.as_ref().map_or(!is_last, |it| {
                 is_last && it.index == self.copied.index && it.term <= self.term && it.is_well_formed(env)
             })

@@ -9,7 +9,7 @@ use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Disk;
-use crate::storage::key::Space;
+
 use crate::wire::{Entries, Message, PeerMessage};
 use crate::{MILLISECOND, Micros, Time};
 
@@ -75,7 +75,7 @@ impl Replica {
             // Empty buckets cost nothing to include, and one long scan is cheaper than many short ones.
             let run = (at..mine.len()).take_while(|&at| !agreed(at) || mine[at] == 0).count();
             let start = first + at as u32;
-            let (found, end) = disk.cache.scan(Space::Lattice, start..start + run as u32, budget);
+            let (found, end) = disk.cache.scan_buckets(start..start + run as u32, budget);
             let size: usize = found.iter().map(|(key, value)| key.len() + value.len()).sum();
             env.counts.repair_bytes += size as u64;
             budget = budget.saturating_sub(size + 1024);

@@ -15,7 +15,6 @@ use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Disk;
-use crate::storage::key::Space;
 use crate::wire::{Entries, Fingerprints, Message, PeerMessage};
 use crate::{Bytes, MILLISECOND, Micros, NodeId, SECOND, Time};
 
@@ -253,7 +252,7 @@ impl PeerBacklog {
 fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
     let (mut found, mut budget) = (Vec::new(), env.config.tuning.chunk_bytes);
     for run in buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR) {
-        let (entries, end) = disk.cache.scan(Space::Lattice, run[0]..run[run.len() - 1] + 1, budget);
+        let (entries, end) = disk.cache.scan_buckets(run[0]..run[run.len() - 1] + 1, budget);
         budget = budget.saturating_sub(SEEK + size(&entries));
         let (first, reached) = (found.len(), &run[..run.partition_point(|&bucket| bucket < end)]);
         found.resize(first + reached.len(), Entries::new());

@@ -1,7 +1,7 @@
 //! Incarnations: how a replica that has lost data is kept from acknowledging what it no longer has.
 //!
 //! A replica keeps its *incarnation* for as long as its data and its anchor agree, and no observer contradicts them. An
-//! incarnation is also a member id in the Raft group, so none is ever used twice.
+//! incarnation is also a member id in the Raft groups, so none is ever used twice.
 //!
 //! Any other replica *waits*, whether it is blank, old, damaged or rolled back. It cannot tell which, and its real data
 //! may only be on a volume that is not mounted, so it writes nothing. It offers its peers a new incarnation, and begins
@@ -91,6 +91,11 @@ impl Lifecycle {
             lifecycle.offer_after(env, anchor.map_or(Incarnation::NONE, |anchor| anchor.incarnation));
         }
         lifecycle
+    }
+
+    /// The replica that should lead the group with this index.
+    pub fn preferred_leader(&self, group: u8) -> usize {
+        usize::from(group) % (self.peers.len() + 1)
     }
 
     pub fn own(&self) -> Incarnation {
@@ -186,17 +191,20 @@ impl Lifecycle {
             "a replica's incarnations only rise"
         );
         (self.identity.incarnations[self.replica_index], self.identity.stage) = (offer, Stage::CatchingUp);
+        self.identity.delegated = Default::default();
         env.clocks.begin_incarnation(offer);
         self.publish(env, disk);
     }
 
-    /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded.
-    pub fn found(&mut self, env: &mut Env, disk: &mut Disk) {
+    /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded,
+    /// and each group in which one of them has a later log is delegated to it.
+    pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
         env.clocks.found(env.now);
-
+        let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
         if self.is_waiting() {
             self.begin(env, disk);
         }
+        self.identity.delegated = delegated;
         for &(replica_index, _) in &self.peers {
             let latest =
                 self.identity.incarnations[replica_index].max(self.heard[replica_index].offer().unwrap_or_default());

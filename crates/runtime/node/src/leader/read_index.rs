@@ -11,8 +11,8 @@ use crate::clocks::{ClockReadings, Reading};
 use crate::env::Env;
 
 use crate::sim_hooks::{Bug, planted};
-use crate::wire::{CorrelationId, Incarnations, MAX_REPLICAS, Message, PeerMessage};
-use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, TableId, Term, Time};
+use crate::wire::{CorrelationId, GroupMessage, Incarnations, MAX_REPLICAS, Message, PeerMessage};
+use crate::{Bytes, GroupId, Incarnation, MILLISECOND, Micros, NodeId, TableId, Term, Time};
 
 /// With this many bytes of reads waiting, new ones are ignored, and their callers ask again.
 const MAX_WAITING: usize = 4 << 20;
@@ -69,10 +69,11 @@ impl ReadIndex {
 
     /// Sends a new round if one is wanted, or the last has gone unconfirmed for 50 ms. Any later round makes up for a
     /// lost one.
-    pub fn send_round(&mut self, env: &mut Env, term: Term, peers: &[(usize, NodeId)]) {
+    pub fn send_round(&mut self, env: &mut Env, group: GroupId, term: Term, peers: &[(usize, NodeId)]) {
         if self.wanted > self.asked || self.wanted > self.confirmed && env.now >= self.asked_at + ASK_AGAIN {
             (self.asked, self.asked_at) = (self.asked + 1, env.now);
-            let message = Message::Peer(PeerMessage::Confirm { term, round: self.asked });
+            let message =
+                Message::Peer(PeerMessage::Group(group.index, GroupMessage::Confirm { term, round: self.asked }));
             peers.iter().for_each(|&(_, node)| env.outbox.send(node, &message));
         }
     }

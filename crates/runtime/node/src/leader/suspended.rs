@@ -1,6 +1,6 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
-//! A suspended workflow's journal is stored under its id. Its answer key leads there, for a client that asks again, and
+//! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, for a client that asks again, and
 //! so does an *index*, for the retry scan that tries each of them in turn. The keys that it holds frozen are stored
 //! too. Indexes are numbered densely: the retry scan fills one whose workflow has left with the last.
 
@@ -10,8 +10,8 @@ use super::Context;
 use crate::consensus::journal::Fence;
 use crate::consensus::{Answer, Change, Name, SuspendedSize};
 use crate::env::Env;
-use crate::storage::key::Key;
-use crate::{Bytes, Micros, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::storage::key::{Key, partition_of};
+use crate::{Bytes, Micros, Partition, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// However little is due, the retry scan comes round this often, which keeps `troubled` up to date.
 const LONGEST_PAUSE: Micros = 30 * SECOND;
@@ -19,6 +19,8 @@ const LONGEST_PAUSE: Micros = 30 * SECOND;
 pub const MAX_REPORTED: usize = 1000;
 
 pub struct SuspendedSet {
+    /// The group's first partition, which has the set's indexes.
+    home: Partition,
     /// The size of the set, with this leader's uncommitted changes.
     pub size: SuspendedSize,
     /// The next index that the retry scan will look at, while a scan is in progress.
@@ -31,8 +33,8 @@ pub struct SuspendedSet {
 }
 
 impl SuspendedSet {
-    pub fn new(size: SuspendedSize) -> SuspendedSet {
-        SuspendedSet { size, cursor: None, due_at: Time::MIN, troubled: BTreeMap::new() }
+    pub fn new(home: Partition, size: SuspendedSize) -> SuspendedSet {
+        SuspendedSet { home, size, cursor: None, due_at: Time::MIN, troubled: BTreeMap::new() }
     }
 
     /// Suspends a workflow: moves its journal from the group's memory to the store.
@@ -44,21 +46,25 @@ impl SuspendedSet {
         journal: &[u8],
         frozen: impl Iterator<Item = &'a Fence>,
     ) {
-        cx.proposer.put(Name::Journal(id).key(cx.disk, 0), &Bytes::from(journal));
-        cx.proposer.put(Name::SuspendedAt(self.size.indexes).key(cx.disk, 0), &id);
+        let partition = partition_of(name);
+        cx.proposer.put(Name::PartitionOf(self.home, id).key(cx.disk, 0), &partition);
+        cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &Bytes::from(journal));
+        cx.proposer.put(Name::SuspendedAt(self.home, self.size.indexes).key(cx.disk, 0), &id);
         cx.proposer.put(name.clone(), &Answer::Suspended(id));
-        frozen.for_each(|fence| cx.proposer.put(Name::Lock(&fence.key).key(cx.disk, fence.table), &id));
+        frozen.for_each(|fence| cx.proposer.put(Name::Lock(partition, &fence.key).key(cx.disk, fence.table), &id));
         cx.proposer.change(&Change::End(id));
         self.resize(cx, SuspendedSize { indexes: self.size.indexes + 1, workflows: self.size.workflows + 1 });
     }
 
     /// Moves a suspended workflow's journal from the store back into memory. Its answer key still says "suspended"
     /// until it replies. That is harmless, because `admit` looks among the running workflows before it reads that key.
-    pub fn take<'a>(&mut self, cx: &mut Context, id: WorkflowId, frozen: impl Iterator<Item = &'a Fence>) {
+    pub fn take<'a>(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, frozen: impl Iterator<Item = &'a Fence>) {
+        let partition = partition_of(name);
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
         cx.proposer.change(&Change::Journal(id, &journal));
-        cx.proposer.remove(Name::Journal(id).key(cx.disk, 0));
-        frozen.for_each(|fence| cx.proposer.remove(Name::Lock(&fence.key).key(cx.disk, fence.table)));
+        cx.proposer.remove(Name::Journal(partition, id).key(cx.disk, 0));
+        cx.proposer.remove(Name::PartitionOf(self.home, id).key(cx.disk, 0));
+        frozen.for_each(|fence| cx.proposer.remove(Name::Lock(partition, &fence.key).key(cx.disk, fence.table)));
         self.troubled.remove(&id);
         let workflows = self.size.workflows.saturating_sub(1);
         self.resize(cx, SuspendedSize { indexes: if workflows == 0 { 0 } else { self.size.indexes }, workflows });
@@ -83,16 +89,18 @@ impl SuspendedSet {
     }
 
     pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<Bytes> {
-        self.read(cx, Name::Journal(id), 0)
+        let partition = self.read(cx, Name::PartitionOf(self.home, id), 0)?;
+        self.read(cx, Name::Journal(partition, id), 0)
     }
 
     pub fn at_index(&self, cx: &Context, index: u64) -> Option<WorkflowId> {
-        self.read(cx, Name::SuspendedAt(index), 0)
+        self.read(cx, Name::SuspendedAt(self.home, index), 0)
     }
 
-    /// Whether a suspended workflow holds this key frozen.
-    pub fn locks(&self, cx: &Context, (table, key): &(TableId, Bytes)) -> bool {
-        self.read::<WorkflowId>(cx, Name::Lock(key), *table).is_some()
+    /// Whether a suspended workflow holds this key frozen. The checker sees to it that all workflows which seal a key
+    /// have one key at their `once`, and so the partition of this `name`.
+    pub fn locks(&self, cx: &Context, name: &Key, (table, key): &(TableId, Bytes)) -> bool {
+        self.read::<WorkflowId>(cx, Name::Lock(partition_of(name), key), *table).is_some()
     }
 
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
@@ -120,7 +128,7 @@ impl SuspendedSet {
             let last = self.size.indexes - 1;
             self.at_index(cx, last)
                 .into_iter()
-                .for_each(|id| cx.proposer.put(Name::SuspendedAt(index).key(cx.disk, 0), &id));
+                .for_each(|id| cx.proposer.put(Name::SuspendedAt(self.home, index).key(cx.disk, 0), &id));
             self.resize(cx, SuspendedSize { indexes: last, ..self.size });
         }
         self.cursor = Some(index + u64::from(found.is_some())).filter(|&next| next < self.size.indexes);

@@ -1,53 +1,74 @@
-//! Keys of the store: `space, hash, table, key`.
+//! Keys of the store: `space, hash, table, name`.
 //!
-//! The hash comes early so that a *bucket*, a run of hashes, is a range of the store.
+//! The hash begins with the partition of the program's key that the entry belongs to. So a shard's state, a Raft
+//! group's state and a *bucket*, which is a run of hashes, are each a range of the store.
 
 use std::ops::Range;
 
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Config, TableId};
+use crate::api::{BITS_IN_PARTITION, hash_key, partition_of_hash};
+use crate::{Config, Partition, Shard, TableId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Space {
     /// The parts of a checkpoint that are not keyed by the program.
     Meta,
     Lattice,
-    /// The state of the Raft group.
+    /// The state of the Raft groups.
     Group,
 }
 
 pub type Key = SmallVec<[u8; 96]>;
+/// A run of hashes. Its end may be one more than the greatest hash.
+pub type Hashes = Range<u64>;
 
 const PREFIX: usize = 7;
 
-/// Makes keys, and tells their buckets.
+/// Makes one shard's keys, and tells their buckets.
 #[derive(Clone, Copy)]
 pub struct Keys {
-    /// The hash seed. It is secret, so that nobody can choose keys that collide. It is not the layout's own seed, under
-    /// which all the keys of one shard have some bits in common.
+    /// The layout's seed, which is secret, so that nobody can choose keys that collide.
     seed: u64,
     bucket_bits: u32,
+    /// The shard's hashes.
+    first: u64,
+    end: u64,
+    /// The factor that spreads the shard's hashes over all the buckets, or at least half of them.
+    stretch: u64,
 }
 
 impl Keys {
-    pub fn new(config: &Config) -> Keys {
-        let seed = xxh3_64_with_seed(config.cluster.as_bytes(), config.layout.seed);
-        Keys { seed, bucket_bits: config.tuning.bucket_bits }
+    pub fn new(config: &Config, shard: Shard) -> Keys {
+        let ranges = config.layout.groups(shard).map(|(_, partitions)| partitions);
+        let Range { start: first, end } = hashes(&ranges.reduce(|a, b| a.start..b.end).expect("a shard has a group"));
+        let (seed, bucket_bits) = (config.layout.seed, config.tuning.bucket_bits);
+        Keys { seed, bucket_bits, first, end, stretch: (1 << 32) / (end - first) }
     }
 
-    pub fn key(self, space: Space, table: TableId, name: &[u8]) -> Key {
-        let mut key = Key::new();
-        key.push(space as u8);
-        key.extend_from_slice(&self.hash(name).to_be_bytes());
-        key.extend_from_slice(&table.to_be_bytes());
-        key.extend_from_slice(name);
-        key
+    /// The stored key of a lattice's key.
+    pub fn lattice(self, table: TableId, key: &[u8]) -> Key {
+        assemble(Space::Lattice, self.hash(key), table, key)
     }
 
-    pub fn hash(self, name: &[u8]) -> u32 {
-        xxh3_64_with_seed(name, self.seed) as u32
+    /// The stored key of something that a Raft group keeps in this partition.
+    pub fn of_group(self, partition: Partition, table: TableId, name: &[u8]) -> Key {
+        let hash = (u32::from(partition) << BITS_IN_PARTITION) | (self.hash(name) % (1 << BITS_IN_PARTITION));
+        assemble(Space::Group, hash, table, name)
+    }
+
+    pub fn hash(self, key: &[u8]) -> u32 {
+        hash_key(self.seed, key)
+    }
+
+    pub fn partition(self, key: &[u8]) -> Partition {
+        partition_of_hash(self.hash(key))
+    }
+
+    /// Whether a stored key is this shard's.
+    pub fn owns(self, stored: &[u8]) -> bool {
+        (self.first..self.end).contains(&hash_of(stored).into())
     }
 
     pub fn digest(self, key: &[u8], value: &[u8]) -> u64 {
@@ -73,22 +94,40 @@ impl Keys {
     }
 
     pub fn bucket_of_hash(self, hash: u32) -> u32 {
-        hash >> (32 - self.bucket_bits)
+        hash.wrapping_sub(self.first as u32).wrapping_mul(self.stretch as u32) >> (32 - self.bucket_bits)
     }
 
-    /// The range of the store that holds these buckets.
-    pub fn range(self, space: Space, buckets: &Range<u32>) -> Range<[u8; 5]> {
-        let bound = |bucket: u32| {
-            let [_, _, _, bound @ ..] =
-                (((space as u64) << 32) + (u64::from(bucket) << (32 - self.bucket_bits))).to_be_bytes();
-            bound
-        };
-        bound(buckets.start)..bound(buckets.end)
+    /// The first hash of a bucket. Buckets beyond the shard's last hash are empty, and begin at its end.
+    pub fn start_of(self, bucket: u32) -> u64 {
+        (self.first + (u64::from(bucket) << (32 - self.bucket_bits)).div_ceil(self.stretch)).min(self.end)
     }
+}
+
+fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
+    let mut key = Key::new();
+    key.push(space as u8);
+    key.extend_from_slice(&hash.to_be_bytes());
+    key.extend_from_slice(&table.to_be_bytes());
+    key.extend_from_slice(name);
+    key
+}
+
+pub fn hashes(partitions: &Range<Partition>) -> Hashes {
+    u64::from(partitions.start) << BITS_IN_PARTITION..u64::from(partitions.end) << BITS_IN_PARTITION
+}
+
+/// What sorts just before the keys of a space that have this hash.
+pub fn bound(space: Space, hash: u64) -> [u8; 5] {
+    let [_, _, _, bound @ ..] = (((space as u64) << 32) + hash).to_be_bytes();
+    bound
 }
 
 pub fn hash_of(key: &[u8]) -> u32 {
     u32::from_be_bytes([key[1], key[2], key[3], key[4]])
+}
+
+pub fn partition_of(stored: &[u8]) -> Partition {
+    partition_of_hash(hash_of(stored))
 }
 
 /// The table and the program's key; `None` if this is not a key of that space.

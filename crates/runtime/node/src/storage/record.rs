@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::clocks::SavedClock;
-use crate::wire::{Incarnations, Phase, RaftEntry, RaftHardState, SnapshotMeta};
+use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
 use crate::{FactsRef, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
@@ -23,7 +23,8 @@ pub enum Record<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
-    Group(#[serde(borrow)] GroupRecord<'a>),
+    /// A record of the Raft group with this index.
+    Group(u8, #[serde(borrow)] GroupRecord<'a>),
 }
 
 /// What a replica must remember of itself and its peers. See [`crate::incarnation`].
@@ -34,6 +35,8 @@ pub struct Identity {
     /// The highest Raft term that this replica has heard of, in any shard.
     pub highest_term: Term,
     pub clock: SavedClock,
+    /// The groups that this replica, as a founder, has left to a peer: its replica index, and how far its log went.
+    pub delegated: PerGroup<Option<(u8, LogEnd)>>,
 }
 
 /// How far a replica is in its present incarnation.
@@ -46,7 +49,7 @@ pub enum Stage {
     CaughtUp,
 }
 
-/// A record of the Raft group's state. Applied entries are not logged again: after a restart, raft hands them over once
+/// A record of a Raft group's state. Applied entries are not logged again: after a restart, raft hands them over once
 /// more.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum GroupRecord<'a> {

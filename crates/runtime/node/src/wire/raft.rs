@@ -7,7 +7,7 @@ use super::Entries;
 use crate::Bytes;
 
 /// The kinds that cross the network.
-const KINDS: [MessageType; 9] = [
+const KINDS: [MessageType; 10] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,
     MessageType::MsgHeartbeat,
@@ -17,6 +17,7 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgRequestVote,
     MessageType::MsgRequestVoteResponse,
     MessageType::MsgSnapshot,
+    MessageType::MsgTimeoutNow,
 ];
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub struct RaftMessage<'a> {
     commit: u64,
     commit_term: u64,
     reject: Option<u64>,
+    /// Whether a vote is asked for at the leader's own wish, and so may be given although that leader is alive.
+    is_handover: bool,
     #[serde(borrow)]
     pub entries: Vec<RaftEntry<'a>>,
 }
@@ -61,19 +64,19 @@ pub struct RaftHardState {
     pub commit: u64,
 }
 
-/// How far a snapshot has been copied: the buckets below `end` are as the log had them at `index`.
+/// How far a snapshot has been copied: the first `end` of the group's hashes are as the log had them at `index`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Copied {
-    pub end: u32,
+    pub end: u64,
     pub index: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Chunk {
     pub term: u64,
-    /// The first bucket of `keys`. It is 0 if the copy has to begin again.
-    pub first: u32,
-    /// The writes since the last chunk to keys below the bucket `first`.
+    /// Where `keys` begin, counted like `Copied::end`. It is 0 if the copy has to begin again.
+    pub first: u64,
+    /// The writes since the last chunk to the keys before `first`.
     pub writes: Entries,
     pub keys: Entries,
     pub copied: Copied,
@@ -95,6 +98,7 @@ impl<'a> RaftMessage<'a> {
             commit: message.commit,
             commit_term: message.commit_term,
             reject: message.reject.then_some(message.reject_hint),
+            is_handover: message.context == ::raft::CAMPAIGN_TRANSFER,
             entries: message.entries.iter().map(RaftEntry::of).collect(),
         })
     }
@@ -111,6 +115,7 @@ impl<'a> RaftMessage<'a> {
             commit_term: self.commit_term,
             reject: self.reject.is_some(),
             reject_hint: self.reject.unwrap_or(0),
+            context: if self.is_handover { ::raft::CAMPAIGN_TRANSFER.into() } else { Default::default() },
             entries: self.entries.iter().map(RaftEntry::to_raft).collect(),
             ..Default::default()
         })

@@ -57,9 +57,9 @@ impl Paging {
 impl Scheduler {
     /// Whether the workflows in memory take this many percent of any of their limits: number, journal bytes or memory.
     pub fn is_full(&self, env: &Env, percent: usize) -> bool {
-        100 * self.running.len() >= percent * env.config.tuning.max_workflows
-            || 100 * self.paging.total.journal >= percent * MAX_JOURNAL_BYTES
-            || 100 * self.paging.total.memory_estimate >= percent * env.config.tuning.flow_bytes
+        100 * self.running.len() >= percent * env.share(env.config.tuning.max_workflows)
+            || 100 * self.paging.total.journal >= percent * env.share(MAX_JOURNAL_BYTES)
+            || 100 * self.paging.total.memory_estimate >= percent * env.share(env.config.tuning.flow_bytes)
     }
 
     /// Suspends the workflows that have waited long, and runs the retry scan if it is due. `resident` has the committed
@@ -123,7 +123,8 @@ impl Scheduler {
 
     fn retry_scan(&mut self, cx: &mut Context) {
         // Resumed workflows stay until their attempts end, so they must leave capacity for new ones.
-        let (mut bytes, most_resumed) = (0, MAX_RESUMED.min(cx.env.config.tuning.max_workflows.div_ceil(2)));
+        let (mut bytes, most_resumed) =
+            (0, cx.env.share(MAX_RESUMED.min(cx.env.config.tuning.max_workflows.div_ceil(2))));
         for _ in 0..SCAN_WORKFLOWS {
             let has_capacity = self.paging.total.resumed < most_resumed && !cx.proposer.is_full();
             if bytes >= SCAN_BYTES || !has_capacity || self.shared.suspended.scan_due_at() > cx.env.now {

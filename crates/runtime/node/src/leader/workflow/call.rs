@@ -11,7 +11,7 @@
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{AfterCommit, SchedulerState, State, Workflow};
+use super::{AfterCommit, NUMBER_STEP, SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::clocks::{ClockReadings, slack};
 use crate::consensus::journal::JournalEntry;
@@ -150,7 +150,7 @@ impl Workflow {
     fn retry_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let in_window = !std::mem::take(&mut self.wait.has_earned_retry);
-        let window = (cx.env.config.tuning.max_workflows / WORKFLOWS_PER_RETRY).max(LEAST_RETRY_WINDOW);
+        let window = (cx.env.share(cx.env.config.tuning.max_workflows) / WORKFLOWS_PER_RETRY).max(LEAST_RETRY_WINDOW);
         if in_window && shared.retries_in_window >= window {
             self.back_off(cx.env);
         } else {
@@ -242,9 +242,10 @@ impl SchedulerState {
     }
 
     /// The id of a step's attempt. A step has one attempt in flight at a time. An attempt from an earlier term may be
-    /// too, so the id differs by term.
+    /// too, so the id differs by term. Like a workflow's id, it has the group in its low bits.
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
-        xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0)
+        let hash = xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0);
+        hash - hash % NUMBER_STEP + u64::from(self.group.index)
     }
 }
 

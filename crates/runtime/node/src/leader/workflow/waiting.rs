@@ -90,7 +90,7 @@ impl Workflow {
     pub(super) fn unsuspend(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if std::mem::take(&mut self.journal.suspended) {
             covered("workflow unsuspended");
-            shared.suspended.take(cx, self.id, self.obligations.frozen());
+            shared.suspended.take(cx, self.id, &self.name, self.obligations.frozen());
         }
     }
 

@@ -1,0 +1,94 @@
+//! A replica's part in one of its shard's Raft groups, and its leader state while it leads that group.
+
+use crate::Program;
+use crate::Time;
+use crate::caller::Responder;
+use crate::consensus::Group;
+use crate::env::Env;
+use crate::incarnation::Lifecycle;
+use crate::leader::{Leader, NodeParts};
+use crate::storage::Disk;
+use crate::wire::{GroupMessage, Message, PeerMessage};
+
+pub struct Member {
+    pub group: Group,
+    pub leader: Option<Leader>,
+}
+
+impl Member {
+    pub fn new(group: Group) -> Member {
+        Member { group, leader: None }
+    }
+
+    /// Whether Raft runs. If not, the member only keeps its log, from which the group may yet be founded.
+    pub fn is_running(&self, lifecycle: &Lifecycle) -> bool {
+        lifecycle.is_trusted() && lifecycle.identity.delegated[usize::from(self.group.id.index)].is_none()
+    }
+
+    pub fn handle_message(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &Lifecycle,
+        from: &Responder,
+        message: GroupMessage,
+    ) {
+        let (group, sender) = (&mut self.group, from.header.incarnations[from.replica_index]);
+        match message {
+            GroupMessage::Raft(message) => group.handle_raft_message(env, sender, &message),
+            // This says only that no vote has been cast in a later term, which no crash can make untrue.
+            GroupMessage::Confirm { term, round } if term == group.term() => {
+                let confirmed = PeerMessage::Group(group.id.index, GroupMessage::Confirmed { term, round });
+                env.outbox.send(from.node, &Message::Peer(confirmed));
+            }
+            GroupMessage::Confirm { .. } => {}
+            GroupMessage::Confirmed { term, round } => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+                    leader.handle_confirmed(lifecycle, group, sender, round, from.header.clock);
+                }
+            }
+            GroupMessage::Fetch { request, copied } => {
+                group.handle_fetch(env, disk, (from.replica_index, from.node), request, copied)
+            }
+            GroupMessage::Fetched { request, chunk } => {
+                group.handle_chunk(env, disk, sender, request, chunk);
+                // The last chunk must be installed before any entry is applied.
+                group.pump(env, disk);
+            }
+        }
+    }
+
+    /// Begins or drops the leader state, as Raft has decided.
+    pub fn follow_leadership(&mut self, parts: NodeParts, lifecycle: &Lifecycle, program: &'static Program) {
+        // A founder leads alone at first, and must not acknowledge what is on one disk. A leader also needs a second
+        // clock to time its calls by.
+        let may_lead = self.is_running(lifecycle)
+            && lifecycle.is_majority(self.group.voters().len())
+            && parts.env.clocks.knows_a_peer();
+        let (term, index) = (self.group.leading_term().filter(|_| may_lead), self.group.id.index);
+        if self.leader.take_if(|leader| Some(leader.term) != term).is_some() {
+            parts.env.notice(format!("no longer leads group {index}"));
+            parts.caller.cancel_workflows(index);
+        }
+        if let (None, Some(term)) = (&self.leader, term) {
+            parts.env.notice(format!("leads group {index} in term {term}"));
+            self.leader = Some(Leader::begin(parts, term, program, &self.group));
+        }
+    }
+
+    /// Makes one Raft entry of all that has built up.
+    pub fn end_batch(&mut self, env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle) {
+        if let Some(leader) = &mut self.leader {
+            leader.end_batch(env, lifecycle, &mut self.group);
+        }
+        self.group.pump(env, disk);
+    }
+
+    pub fn has_workflows(&self) -> bool {
+        !self.group.resident.journals.is_empty() || self.group.resident.suspended.workflows > 0
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.group.next_timer().min(self.leader.as_ref().map_or(Time::MAX, Leader::next_timer))
+    }
+}

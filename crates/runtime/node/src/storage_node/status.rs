@@ -1,0 +1,73 @@
+//! What a storage node says of itself: to other nodes in each packet's header, and to operators.
+
+use super::{Member, StorageNode};
+use crate::consensus::Group;
+use crate::env::Env;
+use crate::leader::Leader;
+use crate::wire::Header;
+use crate::{Status, Time};
+
+impl StorageNode {
+    pub fn header(&self, env: &Env) -> Header {
+        let mut header = Header {
+            incarnations: self.lifecycle.identity.incarnations,
+            serving: self.lifecycle.is_serving(),
+            overloaded: self.disk.is_overloaded()
+                || self.lifecycle.most_are_low_on_space(&self.disk)
+                || self.replica.evaluator.is_overloaded(),
+            offer: self.lifecycle.offer(),
+            progress: self.lifecycle.progress(&self.disk),
+            clock: env.clocks.own(env.now),
+            ..Header::default()
+        };
+        for (index, Member { group, leader }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {
+            header.leaders[index] = group.leader();
+            let Some(leader) = leader else { continue };
+            header.overloaded_groups |= u8::from(leader.is_overloaded()) << index;
+            header.workflow_backpressure |= u8::from(leader.has_workflow_backpressure(env)) << index;
+        }
+        header
+    }
+
+    pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
+        let (replica, progress) = (&self.replica, self.group_progress());
+        let groups = || self.members.iter().map(|member| &member.group);
+        let leaders = || self.members.iter().filter_map(|member| member.leader.as_ref());
+        let total = |size: fn(&Group) -> usize| groups().map(size).sum::<usize>();
+        let suspended = total(|group| group.resident.suspended.workflows as usize);
+        let gauges = [
+            ("cache_bytes", self.disk.cache.bytes()),
+            ("unconfirmed_buckets", replica.repair.backlog()),
+            ("rule_backlog", replica.evaluator.backlog()),
+            ("workflows_in_flight", total(|group| group.resident.journals.len()) + suspended),
+            ("dedup_records", total(|group| group.resident.dedup_records.count())),
+            ("workflows_suspended", suspended),
+            ("log_entries", total(Group::entries_in_memory)),
+            ("index_bytes", self.disk.cache.store().index_bytes()),
+        ];
+        status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
+        status.ready = self.lifecycle.is_caught_up(&progress);
+        status.shard = env.replicas(self.lifecycle.shard).to_vec();
+        status.rules_stopped = env.counts.rules_over_budget > 0;
+        status.disk_low = self.disk.is_low;
+        status.clock_is_slow = env.clocks.is_slow(now);
+        status.groups = env.groups as u8;
+        status.leads = self.members.iter().filter(|it| it.leader.is_some()).map(|it| it.group.id.index).collect();
+        status.needs_founding = self.lifecycle.needs_founding(now, &progress);
+        status.blank = self.lifecycle.is_blank();
+        status.highest_term = self.lifecycle.identity.highest_term;
+        status.log_ends = progress.log_ends[..env.groups].to_vec();
+        status.data_missing = self.is_waiting();
+        status.digest = replica.digest();
+        status.quiescent &= status.ready
+            && self.disk.is_idle()
+            && gauges[1..5].iter().all(|(_, size)| *size == 0)
+            && groups().all(|group| group.is_quiescent(&self.lifecycle))
+            && leaders().all(Leader::is_idle);
+        let lagging = |replica_index| {
+            self.lifecycle.is_silent(now, replica_index) || groups().any(|group| group.is_lagging(replica_index))
+        };
+        status.lagging = self.lifecycle.peers.iter().filter(|peer| lagging(peer.0)).map(|peer| peer.1).collect();
+        leaders().for_each(|leader| leader.describe(now, env, status));
+    }
+}
