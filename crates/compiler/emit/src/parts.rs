@@ -55,8 +55,10 @@ impl Emitter<'_> {
             pub static PROGRAM: Program = Program {
                 schema: &SCHEMA,
                 earlier: &[#(&#versions::gateway::PROGRAM),*],
-                part: Part::Gateway { route: |cx, request| becalm_data::route(ROUTES, cx, request) },
+                part: Part::Gateway { route: ROUTE },
             };
+            #gap
+            pub const ROUTE: becalm_node::RouteFn = |cx, request| becalm_data::route(ROUTES, cx, request);
             #gap
             static ROUTES: &[Route] = &[#(#routes),*];
             #(#flows)*
@@ -74,6 +76,7 @@ impl Emitter<'_> {
                 earlier: &[#(&#versions::#module::PROGRAM),*],
                 part: Part::Role {
                     role: #role,
+                    route: super::gateway::ROUTE,
                     workflows: &[#(#workflows),*],
                     folds: &[#(#folds),*],
                     rules: &[#(#rules),*],

@@ -18,7 +18,7 @@ impl Cluster {
             return Err(Error::UnknownRole { node: node.name.clone(), role: node.role.clone(), known });
         }
         let roles = roles.iter().map(|&(role, replicas)| self.shards(role, replicas)).collect::<Result<_, _>>()?;
-        Ok(Layout { version: self.version, seed: 0, roles, nodes: self.nodes.len() })
+        Ok(Layout::new(self.version, 0, roles, self.nodes.len(), |_| 1))
     }
 
     /// Lines the nodes up by zone and machine, and deals them out like cards: a run of neighbours no longer than the

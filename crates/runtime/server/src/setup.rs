@@ -124,6 +124,7 @@ impl NodeSetup {
             ..default
         };
         Config {
+            front: false,
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),

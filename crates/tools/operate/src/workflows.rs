@@ -27,7 +27,7 @@ impl<'a> Admin<'a> {
         for (node, id) in self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.keeps_data()) {
             if answers[id as usize].as_ref().is_ok_and(|status| status.leader) {
                 leaders.nodes.push(node);
-            } else if !statuses().any(|it| it.shard.contains(&id) && (it.leader || !it.coordinated)) {
+            } else if !statuses().any(|it| it.shard.contains(&id) && (it.leader || it.groups == 0)) {
                 leaders.leaderless.push(node);
             }
         }

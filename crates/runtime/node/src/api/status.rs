@@ -28,6 +28,8 @@ pub struct Status {
     /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.
     pub groups: u8,
     pub leads: Vec<u8>,
+    /// Whether this node leads any group.
+    pub leader: bool,
     /// The shard can go on only if an operator founds it, and this replica is the one that would lose the least.
     pub needs_founding: bool,
     /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.

@@ -53,6 +53,7 @@ impl StorageNode {
         status.clock_is_slow = env.clocks.is_slow(now);
         status.groups = env.groups as u8;
         status.leads = self.members.iter().filter(|it| it.leader.is_some()).map(|it| it.group.id.index).collect();
+        status.leader = !status.leads.is_empty();
         status.needs_founding = self.lifecycle.needs_founding(now, &progress);
         status.blank = self.lifecycle.is_blank();
         status.highest_term = self.lifecycle.identity.highest_term;

@@ -61,6 +61,8 @@ pub struct Cluster {
     requests: RequestId,
     /// For nodes started from now on.
     pub coordinators: bool,
+    pub groups: usize,
+    pub fronts: bool,
     pub cache_bytes: Option<usize>,
     pub tune: Option<fn(&mut Tuning)>,
     /// What the nodes of `FLOWS` run, if it is not the usual program.
@@ -120,12 +122,8 @@ impl Cluster {
     }
 
     pub fn start(&mut self, node: NodeId) {
-        let layout = Layout {
-            version: 1,
-            seed: 0,
-            roles: [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into(),
-            nodes: 10,
-        };
+        let layout =
+            Layout::new(1, 0, [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into(), 10, |_| self.groups.max(1));
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning =
@@ -141,6 +139,7 @@ impl Cluster {
             near: vec![],
             cluster,
             settings: vec![vec![]; program.versions().count()],
+            front: self.fronts,
             version: None,
             seed,
             tuning,
@@ -198,7 +197,7 @@ impl Cluster {
 
     #[cfg(feature = "sim")]
     pub fn group_digest(&self, node: NodeId) -> Option<(u64, u64)> {
-        self.nodes[&node].group_digest()
+        self.nodes[&node].group_digest(0)
     }
 
     /// A counter or a gauge.
@@ -335,6 +334,7 @@ impl Cluster {
                     let cached = checkpoint.entries().filter(|(key, _)| key.len() > 2);
                     assert!(checkpoint.bytes() >= cached.map(|(key, value)| key.len() + value.len()).sum());
                     data.store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
+                    data.store.retain(|_, value| !value.is_empty());
                     data.log.retain(|&position, _| position > checkpoint.position);
                     data.checkpoint = checkpoint.position;
                     drop(data);

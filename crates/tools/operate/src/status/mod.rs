@@ -235,7 +235,7 @@ impl Shard {
         Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
-            needs_leader: statuses().any(|status| status.coordinated),
+            needs_leader: statuses().any(|status| status.groups > 0),
             leader: replicas().find(|(_, node)| node.leader).map(name),
             needs_init: stall.is_some_and(|it| it.is_blank),
             recover_from: stall.filter(|it| !it.is_blank).map(|it| nodes[it.founder as usize].name.clone()),

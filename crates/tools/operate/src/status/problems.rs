@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn each_problem_alone_makes_a_cluster_unhealthy_and_says_what_to_do() {
         let cluster = Cluster::parse(ONE_NODE).unwrap();
-        let well = || Status { ready: true, shard: vec![0], coordinated: true, leader: true, ..Status::default() };
+        let well = || Status { ready: true, shard: vec![0], groups: 1, leader: true, ..Status::default() };
         let report = |status| Report::new(&cluster, &[Ok(status)], None, None);
         assert!(report(well()).healthy);
 

@@ -62,7 +62,7 @@ fn a_cluster_is_ready_for_a_restart_whatever_waits_for_an_operator() {
         Ok(Status { ready: false, ..well() }),
         Ok(Status { disk_failed: true, ..well() }),
         Ok(Status { lagging: vec![1], ..well() }),
-        Ok(Status { coordinated: true, leader: false, ..well() }),
+        Ok(Status { groups: 1, leader: false, ..well() }),
     ] {
         assert!(!report([unsafe_to_stop, Ok(well()), Ok(well())]).ready);
     }

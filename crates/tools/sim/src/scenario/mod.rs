@@ -204,5 +204,5 @@ fn layout(random: &mut Random, variant: &Variant, options: &Options) -> (Layout,
         roles.push((0..shards).map(|_| ids.by_ref().take(role.replicas).collect()).collect());
     }
     let gateways: Vec<NodeId> = ids.by_ref().take(asked("gateway").unwrap_or(1 + random.below(3)).max(1)).collect();
-    (Layout { version: 1, seed: 0, roles, nodes: ids.start as usize }, gateways)
+    (Layout::new(1, 0, roles, ids.start as usize, |_| 1), gateways)
 }

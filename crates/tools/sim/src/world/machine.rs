@@ -105,6 +105,7 @@ impl World<'_> {
         let (scenario, random) = (self.scenario, &mut self.random(Purpose::Start, id.into()));
         let release = self.machines[id as usize].release;
         let config = Config {
+            front: false,
             near: Vec::new(),
             node: id,
             layout: scenario.layout.clone(),

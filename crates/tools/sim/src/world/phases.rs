@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use becalm_node::{MILLISECOND, Micros, Node, NodeId, SECOND, Shard, Status};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard, Status};
 
 use super::{Event, Purpose, World};
 use crate::Violation;
@@ -188,7 +188,7 @@ impl World<'_> {
             Some(_) => None,
         });
         let differs = |&&node: &&NodeId| {
-            let own = self.machines[node as usize].node.as_ref().and_then(Node::group_digest);
+            let own = self.machines[node as usize].node.as_ref().and_then(|node| node.group_digest(0));
             *group_digest.get_or_insert(own) != own
         };
         lacking.or_else(|| Some(format!("node {}'s consensus state differs", replicas.iter().find(differs)?)))

@@ -3,7 +3,7 @@
 //! Any member catches up once the load is over, and how long it may take before then depends on the seed. So what is
 //! judged is wasted work: a snapshot from which the member cannot go on by the log, because the leader has dropped it.
 
-use becalm_node::{Node, NodeId};
+use becalm_node::NodeId;
 
 use super::World;
 use crate::Violation;
@@ -32,7 +32,7 @@ impl World<'_> {
         if status.counters.iter().any(|(name, count)| name == "consensus_entries" && *count > 0) {
             self.counts.add("world: a new member caught up under load", 1);
             self.replacement = None;
-        } else if let Some((applied, _)) = machine.node.as_ref().and_then(Node::group_digest)
+        } else if let Some((applied, _)) = machine.node.as_ref().and_then(|node| node.group_digest(0))
             && applied > new.applied
         {
             (new.applied, new.snapshots) = (applied, new.snapshots + 1);
