@@ -263,3 +263,8 @@ those, which is the one respect in which the rule can excuse more than before.
 - A `let` before a `once` may no longer be edited. So the fingerprint's test moves `price` after the `once`, keeps every accepted edit of it, and has two more refused edits.
 - For the same reason, the shop's second edit changes its event by using one more setting, and no longer by a `let` before the `once`.
 - The oracle no longer lets the other version stop at a fault if the attempt reached its `once`. That is stricter.
+
+## Changes for several groups
+Two scripted tests of snapshots set the size of a chunk through the number of buckets, which no longer decides it, because all keys of one counter now share a partition.
+- `a_fetch_that_is_held_up_…` sets `chunk_bytes` to 500 instead, which again gives four chunks. Its assertions are the same.
+- The two tests of a stale chunk need both snapshots to be cut at one place. So the state now changes between them by ten takes, and not by new keys. The planted bug still gives a wrong count.

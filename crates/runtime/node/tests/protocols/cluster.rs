@@ -108,7 +108,18 @@ impl Cluster {
     }
 
     pub fn tuned(tune: fn(&mut Tuning)) -> Cluster {
-        let mut cluster = Cluster::blank(tune);
+        Cluster::blank(tune).founded()
+    }
+
+    /// Every shard has this many groups, and every storage node is a front.
+    pub fn with_groups(groups: usize) -> Cluster {
+        let mut cluster = Cluster { now: 1_000_000 * SECOND, groups, fronts: true, ..Cluster::default() };
+        (0..=GATE).for_each(|node| cluster.start(node));
+        cluster.founded()
+    }
+
+    fn founded(self) -> Cluster {
+        let mut cluster = self;
         [SETS, FLOWS, UNITS].into_iter().for_each(|shard| cluster.found(shard[0]));
         cluster.quiesce();
         cluster
@@ -222,9 +233,13 @@ impl Cluster {
     }
 
     pub fn send(&mut self, target: &str) -> RequestId {
+        self.send_to(GATE, target)
+    }
+
+    pub fn send_to(&mut self, node: NodeId, target: &str) -> RequestId {
         self.requests += 1;
         let request = Request { method: "POST", target, authorization: None, body: None };
-        self.input(GATE, Input::Request { id: self.requests, request, waited: self.queueing });
+        self.input(node, Input::Request { id: self.requests, request, waited: self.queueing });
         self.requests
     }
 

@@ -55,7 +55,7 @@ fn a_round_of_an_earlier_term_confirms_no_read() {
 
 #[test]
 fn a_chunk_of_an_earlier_snapshot_is_not_taken_into_a_later_one() {
-    assert_eq!(count_after_a_stale_chunk(), ["Units([100])"; 2]);
+    assert_eq!(count_after_a_stale_chunk(), ["Units([90])"; 2]);
 }
 
 /// The simulator's schedules show this bug in too few seeds to rely on.
@@ -66,20 +66,21 @@ fn a_stale_chunk_does_harm_if_it_is_accepted() {
     plant(Some(Bug::StaleSnapshotChunk));
     let counts = count_after_a_stale_chunk();
     plant(None);
-    assert_ne!(counts, ["Units([100])"; 2]);
+    assert_ne!(counts, ["Units([90])"; 2]);
 }
 
 /// A member fetches a snapshot in two chunks, and between them comes the first chunk of an earlier one. It then leads.
-/// Gives its count of 100 deliveries, before and after they are all sent again.
+/// Gives its count of 100 increments less 10 takes, before and after the increments are all sent again. The takes add no
+/// key, so both snapshots are cut into chunks at the same place.
 fn count_after_a_stale_chunk() -> [String; 2] {
-    let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = 1);
+    let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 1200);
     let [leader, new, _] = UNITS;
     let increment =
         |cluster: &mut Cluster, count| (0..count).for_each(|n| _ = cluster.ask(&format!("increment u {n}")));
-    increment(&mut cluster, 50);
+    increment(&mut cluster, 100);
     let stale = replace_up_to_the_first_chunk(&mut cluster, leader, new);
     cluster.quiesce();
-    increment(&mut cluster, 100);
+    (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 1")), "sealed "));
 
     replace_up_to_the_first_chunk(&mut cluster, leader, new);
     cluster.cut_links.insert((leader, new));

@@ -48,7 +48,7 @@ fn a_leader_keeps_only_ten_thousand_entries_that_every_member_has() {
 #[test]
 fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_few_chunks() {
     for (pause, is_kept) in [(SECOND, true), (6 * SECOND, false)] {
-        let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = 2);
+        let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 500);
         let [leader, new, _] = UNITS;
         let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
             numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))

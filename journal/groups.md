@@ -1,0 +1,46 @@
+# Several groups on one log
+
+**The problem.** A shard had one Raft group, so one thread did all of its leader's work while two replicas idled. The only way to get more leaders was more
+shards, and each brought three processes, three logs and its own syncs and packets. A busy group cost about 0.6 cores whatever it carried, so three checkout
+shards were slower than one, while one leader missed at 9,000 to 12,000 checkouts a second.
+
+## The rules
+They were written down, and attacked on paper by someone else, before any code.
+
+1. A shard is still three or five nodes with one log, one sync, one link to each peer and one incarnation each. Its partitions are split into up to eight
+   ranges, each with a Raft group whose voters are the shard's incarnations. Lattices belong to the shard. Workflows, counters and ordered values belong to a group.
+2. The map from partitions to groups is data with a version. Every packet names the version and is dropped under any other. Every message for a group names it.
+   A replica ignores a key that is not its shard's, and a leader ignores a request with any key that is not its group's.
+3. Every stored key begins with a partition, so a group's state is a range of the store, which a snapshot copies without touching another's. An empty value deletes.
+4. A take is one request to each group that owns some of its keys. A settlement carries the take's keys and is routed by the map. A deduplication record names
+   its keys, and a hold that moves to the store is stored under each key. No journal names a group.
+5. Every number that a leader gives out has its term in the high bits and its group's index in the low three. So a workflow's id is enough to find its group.
+6. A replica is caught up when it has the lattices and is a voter of *every* group. A new incarnation empties all of its members.
+7. Founding is still one command to one replica. But each group is founded from the log that is furthest on. The founder *delegates* such a group to that peer,
+   durably, and says so in its heartbeats, with the log's end. The peer founds it in the batch that begins its incarnation, and keeps waiting if it no longer has that log.
+   The founder keeps its own copy, without running it, until the new group speaks.
+8. Group g prefers replica g mod n, which has its shortest election timeout. Where a shard has several groups, a leader hands over to that replica once it has kept up
+   for a second and says that it can lead. The leader drops its workflows at that moment, and does not lead again in that term.
+9. A node's limits on workflows and on retained log are divided among its groups, and each leader says for its own group that it is full.
+10. A *front* is a storage node that also runs a gateway, which calls on its own node by packets as on any other. A front that waits for its data, or whose disk
+    has failed, refuses requests.
+
+## What the attack on paper changed
+| The draft | What went wrong | Now |
+| --- | --- | --- |
+| The founder empties the groups that it delegates | If the delegate is lost before it has founded them, the second best log is gone too | Rule 7: the copy is kept, and the shard can be founded again |
+| A peer founds whatever is delegated to it | It may have restarted with other data since its log was compared | The delegation carries the log's end |
+| Only a replica that is caught up invites | A founder with a delegated group never is, so nobody would begin | One that has the lattices invites |
+| A snapshot is cut at buckets | Keys now begin with their partition, so all answers under one key would be one chunk | A snapshot is cut at any hash |
+| A leader whose handover fails goes on | It would begin its workflows' numbers again in the same term | It steps down, and waits twice as long before the next handover |
+| A node says that it is full | One full group would have the others' requests refused | A mask, with a bit for each group |
+| A leader never forwards within its own shard | With two leaders in a shard, one cut link would stop the requests between them | Any request may be forwarded once |
+
+## What was weighed
+- **Groups that span shards,** as in CockroachDB, would spread a lost node's load more evenly. But a node would then have many peers, and [the cost of many peers](before-hubs.md) is what limits large clusters.
+- **Founding only from a replica that is ahead in every group** would need no delegation. After a power cut there is usually no such replica.
+- **Leaving leaders where elections put them** needs no handover. But a founder begins as the leader of every group, and a rolling restart leaves them all on two nodes.
+- **Buckets** for anti-entropy are runs of hashes, and a shard now has only a part of all hashes. So its part is stretched over the buckets by a whole factor, which uses at least half of them.
+
+## What it replaces
+`Coordinate` and the `forward` flag of `ToLeader` are one message, `Forward`. The second seed for stored keys is gone, and so is the enum that made a node either a gateway or a storage node.
