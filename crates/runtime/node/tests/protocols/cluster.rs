@@ -63,6 +63,8 @@ pub struct Cluster {
     pub coordinators: bool,
     pub groups: usize,
     pub fronts: bool,
+    /// The shards of each role, if they are not the usual three.
+    roles: Option<Vec<Vec<Vec<NodeId>>>>,
     pub cache_bytes: Option<usize>,
     pub tune: Option<fn(&mut Tuning)>,
     /// What the nodes of `FLOWS` run, if it is not the usual program.
@@ -118,9 +120,23 @@ impl Cluster {
         cluster.founded()
     }
 
+    /// Like [`Cluster::with_groups`], but with these shards for each role. Further nodes have the ids after `GATE`.
+    pub fn with_shards(groups: usize, roles: Vec<Vec<Vec<NodeId>>>) -> Cluster {
+        let mut cluster =
+            Cluster { now: 1_000_000 * SECOND, groups, fronts: true, roles: Some(roles), ..Cluster::default() };
+        (0..cluster.layout().nodes as NodeId).for_each(|node| cluster.start(node));
+        cluster.founded()
+    }
+
+    pub fn layout(&self) -> Layout {
+        let roles = self.roles.clone().unwrap_or_else(|| [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into());
+        let nodes = roles.iter().flatten().flatten().count() + 1;
+        Layout::new(1, 0, roles, nodes, |_| self.groups.max(1))
+    }
+
     fn founded(self) -> Cluster {
         let mut cluster = self;
-        [SETS, FLOWS, UNITS].into_iter().for_each(|shard| cluster.found(shard[0]));
+        cluster.layout().roles.into_iter().flatten().for_each(|shard| cluster.found(shard[0]));
         cluster.quiesce();
         cluster
     }
@@ -133,8 +149,8 @@ impl Cluster {
     }
 
     pub fn start(&mut self, node: NodeId) {
-        let layout =
-            Layout::new(1, 0, [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into(), 10, |_| self.groups.max(1));
+        let layout = self.layout();
+        let role = layout.shard_and_index(node).map_or(ROLES.len(), |(shard, _)| shard.role as usize);
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning =
@@ -142,8 +158,8 @@ impl Cluster {
         let mut tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
         self.tune.iter().for_each(|tune| tune(&mut tuning));
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
-        let edited = [None, self.edited, self.edited_units, self.edited_gateway][node as usize / 3];
-        let program = edited.or(ROLES.get(node as usize / 3)).unwrap_or(&GATEWAY);
+        let edited = [None, self.edited, self.edited_units, self.edited_gateway][role];
+        let program = edited.or(ROLES.get(role)).unwrap_or(&GATEWAY);
         let config = Config {
             node,
             layout: Arc::new(layout),
@@ -161,8 +177,8 @@ impl Cluster {
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
         let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor };
         let started = match node {
-            ..GATE => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
-            _ => Node::start(self.clock(node), program, config, None),
+            GATE => Node::start(self.clock(node), program, config, None),
+            _ => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
         };
         self.nodes.insert(node, started);
     }

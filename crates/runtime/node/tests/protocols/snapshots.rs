@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use becalm_node::{Micros, SECOND};
+use becalm_node::{Layout, Micros, SECOND};
 
 use crate::cluster::{Cluster, Data, UNITS};
 
@@ -70,4 +70,27 @@ fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_fe
         cluster.run_until(|cluster| cluster.status(new).ready);
         assert!(cluster.packets(&[leader], &[new]).len() < 15, "{:?}", cluster.packets(&[leader], &[new]));
     }
+}
+
+/// The writes are to a counter whose keys come before those that have been fetched, and they take several chunks.
+#[test]
+fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 500), UNITS);
+    let ranges = Layout::new(1, 0, vec![vec![Vec::new(); 64]], 0, |_| 1);
+    let range_of = |key: &str| ranges.shard_of(0, key.as_bytes());
+    let earlier = (0..1000).map(|n| format!("c{n}")).find(|key| range_of(key) < range_of("u")).unwrap();
+    let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+    cluster.wait(FOUNDING_PINS);
+    cluster.history.clear();
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| chunks(cluster) == 3);
+    cluster.cut_off.insert(new);
+    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("increment {earlier} {n:0150}")), "Done"));
+    cluster.wait(SECOND);
+
+    cluster.cut_off.clear();
+    cluster.history.clear();
+    cluster.run_until(|cluster| cluster.status(new).ready);
+    assert!(chunks(&cluster) > 2 && cluster.packets(&[leader], &[new]).len() < 15);
 }
