@@ -268,3 +268,21 @@ those, which is the one respect in which the rule can excuse more than before.
 Two scripted tests of snapshots set the size of a chunk through the number of buckets, which no longer decides it, because all keys of one counter now share a partition.
 - `a_fetch_that_is_held_up_…` sets `chunk_bytes` to 500 instead, which again gives four chunks. Its assertions are the same.
 - The two tests of a stale chunk need both snapshots to be cut at one place. So the state now changes between them by ten takes, and not by new keys. The planted bug still gives a wrong count.
+
+## A seventh review: the last two sections, lasting ids and the fuzz targets
+By a reviewer who wrote none of these changes. The snapshot tests were run, with bugs planted. The rest were only read.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The fingerprint's test; the shop's second edit | Obsolete: a `let` before a `once` is covered. | Yes. Every accepted edit is kept, two more are refused, and the shop's event still changes. |
+| The oracle's other version | Too wide | **Stricter.** It only adds a condition to an excuse. |
+| `a_fetch_that_is_held_up_…` | Obsolete | **No.** A size of 500 gave three chunks, and not four, so the fetch was over before it was held up. See below. |
+| The two tests of a stale chunk | Obsolete | Yes. The fetch is unfinished when the stale chunk comes, the count is still exact, and the planted bug is caught. |
+| Lasting ids, in `accepted.rs` | Obsolete: ids are no longer positions. | Yes. Order and arms are still checked, and the ids must differ. `ids.rs` pins their values. |
+| Lasting ids, in the oracle and `merge_not_awaited` | Obsolete | Yes. A table is looked up by its id, and an unknown one panics. No rule changed. |
+| The `log` fuzz target | It did not compile. | The same assertions. |
+| The `packets` fuzz target | Yes. `deliver` had become a workflow, so no increment was sent. | **Stricter.** But it runs one group and no front, so it sends nothing that is new with groups. |
+
+**The fetch that is held up** now has chunks of 450 bytes, and asserts that it is unfinished. That is not enough, because the room for writes in a chunk
+grows with its size. The old test failed if `WRITES_PER_CHUNK` was 1, and had writes that took several chunks. The repaired one has neither, and
+`a_fetch_gains_on_more_writes_than_fit_in_one_chunk` has both. These two changes are the reviewer's own work.

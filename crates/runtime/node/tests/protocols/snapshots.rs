@@ -48,7 +48,7 @@ fn a_leader_keeps_only_ten_thousand_entries_that_every_member_has() {
 #[test]
 fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_few_chunks() {
     for (pause, is_kept) in [(SECOND, true), (6 * SECOND, false)] {
-        let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 500);
+        let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 450);
         let [leader, new, _] = UNITS;
         let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
             numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
@@ -60,6 +60,7 @@ fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_fe
         cluster.history.clear();
         cluster.restart_with(new, Data::default());
         cluster.run_until(|cluster| chunks(cluster) == 3);
+        assert!(!cluster.status(new).ready, "a fourth chunk is still to come");
         cluster.cut_off.insert(new);
         increment(&mut cluster, 100..300);
         cluster.wait(pause);
@@ -75,7 +76,7 @@ fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_fe
 /// The writes are to a counter whose keys come before those that have been fetched, and they take several chunks.
 #[test]
 fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
-    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 500), UNITS);
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 450), UNITS);
     let ranges = Layout::new(1, 0, vec![vec![Vec::new(); 64]], 0, |_| 1);
     let range_of = |key: &str| ranges.shard_of(0, key.as_bytes());
     let earlier = (0..1000).map(|n| format!("c{n}")).find(|key| range_of(key) < range_of("u")).unwrap();
@@ -85,6 +86,7 @@ fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
     cluster.history.clear();
     cluster.restart_with(new, Data::default());
     cluster.run_until(|cluster| chunks(cluster) == 3);
+    assert!(!cluster.status(new).ready, "a fourth chunk is still to come");
     cluster.cut_off.insert(new);
     (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("increment {earlier} {n:0150}")), "Done"));
     cluster.wait(SECOND);
@@ -92,5 +94,6 @@ fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
     cluster.cut_off.clear();
     cluster.history.clear();
     cluster.run_until(|cluster| cluster.status(new).ready);
-    assert!(chunks(&cluster) > 2 && cluster.packets(&[leader], &[new]).len() < 15);
+    let packets = cluster.packets(&[leader], &[new]);
+    assert!(chunks(&cluster) > 2 && packets.len() < 15, "{packets:?}");
 }
