@@ -74,9 +74,10 @@ logged again as its reading less that bound. So a call keeps its age while every
   peer's answer and its own reading of it: the bound was then 30 hours old and the third clock's reading new, and two clocks called an expired call
   young for good.
 - **Heartbeats pass readings on,** so that a leader which has just restarted has one for a replica that is away.
-- **After a forced recovery, a peer's new clock is taken to continue its old one.** Otherwise every call in flight, which is thousands in a busy shard,
-  would have to be resolved by hand. This holds only for calls that began before the recovery, and the founder's clock must agree. The first rule believed
-  the founder's clock alone. An independent reading charged twice with it: that clock was five hours fast, and was corrected during the outage.
+- **A replica that has lost its disk is timed by its host's clock,** which is each reading less its lead. That is right whenever the clock is. It took three tries. Forced
+  recovery first believed the founder's clock alone, and an independent reading charged twice with one that was five hours fast. Then the founder and one peer had to agree,
+  for that process only; a second reading broke that with a lead that was lost with a disk, and showed that every later leader left the calls to an operator. The present
+  rule has no special case for a founder.
 - **A lead is saved by the start that finds it.** It used to be saved only while a workflow ran. So a clock that had been ahead, and was corrected in a quiet
   time, went back to its last saved reading at the next restart. The same reading found this (`corrected_clocks.rs`).
 

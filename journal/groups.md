@@ -36,6 +36,18 @@ They were written down, and attacked on paper by someone else, before any code.
 | A node says that it is full | One full group would have the others' requests refused | A mask, with a bit for each group |
 | A leader never forwards within its own shard | With two leaders in a shard, one cut link would stop the requests between them | Any request may be forwarded once |
 
+## What the reading of the code found
+A second person read the finished code, and proved six suspicions with scripts (`group_faults.rs`).
+
+| Found | Fix |
+| --- | --- |
+| **A lost write.** One group still worked on two replicas while the shard needed founding. The third compared its log with their heartbeats, which were older than the write | Where a majority runs, the founder must be one of it. With five replicas the others can still be a majority, so the manual says to stop the traffic first |
+| **A late retry,** and calls that only the founder could time although it hands over after a second | [The special rule for a founder's clock is gone](clocks.md) |
+| A leader that was cut off from its peers alone, or that could not hear its caller, was asked for ever. The first was an old bug | A leader counts as live only by its outcomes, and not by any packet |
+| Of five replicas, one that reached only the leader was handed the group again and again | It must hear a majority |
+
+The simulator found one more. A snapshot erased the keys that a replica had, but a restart could bring back others that had been deleted. The range is now logged.
+
 ## What was weighed
 - **Groups that span shards,** as in CockroachDB, would spread a lost node's load more evenly. But a node would then have many peers, and [the cost of many peers](before-hubs.md) is what limits large clusters.
 - **Founding only from a replica that is ahead in every group** would need no delegation. After a power cut there is usually no such replica.

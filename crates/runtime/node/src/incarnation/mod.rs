@@ -70,7 +70,7 @@ impl Lifecycle {
             "the data is that of another replica"
         );
         env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock);
-        identity.clock = env.clocks.to_save(env.now);
+        identity.clock = env.clocks.state(env.now);
         let mut lifecycle = Lifecycle {
             shard,
             replica_index,
@@ -199,7 +199,6 @@ impl Lifecycle {
     /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded,
     /// and each group in which one of them has a later log is delegated to it.
     pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
-        env.clocks.found(env.now);
         let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
         if self.is_waiting() {
             self.begin(env, disk);
@@ -245,7 +244,7 @@ impl Lifecycle {
     }
 
     pub fn save(&self, disk: &mut Disk) {
-        disk.log(&Record::Identity(self.identity));
+        disk.log(&Record::Identity(Box::new(self.identity)));
     }
 
     fn save_unless_waiting(&self, disk: &mut Disk) {

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use crate::clocks::{ClockReadings, Reading};
+use crate::clocks::{ClockReadings, ClockState, Reading};
 use crate::env::Env;
 
 use crate::sim_hooks::{Bug, planted};
@@ -84,7 +84,7 @@ impl ReadIndex {
         &mut self,
         member: Incarnation,
         round: u64,
-        clock: Time,
+        clock: ClockState,
         own: Incarnation,
         voters: impl ExactSizeIterator<Item = Incarnation> + Clone,
     ) {
@@ -94,8 +94,7 @@ impl ReadIndex {
         let replica_index = member.replica_index();
         if self.answered_by[replica_index] != member || round > self.answered[replica_index] {
             (self.answered_by[replica_index], self.answered[replica_index]) = (member, round);
-            (self.readings.0[replica_index], self.has_new_reading) =
-                (Some(Reading { incarnation: member, time: clock }), true);
+            (self.readings.0[replica_index], self.has_new_reading) = (Some(Reading::of(member, clock)), true);
         }
         let agrees = |&voter: &Incarnation| {
             voter == own

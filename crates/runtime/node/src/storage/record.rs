@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::clocks::SavedClock;
+use crate::clocks::ClockState;
 use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
 use crate::{FactsRef, Term};
 
@@ -11,7 +11,7 @@ use crate::{FactsRef, Term};
 pub enum Record<'a> {
     /// An empty record, which forces a batch and so a new position.
     Nothing,
-    Identity(Identity),
+    Identity(Box<Identity>),
     /// A change to a lattice's key, whose phase is now `phase`. If that is sealed, its facts are exactly `facts`, and
     /// otherwise they include them.
     Lattice {
@@ -34,7 +34,7 @@ pub struct Identity {
     pub stage: Stage,
     /// The highest Raft term that this replica has heard of, in any shard.
     pub highest_term: Term,
-    pub clock: SavedClock,
+    pub clock: ClockState,
     /// The groups that this replica, as a founder, has left to a peer: its replica index, and how far its log went.
     pub delegated: PerGroup<Option<(u8, LogEnd)>>,
 }

@@ -38,7 +38,6 @@ impl StorageNode {
     pub(super) fn begin_new_incarnation(&mut self, env: &mut Env, delegated: PerGroup<Option<LogEnd>>) {
         if delegated.iter().any(Option::is_some) {
             covered("group founded by a delegate");
-            env.clocks.found(env.now);
         }
         self.lifecycle.begin(env, &mut self.disk);
         self.catch_up = Some(CatchUp::default());

@@ -17,7 +17,7 @@ impl StorageNode {
                 || self.replica.evaluator.is_overloaded(),
             offer: self.lifecycle.offer(),
             progress: self.lifecycle.progress(&self.disk),
-            clock: env.clocks.own(env.now),
+            clock: env.clocks.state(env.now),
             ..Header::default()
         };
         for (index, Member { group, leader }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {

@@ -126,9 +126,9 @@ impl Workflow {
         let State::Calling(_, calling) = &mut self.state else { return false };
         let Attempt::Timing { round, until } = calling.attempt else { return false };
         let (clocks, now) = (&cx.env.clocks, cx.env.now);
-        let age = clocks.age_at_most(clocks.with_own(now, cx.read_index.readings_since(round)), &calling.since);
+        let age = clocks.with_own(now, cx.read_index.readings_since(round)).age_at_most(&calling.since);
         // A clock whose start is stale must not be the only one to answer, or that start would never be corrected.
-        let expected = clocks.age_at_most(clocks.reachable(now), &calling.since).min(age);
+        let expected = clocks.reachable(now).age_at_most(&calling.since).min(age);
         if now >= until || age >= calling.retry_for || age > expected + slack(expected) {
             return true;
         }
@@ -197,7 +197,7 @@ impl Calling {
             return env.clocks.own_age(env.now, &self.since).unwrap_or(0) < self.retry_for;
         }
         matches!(self.attempt, Attempt::First { .. })
-            && env.clocks.age_at_most(env.clocks.just_heard(env.now), &self.since) < self.retry_for
+            && env.clocks.just_heard(env.now).age_at_most(&self.since) < self.retry_for
     }
 
     /// Whether a call that has not been sent is already over 1 s old by some clock. A leader that wakes with a stopped
@@ -220,7 +220,7 @@ impl Calling {
     /// Whether a peer is reachable, and no two of the reachable clocks can say that the call is young.
     fn is_expired(&self, env: &Env, now: Time) -> bool {
         let readings = env.clocks.reachable(now);
-        readings.clocks() >= 2 && env.clocks.age_at_most(readings, &self.since) >= self.retry_for
+        readings.clocks() >= 2 && readings.age_at_most(&self.since) >= self.retry_for
     }
 
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {

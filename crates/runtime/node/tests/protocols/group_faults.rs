@@ -1,4 +1,4 @@
-//! Schedules that an independent reading of the groups, the fronts and the clocks suggested.
+//! Several groups under forced recoveries, cut links and lost disks.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,7 @@ fn lose_anchors(cluster: &mut Cluster, nodes: &[NodeId]) {
 }
 
 /// An anchor is lost while a new replica has joined group 1 and not group 0. So group 1 goes on, and the shard needs
-/// founding. The founder compares its log of group 1 with heartbeats, which are older than the last write.
+/// founding. The heartbeats by which a founder compares logs are older than the last write.
 #[test]
 fn a_founding_keeps_what_a_group_that_still_works_has_acknowledged() {
     let (mut cluster, [a, b, c]) = (spread(Cluster::with_groups(2)), UNITS);
@@ -62,7 +62,7 @@ fn a_founding_keeps_what_a_group_that_still_works_has_acknowledged() {
 }
 
 /// One clock is wrong. Another was corrected long before the call, and its lead is lost with its disk. Its new clock
-/// then seems to say that no time has passed, so the founder's is believed alone.
+/// must not seem to say that no time has passed.
 #[test]
 fn a_lead_that_is_lost_with_a_disk_does_not_make_an_old_call_young() {
     let (mut cluster, [wrong, other, corrected]) = (Cluster::new(), FLOWS);
@@ -114,13 +114,13 @@ fn calls_left_after_a_forced_recovery(group: u8) -> usize {
     left.len()
 }
 
-/// Only the founder can time the calls that began before a forced recovery, and it hands over after a second.
+/// The founder hands over after a second, so its successor must be able to time the calls too.
 #[test]
 fn calls_in_flight_at_a_forced_recovery_are_retried_in_a_group_that_is_handed_over() {
     assert_eq!([0, 1].map(calls_left_after_a_forced_recovery), [0, 0]);
 }
 
-/// The leader's heartbeats still arrive, so it never seems silent, and nobody is asked to forward.
+/// The leader's heartbeats still arrive, so it never seems silent.
 #[test]
 fn a_front_reaches_a_leader_that_it_hears_but_cannot_send_to() {
     let mut cluster = spread(Cluster::with_groups(3));
@@ -131,7 +131,7 @@ fn a_front_reaches_a_leader_that_it_hears_but_cannot_send_to() {
     assert_eq!(cluster.answer(request), "Done");
 }
 
-/// The old leader keeps saying that it does not lead, and so never seems silent. Nobody else is asked.
+/// The old leader keeps saying that it does not lead, and so never seems silent.
 #[test]
 fn a_caller_finds_the_successor_of_a_leader_that_is_cut_off_only_from_its_peers() {
     let (mut cluster, [old, others @ ..]) = (crate::stocked(2), UNITS);
