@@ -56,6 +56,9 @@ bugs! {
     EndedIncarnationKeepsItsVote,
     LeaderReadJoinsRoundInFlight,
     StaleSnapshotChunk,
+    NumbersWithoutGroup,
+    SnapshotErasesOtherGroups,
+    FounderDoesNotDelegate,
 }
 
 #[cfg(feature = "sim")]

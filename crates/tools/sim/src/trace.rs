@@ -17,10 +17,13 @@ pub fn name(run: Run) -> String {
 
 pub fn render(under_test: &ProgramUnderTest, scenario: &Scenario, history: &History) -> String {
     let roles = scenario.variant.program.roles.iter().zip(&scenario.layout.roles);
-    let mut lines: Vec<_> = roles.map(|(role, shards)| format!("{}: {shards:?}", role.name)).collect();
+    let line = |((role, shards), ranges): ((&becalm_ir::Role, &Vec<_>), &Vec<_>)| {
+        format!("{}: {shards:?}, groups in each: {}", role.name, ranges.len() / shards.len())
+    };
+    let mut lines: Vec<_> = roles.zip(&scenario.layout.ranges).map(line).collect();
     lines.push(format!(
-        "gateways: {:?}\n{:?}\n{:?}\n",
-        scenario.gateways, scenario.tuning, scenario.fault_phase.profile
+        "serving HTTP: {:?}\n{:?}\n{:?}\n",
+        scenario.http_nodes, scenario.tuning, scenario.fault_phase.profile
     ));
     lines
         .extend(scenario.targeted.iter().map(|targeted| format!("in the targeted scenario: {:?}\n", targeted.profile)));

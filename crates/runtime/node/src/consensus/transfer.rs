@@ -166,7 +166,8 @@ impl Group {
         }
         // The group may have deleted some of this member's keys, or forgotten them in a forced recovery.
         let start = hashes(&self.partitions).start;
-        let (mut forgotten, _) = disk.cache.scan_groups(start + chunk.first..start + chunk.copied.end, usize::MAX);
+        let first = if planted(Bug::SnapshotErasesOtherGroups) && chunk.first == 0 { 0 } else { start + chunk.first };
+        let (mut forgotten, _) = disk.cache.scan_groups(first..start + chunk.copied.end, usize::MAX);
         forgotten.retain(|(key, _)| chunk.keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
         forgotten.iter_mut().for_each(|(_, value)| value.clear());
         for (key, value) in forgotten.iter().chain(&chunk.writes).chain(&chunk.keys) {

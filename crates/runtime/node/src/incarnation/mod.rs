@@ -203,7 +203,7 @@ impl Lifecycle {
         if self.is_waiting() {
             self.begin(env, disk);
         }
-        self.identity.delegated = delegated;
+        self.identity.delegated = if planted(Bug::FounderDoesNotDelegate) { Default::default() } else { delegated };
         for &(replica_index, _) in &self.peers {
             let latest =
                 self.identity.incarnations[replica_index].max(self.heard[replica_index].offer().unwrap_or_default());

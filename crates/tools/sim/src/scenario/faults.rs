@@ -98,7 +98,7 @@ pub enum ClockError {
 #[derive(Clone, Copy, Debug)]
 pub enum Victim {
     Node(NodeId),
-    /// Whichever replica leads when the fault is injected.
+    /// Whichever replica leads one of the shard's groups, drawn at random, when the fault is injected.
     Leader(Shard),
 }
 
@@ -166,7 +166,7 @@ pub fn oversleep(random: &mut Random, scenario: &mut Scenario) {
     }
     let (at, wakes) = (random.between(0, fault_phase.lasts / 4), fault_phase.lasts - SECOND);
     let leader = scenario.layout.replicas(random.pick(&shards))[0];
-    let side = vec![leader, random.pick(&scenario.gateways)];
+    let side = vec![leader, random.pick(&scenario.http_nodes)];
     let faults = [
         (fault_phase.lasts, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
         (wakes, FaultKind::Pause(Victim::Node(leader))),

@@ -1,6 +1,7 @@
 //! Everything that a seed decides before the run begins: the cluster, the fault profile, the requests and the faults.
 
 mod faults;
+mod shape;
 mod targeted;
 mod traffic;
 
@@ -10,11 +11,13 @@ use std::sync::Arc;
 use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Tuning};
 
 pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim, Volume};
+pub use shape::Fronts;
 pub use traffic::{Http, Request};
 
 use crate::random::Random;
 use crate::under_test::Variant;
 use crate::{Options, ProgramUnderTest};
+use shape::Shape;
 use traffic::Names;
 
 #[derive(Clone)]
@@ -22,7 +25,10 @@ pub struct Scenario<'s> {
     pub seed: u64,
     pub variant: &'s Variant,
     pub layout: Arc<Layout>,
-    pub gateways: Vec<NodeId>,
+    /// How many machines run. The layout has one more if none is a gateway, for reading the final state.
+    pub machines: usize,
+    /// The nodes that take requests: the fronts, and then the gateways.
+    pub http_nodes: Vec<NodeId>,
     pub tuning: Tuning,
     /// Whether the fault phase begins before the new cluster has formed.
     pub rushed: bool,
@@ -71,7 +77,8 @@ impl<'s> Scenario<'s> {
     pub fn new(under_test: &'s ProgramUnderTest, seed: u64, options: &Options) -> Scenario<'s> {
         let random = &mut Random::of(&[seed]);
         let variant = &under_test.variants[if options.calm { 0 } else { random.below(under_test.variants.len()) }];
-        let (layout, gateways) = layout(random, variant, options);
+        let shape = Shape::draw(seed, variant.program.roles.len(), options);
+        let (layout, http_nodes) = layout(random, shape, variant, options);
         let (tuning, profile) =
             if options.calm { (Tuning::default(), FaultProfile::CALM) } else { (tuning(random), profile(random)) };
         let lasts = if options.calm { 2 * SECOND } else { random.span(400 * MILLISECOND, 12 * SECOND) };
@@ -85,8 +92,9 @@ impl<'s> Scenario<'s> {
         let mut scenario = Scenario {
             seed,
             variant,
+            machines: layout.nodes,
             layout,
-            gateways,
+            http_nodes,
             tuning,
             rushed,
             fault_phase,
@@ -100,6 +108,9 @@ impl<'s> Scenario<'s> {
         if !options.calm {
             scenario.targeted = targeted::generate(under_test, &scenario, options.roll_out);
         }
+        if scenario.gateways().next().is_none() {
+            Arc::make_mut(&mut scenario.layout).nodes += 1;
+        }
         for (number, item) in scenario.numbers_mut().enumerate() {
             *item = number;
         }
@@ -107,6 +118,15 @@ impl<'s> Scenario<'s> {
             Some(keep) => scenario.keeping(&keep.iter().copied().collect()),
             None => scenario,
         }
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
+        self.http_nodes.iter().copied().filter(|&node| self.layout.shard_and_index(node).is_none())
+    }
+
+    /// The gateways, and the fronts that are not among these replicas.
+    pub fn http_nodes_outside(&self, replicas: &[NodeId]) -> Vec<NodeId> {
+        self.http_nodes.iter().copied().filter(|node| !replicas.contains(node)).collect()
     }
 
     /// Requests and faults are numbered together, so that a list of numbers names a part of a scenario.
@@ -195,7 +215,8 @@ fn tuning(random: &mut Random) -> Tuning {
     Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, suspend_after, ..drawn }
 }
 
-fn layout(random: &mut Random, variant: &Variant, options: &Options) -> (Layout, Vec<NodeId>) {
+/// The layout, and the nodes that take requests.
+fn layout(random: &mut Random, mut shape: Shape, variant: &Variant, options: &Options) -> (Layout, Vec<NodeId>) {
     let asked = |name: &str| options.nodes.iter().find(|(role, _)| role.eq_ignore_ascii_case(name)).map(|(_, n)| *n);
     let mut ids = 0..;
     let mut roles = Vec::new();
@@ -203,6 +224,9 @@ fn layout(random: &mut Random, variant: &Variant, options: &Options) -> (Layout,
         let shards = asked(&role.name).map_or(random.pick(&[1, 1, 2]), |nodes| nodes.div_ceil(role.replicas).max(1));
         roles.push((0..shards).map(|_| ids.by_ref().take(role.replicas).collect()).collect());
     }
-    let gateways: Vec<NodeId> = ids.by_ref().take(asked("gateway").unwrap_or(1 + random.below(3)).max(1)).collect();
-    (Layout::new(1, 0, roles, ids.start as usize, |_| 1), gateways)
+    let (mut http_nodes, gateways) = (shape.fronts(ids.start), asked("gateway").unwrap_or(1 + random.below(3)).max(1));
+    if shape.has_gateways() || asked("gateway").is_some() {
+        http_nodes.extend(ids.by_ref().take(gateways));
+    }
+    (Layout::new(1, 0, roles, ids.start as usize, |role| shape.groups[usize::from(role)]), http_nodes)
 }

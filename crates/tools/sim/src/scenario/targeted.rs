@@ -62,6 +62,8 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bo
         builder.restart_each_node(true)
     } else if is_spare {
         builder.cancel_and_fill_disks()
+    } else if !builder.shards_with_several_groups().is_empty() && scenario.seed % 8 == 1 {
+        builder.found_from_uneven_logs()
     } else {
         theme(&mut builder)
     }
@@ -187,7 +189,8 @@ impl Builder<'_> {
     fn roll_back(&mut self) {
         self.requests(SECOND, 3 * SECOND, None);
         self.fair_weather();
-        let (replicas, gateways) = (self.some_replicas(), &self.scenario.gateways);
+        let replicas = self.some_replicas();
+        let gateways = &self.scenario.http_nodes_outside(&replicas);
         let (node, (missing, witnesses)) = (replicas[0], replicas[1..].split_at(replicas.len() / 2));
         let (age, notice) = (self.random.between(self.fault_phase.lasts / 2, self.fault_phase.lasts), SECOND);
         let (injected_at, back) = (self.fault_phase.lasts, self.fault_phase.lasts + notice);
@@ -221,7 +224,8 @@ impl Builder<'_> {
         self.requests(300 * MILLISECOND, 600 * MILLISECOND, None);
         self.fair_weather();
         self.fault_phase.profile.start_latency = 0;
-        let (replicas, gateways) = (self.some_replicas(), &self.scenario.gateways);
+        let replicas = self.some_replicas();
+        let gateways = &self.scenario.http_nodes_outside(&replicas);
         let (first, (later, never)) = (replicas[0], replicas[1..].split_at(replicas.len() / 2));
         let (alone, lost) = (self.fault_phase.lasts / 2, self.fault_phase.lasts);
         let (caught_up, read) = (lost + self.random.between(200 * MILLISECOND, SECOND), lost + 2 * SECOND);
@@ -245,7 +249,7 @@ impl Builder<'_> {
         self.requests(3 * SECOND, 5 * SECOND, None);
         self.fair_weather();
         let shard = self.random.pick(&self.shards);
-        let (replicas, gateway) = (self.scenario.layout.replicas(shard), self.random.pick(&self.scenario.gateways));
+        let (replicas, gateway) = (self.scenario.layout.replicas(shard), self.random.pick(&self.scenario.http_nodes));
         let (leader, sleeps, wakes) = (Victim::Node(replicas[0]), 100 * MILLISECOND, self.fault_phase.lasts);
         self.fault_phase.lasts = wakes + SECOND;
         let (from, treatment) = (replicas.to_vec(), Treatment::Hold);
@@ -276,6 +280,30 @@ impl Builder<'_> {
                 self.add(injected_at, 700 * MILLISECOND, FaultKind::Pause(Victim::Node(one)));
             }
         }
+    }
+
+    /// The first replica is cut off, too briefly to lose the lead of the first group, while the other groups commit
+    /// without it. Then every anchor is lost, and it is asked to found the shard.
+    fn found_from_uneven_logs(&mut self) {
+        self.requests(300 * MILLISECOND, 600 * MILLISECOND, None);
+        self.fair_weather();
+        let lost = self.fault_phase.lasts;
+        self.fault_phase.lasts = lost + 4 * SECOND;
+        for shard in self.shards_with_several_groups() {
+            let replicas = self.scenario.layout.replicas(shard);
+            self.isolate(0, lost, replicas[0], replicas);
+            self.add(lost, SECOND, FaultKind::LoseAnchors(replicas.to_vec()));
+            // The founder or a delegate may stop before every group has been founded.
+            for _ in 0..self.random.below(4) {
+                let (at, victim) = (lost + self.random.between(0, 2 * SECOND), self.random.pick(replicas));
+                let lasts = self.random.span(10 * MILLISECOND, SECOND);
+                self.add(at, lasts, FaultKind::Crash(Victim::Node(victim)));
+            }
+        }
+    }
+
+    fn shards_with_several_groups(&self) -> Vec<Shard> {
+        self.shards.iter().copied().filter(|&shard| self.scenario.layout.groups(shard).count() > 1).collect()
     }
 
     fn read_again(&mut self, from: Micros, within: Micros) {

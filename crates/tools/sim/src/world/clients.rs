@@ -1,4 +1,4 @@
-//! Clients. Each has one request, which it sends to any gateway, perhaps twice at once, and retries.
+//! Clients. Each has one request, which it sends to any gateway or front, perhaps twice at once, and retries.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,10 @@ struct Client<'s> {
 }
 
 impl Clients<'_> {
+    pub fn wait_for(&self, node: NodeId) -> bool {
+        self.open.values().any(|&(_, gateway)| gateway == node)
+    }
+
     /// The numbers of the requests whose clients are still at it.
     pub fn busy(&self) -> Vec<usize> {
         self.all.iter().filter(|client| client.in_flight > 0).map(|client| client.request.number).collect()
@@ -48,7 +52,7 @@ impl<'s> World<'s> {
 
     pub(super) fn attempt(&mut self, client: usize) {
         let number = self.clients.all[client].request.number;
-        let gateway = self.random(Purpose::Client, number as u64).pick(&self.scenario.gateways);
+        let gateway = self.random(Purpose::Client, number as u64).pick(&self.scenario.http_nodes);
         if !self.machines[gateway as usize].is_up() {
             return self.conclude(client, false);
         }

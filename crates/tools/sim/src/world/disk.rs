@@ -71,7 +71,13 @@ impl Disk {
 
     pub fn finish_checkpoint(&mut self) {
         let Some(checkpoint) = self.unfinished.take() else { return };
-        self.store.borrow_mut().extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
+        let mut store = self.store.borrow_mut();
+        for (key, value) in checkpoint.entries() {
+            match value {
+                [] => store.remove(key),
+                _ => store.insert(key.to_vec(), value.to_vec()),
+            };
+        }
         self.log.drain(..(checkpoint.position.0 - self.checkpoint.0) as usize);
         self.checkpoint = checkpoint.position;
     }

@@ -3,17 +3,17 @@
 //!
 //! The runtime promises neither if two clocks of the call's shard were wrong while it was in flight.
 
-use becalm_node::{Call, Micros, NodeId, Op, Run, SECOND, Shard, Trace};
+use becalm_node::{Call, GroupId, Micros, NodeId, Op, Run, SECOND, Trace};
 
 use super::World;
 use super::clock::DRIFT;
-use super::flows::BegunCall;
+use super::flows::{BegunCall, group_of};
 use super::inject::Recovery;
 use super::service::LATEST_ARRIVAL;
 use crate::Violation;
 use crate::trace::name;
 
-/// Enough for a shard to replace its leader twice, and for a call to be made and answered.
+/// Enough for a group to replace its leader twice, and for a call to be made and answered.
 const FAIR_CHANCE: Micros = 10 * SECOND;
 
 /// A replica whose clock a call's leader had read, at some time before the call began.
@@ -31,6 +31,7 @@ struct Replica {
     asleep: bool,
     /// Whether the replica's disk went bad and its shard has not recovered since.
     bad_disk: bool,
+    /// Whether the replica leads the group in question.
     leads: bool,
 }
 
@@ -41,9 +42,8 @@ fn lacks_voters(replicas: &[Replica]) -> bool {
     voters <= replicas.len() / 2 && !awake().any(|replica| replica.leads)
 }
 
-fn shard_of(call: &BegunCall) -> Shard {
-    let Run::Workflow { shard, .. } = call.run else { unreachable!("only workflows call") };
-    shard
+fn caller_of(call: &BegunCall) -> GroupId {
+    group_of(call.run).expect("only workflows call")
 }
 
 impl World<'_> {
@@ -65,7 +65,7 @@ impl World<'_> {
         if self.now < young_until {
             return Err(Violation::new("no call is abandoned", evidence("is given up while it is young")));
         }
-        let lacked_voters_at = self.lacked_voters_at.get(&shard_of(call)).copied().unwrap_or(0);
+        let lacked_voters_at = self.lacked_voters_at.get(&caller_of(call)).copied().unwrap_or(0);
         if self.fair_from.max(lacked_voters_at).max(call.at) + FAIR_CHANCE < young_until {
             return Err(Violation::new("no call is abandoned", evidence("had time to succeed, and was not retried")));
         }
@@ -75,15 +75,16 @@ impl World<'_> {
     /// Hibernation is a fault of a clock, so it leaves `fair_from` alone: the other replicas must go on without the
     /// sleeper. But one with a bad disk cannot vote until the sleeper has helped it to catch up.
     pub(super) fn watch_voters(&mut self) {
-        for (&shard, &recovery) in &self.recovery {
+        let layout = &self.scenario.layout;
+        for (group, _) in self.recovery.keys().flat_map(|&shard| layout.groups(shard)) {
             let replica = |&node: &NodeId| Replica {
                 asleep: self.machines[node as usize].paused_until > self.now,
-                bad_disk: recovery == Recovery::BadDisk(node),
-                leads: self.status(node).is_some_and(|status| status.leader),
+                bad_disk: self.recovery[&group.shard] == Recovery::BadDisk(node),
+                leads: self.status(node).is_some_and(|status| status.leads.contains(&group.index)),
             };
-            let replicas: Vec<_> = self.scenario.layout.replicas(shard).iter().map(replica).collect();
+            let replicas: Vec<_> = layout.replicas(group.shard).iter().map(replica).collect();
             if lacks_voters(&replicas) {
-                self.lacked_voters_at.insert(shard, self.now);
+                self.lacked_voters_at.insert(group, self.now);
             }
         }
     }
@@ -150,7 +151,7 @@ impl World<'_> {
     }
 
     fn replicas_of(&self, call: &BegunCall) -> impl Iterator<Item = NodeId> {
-        self.scenario.layout.replicas(shard_of(call)).iter().copied()
+        self.scenario.layout.replicas(caller_of(call).shard).iter().copied()
     }
 
     fn was_wrong(&self, node: NodeId, during: &BegunCall) -> bool {

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Call, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace};
+use becalm_node::{
+    Call, GroupId, MAX_GROUPS, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace,
+};
 
 use super::expiry::Timekeeper;
 use super::limits::Limits;
@@ -33,6 +35,12 @@ pub struct BegunCall {
     pub retry_for: Micros,
     pub is_sent: bool,
     pub timekeepers: Option<Vec<Timekeeper>>,
+}
+
+/// The group that runs a workflow, which the low bits of its number name.
+pub fn group_of(run: Run) -> Option<GroupId> {
+    let Run::Workflow { shard, number } = run else { return None };
+    Some(GroupId { shard, index: (number % MAX_GROUPS as u64) as u8 })
 }
 
 impl Flows {

@@ -132,7 +132,7 @@ impl World<'_> {
             FaultKind::Replace(_) => {
                 self.crash_until(random, node, until);
                 self.damage(index, node, Damage::Empty, true);
-                self.replacement = Some(Replacement::of(node));
+                self.replacement = Replacement::of(&self.scenario.layout, node);
                 "fault: replica replaced under load"
             }
             FaultKind::DiskRunsLow(_) => {
@@ -198,7 +198,8 @@ impl World<'_> {
             Victim::Node(node) => node,
             Victim::Leader(shard) => {
                 let replicas = self.scenario.layout.replicas(shard);
-                let leads = |node: &NodeId| self.status(*node).is_some_and(|status| status.leader);
+                let group = self.random(Purpose::Group, 0).below(self.scenario.layout.groups(shard).count()) as u8;
+                let leads = |node: &NodeId| self.status(*node).is_some_and(|status| status.leads.contains(&group));
                 replicas.iter().copied().find(leads).unwrap_or_else(|| random.pick(replicas))
             }
         }

@@ -1,8 +1,9 @@
 //! Reading the final state. A program need not have a request that shows it, so one gateway is replaced by one whose
-//! only flow reads the key that it is given.
+//! only flow reads the key that it is given. A cluster that has only fronts gets a new machine for that.
 
-use becalm_node::{Bytes, Cx, Input, Op, Outcome, Reply, Request, Routed, SECOND, TableId, TableKind};
+use becalm_node::{Bytes, Cx, Input, NodeId, Op, Outcome, Reply, Request, Routed, SECOND, TableId, TableKind};
 
+use super::machine::Machine;
 use super::{Purpose, World};
 use crate::Violation;
 use crate::history::Entry;
@@ -27,9 +28,16 @@ pub fn inspection_route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
 }
 
 impl World<'_> {
+    fn add_machine(&mut self) -> NodeId {
+        let node = self.nodes().end;
+        self.machines.push(Machine::new(node));
+        node
+    }
+
     /// The outcome of a read of each key. The reads are left out of the history.
     pub fn inspect(&mut self, keys: &[(TableId, Bytes)]) -> Result<Vec<Outcome>, Violation> {
-        let (gateway, inspector) = (self.scenario.gateways[0], self.scenario.variant.inspector);
+        let gateway = self.scenario.gateways().next().unwrap_or_else(|| self.add_machine());
+        let inspector = self.scenario.variant.inspector;
         let declared = |table: &TableId| inspector.schema.table(*table).expect("a table is a state");
         let before = self.history.len();
         self.crash(&mut self.random(Purpose::Start, gateway.into()), gateway);

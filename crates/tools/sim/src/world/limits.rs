@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, StepId, TableId, TableKind, Trace, Verdict};
 
+use super::flows::group_of;
 use crate::scenario::Scenario;
 
 type StateKey = (TableId, Bytes);
@@ -112,11 +113,12 @@ impl Limits {
             return true;
         }
         // Or there is no room for it, even once all that can finish have.
-        let home = scenario.layout.shard_of(*role, key);
-        let there = |run: &Run| matches!(run, Run::Workflow { shard, .. } if *shard == home);
+        let home = scenario.layout.group_of(*role, key);
+        let room = scenario.tuning.max_workflows.div_ceil(scenario.layout.groups(home.shard).count());
+        let there = |run: &Run| group_of(*run) == Some(home);
         let in_flight = self.workflows.values().copied().filter(|run| there(run) && self.doing.contains_key(run));
         let mut staying = in_flight.filter(|&run| stuck(run) || waits(run));
-        staying.clone().count() >= scenario.tuning.max_workflows && staying.any(stuck)
+        staying.clone().count() >= room && staying.any(stuck)
     }
 
     /// Whether a reachable node is merging a new path for it into an unsealed key that may be full, and that has a

@@ -104,8 +104,9 @@ impl World<'_> {
     pub(super) fn start_with(&mut self, id: NodeId, program: &'static Program) {
         let (scenario, random) = (self.scenario, &mut self.random(Purpose::Start, id.into()));
         let release = self.machines[id as usize].release;
+        let is_replica = scenario.layout.shard_and_index(id).is_some();
         let config = Config {
-            front: false,
+            front: is_replica && scenario.http_nodes.contains(&id),
             near: Vec::new(),
             node: id,
             layout: scenario.layout.clone(),
@@ -130,7 +131,7 @@ impl World<'_> {
         machine.recording = faults
             .any(|fault| matches!(fault.kind, FaultKind::RollBack { node, with_memory: true, .. } if node == id))
             .then(|| Recording::begin(now, program, config.clone(), &machine.disk));
-        let disk = (!scenario.gateways.contains(&id)).then(|| machine.disk.recover());
+        let disk = is_replica.then(|| machine.disk.recover());
         machine.node = Some(Node::start(Time(now), program, config, disk));
         self.perform_effects(id);
         self.wake(id, self.now);

@@ -20,7 +20,7 @@ mod volumes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use becalm_node::{Anchor, Micros, NodeId, Shard};
+use becalm_node::{Anchor, GroupId, Micros, NodeId, Shard};
 
 pub use inspect::inspection_route;
 
@@ -57,8 +57,8 @@ pub struct World<'s> {
     fault_phase_ends: Micros,
     /// The time from which no fault that is known so far is active, apart from wrong clocks.
     fair_from: Micros,
-    /// When each shard was last seen with too few voters to have a leader.
-    lacked_voters_at: BTreeMap<Shard, Micros>,
+    /// When each group was last seen with too few voters to have a leader.
+    lacked_voters_at: BTreeMap<GroupId, Micros>,
     barriers: Vec<Barrier>,
     /// The nodes that are cut off from all others. They stay so until the liveness phase has ended.
     isolated: BTreeSet<NodeId>,
@@ -112,7 +112,7 @@ impl<'s> World<'s> {
             queue: BinaryHeap::new(),
             events: slab::Slab::new(),
             scheduled: 0,
-            machines: (0..scenario.layout.nodes as NodeId).map(Machine::new).collect(),
+            machines: (0..scenario.machines as NodeId).map(Machine::new).collect(),
             clients: Clients::default(),
             flows: Flows::default(),
             service: Service::default(),
@@ -131,7 +131,7 @@ impl<'s> World<'s> {
             violation: None,
             history: History::new(),
             counts: Counts::default(),
-            traffic: Traffic { nodes: scenario.layout.nodes as u64, ..Traffic::default() },
+            traffic: Traffic { nodes: scenario.machines as u64, ..Traffic::default() },
         }
     }
 
@@ -209,4 +209,5 @@ enum Purpose {
     Client,
     Service,
     DelayedPackets,
+    Group,
 }

@@ -1,5 +1,7 @@
 //! The operator, who reads each node's status and does what the manual says.
 
+use std::iter::successors;
+
 use becalm_node::{Input, NodeId, Run, Status, StuckCall, Time};
 
 use super::World;
@@ -45,8 +47,10 @@ impl World<'_> {
     pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {
         let machine = &mut self.machines[node as usize];
         let (clock, is_awake) = (machine.clock.read(self.now), machine.paused_until <= self.now);
-        let page = machine.node.as_mut().filter(|_| is_awake).and_then(|node| node.workflows(Time(clock), 0, 100));
-        for listed in page.into_iter().flat_map(|page| page.workflows).filter(|_| random.chance(0.5)) {
+        let Some(leader) = machine.node.as_mut().filter(|_| is_awake) else { return };
+        let first = leader.workflows(Time(clock), 0, 100);
+        let pages: Vec<_> = successors(first, |page| leader.workflows(Time(clock), page.next?, 100)).collect();
+        for listed in pages.into_iter().flat_map(|page| page.workflows).filter(|_| random.chance(0.5)) {
             self.handle(node, Input::Cancel { workflow: listed.workflow });
         }
     }

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard, Status};
+use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, SECOND, Shard, Status};
 
 use super::{Event, Purpose, World};
 use crate::Violation;
@@ -137,7 +137,7 @@ impl World<'_> {
     fn converge(&mut self, promise: &'static str) -> Result<(), Violation> {
         let lacking = |world: &World| {
             let not_quiescent = || world.scenario.layout.shards().find_map(|shard| world.not_quiescent(shard));
-            not_quiescent().or_else(|| world.unready(world.scenario.gateways.iter().copied()))
+            not_quiescent().or_else(|| world.unready(world.scenario.gateways()))
         };
         self.wait(promise, LIVENESS_TIMEOUT, lacking)?;
         // Shards never say that they are quiescent while a workflow is at a threshold, so they are given time instead.
@@ -170,7 +170,7 @@ impl World<'_> {
         };
         let may_be_exempt = !self.in_fault_phase && self.isolated.is_empty() && self.flows.some_workflow_waits();
         let exempt = |status: &Status| may_be_exempt && status.gauges.iter().all(only_waits);
-        let (mut digest, mut group_digest) = (None, None);
+        let mut digest = None;
         let replicas = self.scenario.layout.replicas(shard);
         let lacking = replicas.iter().find_map(|&node| match self.status(node) {
             _ if self.unmounted.contains_key(&node) => Some(format!("node {node} lacks its volume")),
@@ -187,11 +187,15 @@ impl World<'_> {
             }
             Some(_) => None,
         });
-        let differs = |&&node: &&NodeId| {
-            let own = self.machines[node as usize].node.as_ref().and_then(|node| node.group_digest(0));
-            *group_digest.get_or_insert(own) != own
-        };
-        lacking.or_else(|| Some(format!("node {}'s consensus state differs", replicas.iter().find(differs)?)))
+        lacking.or_else(|| self.scenario.layout.groups(shard).find_map(|(group, _)| self.differs(group)))
+    }
+
+    fn differs(&self, group: GroupId) -> Option<String> {
+        let digest = |node: NodeId| self.machines[node as usize].node.as_ref()?.group_digest(group.index);
+        let (&first, others) = self.scenario.layout.replicas(group.shard).split_first()?;
+        let expected = digest(first);
+        let node = others.iter().find(|&&node| digest(node) != expected)?;
+        Some(format!("node {node}'s state of group {} differs", group.index))
     }
 
     fn deliver_delayed_packets(&mut self) -> Result<(), Violation> {
@@ -208,7 +212,7 @@ impl World<'_> {
     }
 }
 
-fn brief(Status { ready, leader, lagging, gauges, .. }: &Status) -> String {
+fn brief(Status { ready, leads, lagging, gauges, .. }: &Status) -> String {
     let gauges: Vec<_> = gauges.iter().filter(|(_, size)| *size > 0).collect();
-    format!("ready {ready}, leader {leader}, lagging {lagging:?}, {gauges:?}")
+    format!("ready {ready}, leads {leads:?}, lagging {lagging:?}, {gauges:?}")
 }

@@ -3,7 +3,9 @@
 //! Any member catches up once the load is over, and how long it may take before then depends on the seed. So what is
 //! judged is wasted work: a snapshot from which the member cannot go on by the log, because the leader has dropped it.
 
-use becalm_node::NodeId;
+use std::collections::BTreeMap;
+
+use becalm_node::{Layout, NodeId};
 
 use super::World;
 use crate::Violation;
@@ -13,33 +15,42 @@ const MOST_SNAPSHOTS: usize = 2;
 
 pub struct Replacement {
     node: NodeId,
-    /// The index of its latest snapshot, and how many it has had.
+    /// The groups in which the node has applied no entry yet, by index.
+    behind: BTreeMap<u8, Snapshots>,
+}
+
+#[derive(Default)]
+struct Snapshots {
+    count: usize,
+    /// The index of the latest.
     applied: u64,
-    snapshots: usize,
 }
 
 impl Replacement {
-    pub fn of(node: NodeId) -> Replacement {
-        Replacement { node, applied: 0, snapshots: 0 }
+    pub fn of(layout: &Layout, node: NodeId) -> Option<Replacement> {
+        let groups = layout.groups(layout.shard_and_index(node)?.0);
+        Some(Replacement { node, behind: groups.map(|(group, _)| (group.index, Snapshots::default())).collect() })
     }
 }
 
 impl World<'_> {
     pub(super) fn watch_replacement(&mut self) -> Result<(), Violation> {
         let Some(new) = &mut self.replacement else { return Ok(()) };
-        let machine = &self.machines[new.node as usize];
-        let Some(status) = machine.status(self.now) else { return Ok(()) };
-        if status.counters.iter().any(|(name, count)| name == "consensus_entries" && *count > 0) {
-            self.counts.add("world: a new member caught up under load", 1);
-            self.replacement = None;
-        } else if let Some((applied, _)) = machine.node.as_ref().and_then(|node| node.group_digest(0))
-            && applied > new.applied
-        {
-            (new.applied, new.snapshots) = (applied, new.snapshots + 1);
-            if new.snapshots > MOST_SNAPSHOTS {
-                let evidence = format!("node {} has had {} snapshots, and no entry", new.node, new.snapshots);
+        let Some(node) = &self.machines[new.node as usize].node else { return Ok(()) };
+        new.behind.retain(|&group, _| !node.has_applied_an_entry(group));
+        for (&group, snapshots) in &mut new.behind {
+            if let Some((applied, _)) = node.group_digest(group).filter(|it| it.0 > snapshots.applied) {
+                *snapshots = Snapshots { count: snapshots.count + 1, applied };
+            }
+            if snapshots.count > MOST_SNAPSHOTS {
+                let (node, count) = (new.node, snapshots.count);
+                let evidence = format!("node {node} has had {count} snapshots of group {group}, and no entry");
                 return Err(Violation::new("a new member catches up under load", evidence));
             }
+        }
+        if new.behind.is_empty() {
+            self.counts.add("world: a new member caught up under load", 1);
+            self.replacement = None;
         }
         Ok(())
     }

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use becalm_node::{
-    Anchor, CallId, Config, Effect, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, Run, Term, Time, Trace,
+    Anchor, CallId, Config, Effect, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, Request, RequestId,
+    Run, Term, Time, Trace,
 };
 
 use super::disk::{Backup, Disk};
@@ -37,6 +38,7 @@ pub struct Recording {
 #[derive(Clone)]
 pub enum Step {
     Flush,
+    Request { id: RequestId, method: String, target: String, authorization: Option<Vec<u8>>, body: Option<Vec<u8>> },
     CheckpointWritten,
     Packet(NodeId, Vec<u8>),
     Fetched(NodeId, Vec<u8>),
@@ -82,6 +84,13 @@ impl Unaware {
 impl Step {
     pub fn of(input: &Input) -> Step {
         match input {
+            Input::Request { id, request, .. } => Step::Request {
+                id: *id,
+                method: request.method.to_owned(),
+                target: request.target.to_owned(),
+                authorization: request.authorization.map(<[u8]>::to_vec),
+                body: request.body.map(<[u8]>::to_vec),
+            },
             Input::Packet { from, bytes } => Step::Packet(*from, bytes.to_vec()),
             Input::Fetched { from, bytes } => Step::Fetched(*from, bytes.to_vec()),
             Input::Synced(position) => Step::Synced(*position),
@@ -100,6 +109,11 @@ impl Step {
     fn repeat(self, now: Time, node: &mut Node, disk: &mut Disk) {
         match self {
             Step::Flush => node.flush(now),
+            Step::Request { id, method, target, authorization, body } => {
+                let (authorization, body) = (authorization.as_deref(), body.as_deref());
+                let request = Request { method: &method, target: &target, authorization, body };
+                node.handle(now, Input::Request { id, request, waited: 0 })
+            }
             Step::CheckpointWritten => disk.finish_checkpoint(),
             Step::Packet(from, bytes) => node.handle(now, Input::Packet { from, bytes: &bytes }),
             Step::Fetched(from, bytes) => node.handle(now, Input::Fetched { from, bytes: &bytes }),
@@ -174,6 +188,8 @@ impl World<'_> {
     pub(super) fn take_vm_image(&mut self, node: NodeId) {
         let machine = &self.machines[node as usize];
         let (data, anchor, memory) = (machine.disk.backup(), machine.disk.anchor, machine.recording.clone());
+        // The oracle has each attempt do each step once, so a front's memory is kept only while it has no request.
+        let memory = memory.filter(|_| !self.clients.wait_for(node));
         self.vm_image = Some(VmImage { data, anchor, memory });
     }
 
