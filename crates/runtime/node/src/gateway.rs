@@ -103,11 +103,14 @@ impl Gateway {
         self.resume(env, caller, id, Box::new(task), None);
     }
 
-    /// Refuses a request at a front that other nodes would not listen to.
-    pub fn refuse(env: &mut Env, id: RequestId) {
+    /// Refuses a request at a front that other nodes would not listen to. An invalid one gets its usual answer, since
+    /// no other node would take it either.
+    pub fn refuse(&self, env: &mut Env, id: RequestId, request: &Request) {
         covered("refused by a front without its data");
         env.counts.requests += 1;
-        respond(env, id, Reply::refused("This node is out of service. Nothing was stored; try another."));
+        let invalid = (self.route)(Cx::new(self.settings.clone()), request).err();
+        let refusal = || Reply::refused("This node is out of service. Nothing was stored; try another.");
+        respond(env, id, invalid.unwrap_or_else(refusal));
     }
 
     /// Answers every request in flight, because this front's disk has failed.

@@ -48,6 +48,13 @@ fn a_front_that_waits_for_its_data_refuses() {
 }
 
 #[test]
+fn a_front_that_is_out_of_service_still_says_that_a_request_is_invalid() {
+    let mut cluster = Cluster::with_groups(1);
+    cluster.input(SETS[0], Input::DiskFailed);
+    assert_eq!(ask(&mut cluster, SETS[0], "invalid k"), "400");
+}
+
+#[test]
 fn a_front_whose_disk_fails_answers_what_is_in_flight_and_refuses_the_rest() {
     let mut cluster = Cluster::with_groups(1);
     let in_flight = cluster.send_to(SETS[0], "add k a");
