@@ -33,6 +33,7 @@ impl Saved {
                 self.resident = decode(&snapshot_meta.resident);
             }
             GroupRecord::Put(key, value) => disk.cache.put(key, value),
+            GroupRecord::Erase(hashes) => disk.cache.erase_groups(hashes),
         }
     }
 }

@@ -164,13 +164,15 @@ impl Group {
         if !(is_awaited && follows && chunk.is_well_formed(env, &self.partitions)) {
             return;
         }
-        // The group may have deleted some of this member's keys, or forgotten them in a forced recovery.
+        // The group may have deleted some of this member's keys, or forgotten them in a forced recovery. The whole range
+        // is logged, and not the keys that it has now: a restart brings back those that entries have deleted since the
+        // last checkpoint, and does not apply the entries that a snapshot has replaced.
         let start = hashes(&self.partitions).start;
         let first = if planted(Bug::SnapshotErasesOtherGroups) && chunk.first == 0 { 0 } else { start + chunk.first };
-        let (mut forgotten, _) = disk.cache.scan_groups(first..start + chunk.copied.end, usize::MAX);
-        forgotten.retain(|(key, _)| chunk.keys.binary_search_by(|fetched| fetched.0.cmp(key)).is_err());
-        forgotten.iter_mut().for_each(|(_, value)| value.clear());
-        for (key, value) in forgotten.iter().chain(&chunk.writes).chain(&chunk.keys) {
+        let range = first..start + chunk.copied.end;
+        disk.log(&Record::Group(self.id.index, GroupRecord::Erase(range.clone())));
+        disk.cache.erase_groups(range);
+        for (key, value) in chunk.writes.iter().chain(&chunk.keys) {
             disk.log(&Record::Group(self.id.index, GroupRecord::Put(key, value)));
             disk.cache.put(key, value);
         }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::key::Hashes;
 use crate::clocks::ClockState;
 use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
 use crate::{FactsRef, Term};
@@ -61,4 +62,6 @@ pub enum GroupRecord<'a> {
     SnapshotMeta(SnapshotMeta),
     /// A stored key from a snapshot.
     Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Deletes every stored key with one of these hashes. The snapshot's keys for them follow.
+    Erase(Hashes),
 }

@@ -283,3 +283,34 @@ fn a_workflow_whose_commit_has_not_been_heard_is_not_suspended() {
     cluster.quiesce();
     assert_eq!(cluster.ask("buy j 1"), r#"Short(["u"])"#, "the unit is sold, and not held for ever");
 }
+
+/// The follower's checkpoint has a suspended workflow. The entry that deletes it is applied in memory, and is then
+/// replaced by a snapshot, so a restart does not apply it again.
+#[cfg(feature = "sim")]
+#[test]
+fn a_key_that_was_deleted_before_a_snapshot_does_not_come_back_at_a_restart() {
+    let mut cluster = cramped(0);
+    let follower = FLOWS[2];
+    let fill_the_log = |cluster: &mut Cluster, name: &str| {
+        for n in 0..10 {
+            cluster.ask(&format!("pay {name}{n}"));
+            cluster.ask(&format!("ship {name}{n}"));
+        }
+        cluster.wait(SECOND);
+    };
+    begin(&mut cluster, ["ship k".to_owned()].into_iter());
+    fill_the_log(&mut cluster, "a");
+    assert_eq!(suspended(&cluster), 1);
+    cluster.hung_stores.insert(follower);
+    cluster.ask("pay k");
+    cluster.run_until(|cluster| suspended(cluster) == 0);
+    cluster.cut_off.insert(follower);
+    fill_the_log(&mut cluster, "b");
+    cluster.cut_off.clear();
+    cluster.wait(3 * SECOND);
+
+    cluster.hung_stores.clear();
+    cluster.start(follower);
+    cluster.quiesce();
+    assert_eq!(cluster.group_digest(follower), cluster.group_digest(cluster.leader(FLOWS)));
+}
