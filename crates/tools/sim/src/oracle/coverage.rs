@@ -53,8 +53,8 @@ fn is_torn(ledger: &Ledger, (state_key, read): (&StateKey, &Read), (other_key, o
 }
 
 impl Judge<'_> {
-    /// The kind of operation, if its keys are in more than one shard.
-    pub fn across_shards(&self, op: &Op) -> Option<&'static str> {
+    /// Describes the operation, if its keys are in more than one shard, or in more than one group of a shard.
+    pub fn spread(&self, op: &Op) -> Option<String> {
         let (kind, table, keys): (_, _, Vec<_>) = match op {
             Op::Merge { table, writes } => ("merge", table, writes.iter().map(|(key, _)| key).collect()),
             Op::Increment { table, increments } => ("increment", table, increments.iter().map(|it| &it.key).collect()),
@@ -64,7 +64,8 @@ impl Judge<'_> {
             _ => return None,
         };
         let role = self.context.program.states[self.state(*table)].role as becalm_node::RoleId;
-        let shards: BTreeSet<_> = keys.into_iter().map(|key| self.layout.shard_of(role, key)).collect();
-        (shards.len() > 1).then_some(kind)
+        let groups: BTreeSet<_> = keys.into_iter().map(|key| self.layout.group_of(role, key)).collect();
+        let across = if groups.first()?.shard == groups.last()?.shard { "a shard's groups" } else { "shards" };
+        (groups.len() > 1).then(|| format!("across {across}: {kind}"))
     }
 }

@@ -277,8 +277,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         require!(calm, "a majority is enough", "{performed:?}");
         let label = if resumed == Resumed::NotYet { "not yet" } else { &label };
         self.counts.add(format!("step: line {:3} {label}", self.judge.under_test.line_of(performed.step)), 1);
-        if let Some(kind) = self.judge.across_shards(performed.op) {
-            self.counts.add(format!("across shards: {kind} {label}"), 1);
+        if let Some(spread) = self.judge.spread(performed.op) {
+            self.counts.add(format!("{spread} {label}"), 1);
         }
         Ok(())
     }
