@@ -46,7 +46,12 @@ A second person read the finished code, and proved six suspicions with scripts (
 | A leader that was cut off from its peers alone, or that could not hear its caller, was asked for ever. The first was an old bug | A leader counts as live only by its outcomes, and not by any packet |
 | Of five replicas, one that reached only the leader was handed the group again and again | It must hear a majority |
 
-The simulator found one more. A snapshot erased the keys that a replica had, but a restart could bring back others that had been deleted. The range is now logged.
+## What the simulator found
+Half of the seeds draw up to eight groups for each role, and four in ten draw fronts, half of those with no gateway (`--groups` and `--fronts` fix the choice).
+- **A deleted key came back** (one seed of the first 28,000). A snapshot logged a deletion for each key that the follower had and the leader lacked. But a key that the
+  follower had deleted itself since its last checkpoint was not among them, and a restart does not apply entries that a snapshot has replaced. A chunk now logs the range that it erases.
+- **A front that was out of service answered an invalid request with 503,** which told the client to try it elsewhere. It now routes the request before it refuses.
+- No seed of 2,000 delegated a group by chance, so a targeted scenario arranges that. A founder that does not delegate is then caught by 30 seeds of 1,000.
 
 ## What was weighed
 - **Groups that span shards,** as in CockroachDB, would spread a lost node's load more evenly. But a node would then have many peers, and [the cost of many peers](before-hubs.md) is what limits large clusters.

@@ -109,4 +109,5 @@ release, and a merge not awaited. The tests' build script makes them, so the com
 - It runs `becalm-node` and the emitted code, not the server: real sockets, files and threads have their own tests.
 - It checks that things finish, not how soon.
 - Until a workflow is over, a count may or may not allow for what it [has given back](several-keys.md).
+- A front is resumed with its memory only from a moment at which it had no request in flight, and a gateway never is.
 - A shard never has two bad disks at once, even with five replicas, unless their volumes were not mounted.
