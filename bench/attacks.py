@@ -40,7 +40,7 @@ class Attack:
 
     def __init__(self, shop):
         self.shop, self.idle = shop, []
-        self.gateways = [address(shop.nodes[name]["http"]) for name in shop.named("gateway")]
+        self.gateways = [address(shop.nodes[name]["http"]) for name in shop.public()]
         self.delivered, self.wrong = Counter(), Counter()
 
     async def prepare(self):
@@ -210,7 +210,7 @@ class Impostor(Attack):
 
     async def set_price(self, number):
         """Echoes the node's hello under a gateway's name, and then its proof."""
-        name, target = self.shop.named("gateway")[0], self.shop.named("stock")[number % 3]
+        name, target = self.shop.public()[0], self.shop.named("stock")[number % 3]
         reader, writer = await connect((self.shop.nodes[target]["address"], self.peer_ports[target]))
 
         async def receive():

@@ -33,6 +33,7 @@ def arguments(description, name, cores=8):
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the data goes: a real disk (default: /var/tmp)")
     add("--name", default=name, help=f"results go to bench/results/NAME.json and .png (default: {name})")
     add("--commit", default=commit(), help="what to call this checkout in the results")
+    add("--up", action="append", default=[], metavar="OPTION", help="for `becalm up`: --up=--groups=3, --up=--fronts")
     add("--draw", action="store_true", help="only draw the results that are there")
     return parser
 
@@ -71,7 +72,7 @@ def opened(args, *up, cores=None, provider=(), program=EXAMPLE, becalm=TARGET / 
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillmart-", dir=args.dir)))
         shop = Shop(stack, folder, available[: cores or args.cores], available[args.cores :])
-        shop.start([becalm, "up", program, *up], provider)
+        shop.start([becalm, "up", program, *up, *args.up], provider)
         yield shop
 
 
@@ -136,6 +137,10 @@ class Shop:
     def named(self, role):
         return [name for name, node in self.nodes.items() if node["role"] == role]
 
+    def public(self):
+        """The names of the gateways and the fronts."""
+        return [name for name, node in self.nodes.items() if node["http"]]
+
     def ask(self, name, target):
         """A request to a node's admin port, signed as docs/operations/security.md says."""
         base = self.nodes[name]["admin"]
@@ -156,8 +161,10 @@ class Shop:
         return {}
 
     def leader(self, role):
-        """Of a role with one shard. None during an election."""
-        return next((name for name in self.named(role) if self.status(name).get("leader")), None)
+        """Of the first group of a role with one shard. None during an election."""
+        statuses = ((name, self.status(name)) for name in self.named(role))
+        # Earlier commits had one group, and did not list it.
+        return next((name for name, it in statuses if it.get("leader") and 0 in it.get("leads", [0])), None)
 
     def total(self, role, counter):
         return sum(self.status(name).get(counter, 0) for name in self.named(role))

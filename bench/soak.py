@@ -91,7 +91,8 @@ def measure(args):
         options += ["--outside-fault", "one replica of each role is down for a third of the run"]
         report = shop.run(args.rate, 0, args.seconds, *options, watch=watch)
         replayed = replay(shop, history, summary)
-    grown = {role or "all": growth(summed(watch.series, "resident_mib", role)) for role in ("", "gateway", *ROLES)}
+    roles = ["", *ROLES, *(["gateway"] if shop.named("gateway") else [])]
+    grown = {role or "all": growth(summed(watch.series, "resident_mib", role)) for role in roles}
     print(f"memory growth in the second half, in percent: {grown}\nreplay: {replayed}")
     return {
         "violations": report["violations"] + replayed["differences"] + (not replayed["same_digests"]),

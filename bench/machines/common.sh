@@ -16,10 +16,10 @@ nodes_of() {
   awk -v host="${1//./-}" -v short="${1%%.*}" '$4 == host || $4 == short { print $1, $3 + 0 }' "$cluster/places.tsv"
 }
 
-# The gateways of generator $1, as I/N: all, or a stretch so long that each has $BECALM_BENCH_OVERLAP generators.
+# The gateways and fronts of generator $1, as I/N: all, or a stretch so long that each has $BECALM_BENCH_OVERLAP generators.
 gateways_of() {
   awk -v i="${1%/*}" -v n="${1#*/}" -v overlap="${BECALM_BENCH_OVERLAP:-${1#*/}}" '
-    $2 == "gateway" { url[count++] = $6 }
+    NR > 1 && $6 != "-" { url[count++] = $6 }
     END { for (g = int(i * count / n); g < int((i + overlap) * count / n); g++) print url[g % count] }
   ' "$cluster/places.tsv" | paste -sd,
 }

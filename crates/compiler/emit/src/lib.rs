@@ -55,11 +55,13 @@ pub struct Package {
 
 /// One binary for each role and one for the gateway. Each also carries its part of the `earlier` versions, which must
 /// have the same fingerprint: a role to run their workflows, and the gateway to serve one of them if it is told to.
+/// The gateway's code is in the library, because a role's node runs it too if it is a front.
 pub fn package(source: Source, earlier: &[Source]) -> Package {
     let mut emitter = Emitter::new(source);
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
-    let mut files = vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared #(pub mod #names;)*)))];
+    let mut files =
+        vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (name, &source) in names.iter().zip(earlier) {
         files.push((format!("src/{name}.rs"), library(source)));
     }
@@ -72,11 +74,18 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
     }
     let mains: Vec<_> = parts.iter().map(|part| format!("src/bin/{}.rs", part.name)).collect();
     for (Module { role, items, .. }, path) in parts.iter().zip(&mains) {
-        let documents = documents.iter().filter(|_| role.is_none()).map(|name| format!("../{name}"));
+        let documents = documents.iter().map(|name| format!("../{name}"));
         let openapi = quote!(&[#(include_str!(#documents)),*]);
         let (header, gap) = (emitter.header(*role), emitter.printer.gap());
         let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi) });
-        files.push((path.clone(), emitter.printer.file(quote!(#header use shared::*; #items #gap #main))));
+        let mut body = quote!(use shared::*; #items);
+        if role.is_none() {
+            files.push(("src/gateway.rs".to_owned(), emitter.printer.file(quote!(#header use crate::*; #items))));
+            body = quote!(
+                use shared::gateway::PROGRAM;
+            );
+        }
+        files.push((path.clone(), emitter.printer.file(quote!(#header #body #gap #main))));
     }
     Package { files, mains }
 }
@@ -172,7 +181,7 @@ impl<'a> Emitter<'a> {
             pub static ROLES: &[&becalm_node::Program] = &[#(&#roles::PROGRAM),*];
             #gap
             pub mod shared { #shared }
-            #(#gap pub mod #names { #headers use super::shared::*; #items })*
+            #(#gap pub mod #names { #headers use super::{gateway, shared::*}; #items })*
         })
     }
 

@@ -76,7 +76,7 @@ impl Emitter<'_> {
                 earlier: &[#(&#versions::#module::PROGRAM),*],
                 part: Part::Role {
                     role: #role,
-                    route: super::gateway::ROUTE,
+                    route: gateway::ROUTE,
                     workflows: &[#(#workflows),*],
                     folds: &[#(#folds),*],
                     rules: &[#(#rules),*],

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use becalm_node::{MAX_GROUPS, PARTITIONS};
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot read {}: {source}", path.display())]
@@ -24,8 +26,16 @@ pub enum Error {
     PortTaken { first: String, second: String, endpoint: String },
     #[error("gateway `{0}` needs an `http` address, such as \"0.0.0.0:8080\"")]
     NoHttp(String),
-    #[error("node `{0}` has an `http` address, but only gateways serve clients")]
+    #[error("hub `{0}` has an `http` address, but only gateways and the nodes of roles can serve clients")]
     StrayHttp(String),
+    #[error("`groups` is {0}, but a shard has from 1 to {MAX_GROUPS} Raft groups")]
+    GroupCount(usize),
+    #[error(
+        "role `{role}` has {shards} shards of {groups} groups, but only {PARTITIONS} partitions to share among them"
+    )]
+    TooManyGroups { role: String, shards: usize, groups: usize },
+    #[error("there is no role `{role}` whose nodes could be fronts; the roles are {known}")]
+    NoSuchRoleForFronts { role: String, known: String },
     #[error(
         "machine `{0}` is off loopback, so nodes need mutual TLS: set `tls` to a folder of certificates, or \
          `trust_network = true` if nobody else can see or change what these machines send"

@@ -1,16 +1,29 @@
 //! Groups each role's nodes into shards.
 
-use becalm_node::{Layout, NodeId};
+use becalm_node::{Layout, NodeId, PARTITIONS, Schema};
 
 use crate::{Cluster, Error, GATEWAY, HUB};
 
 impl Cluster {
+    /// The number of Raft groups in each shard.
+    pub fn groups(&self) -> usize {
+        self.groups.unwrap_or(1)
+    }
+
+    /// The layout that nodes run with. A role with only lattices runs no Raft, so its shards are not split into groups.
+    pub fn layout_of(&self, schema: &Schema, seed: u64) -> Result<Layout, Error> {
+        let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
+        let Layout { version, roles, nodes, .. } = self.layout(&roles)?;
+        let groups = |role| if schema.roles[role as usize].coordinated { self.groups() } else { 1 };
+        Ok(Layout::new(version, seed, roles, nodes, groups))
+    }
+
     /// `roles` are the program's, in order: each one's name and number of replicas.
     ///
     /// A shard's replicas are always on different machines. They are in different zones if any grouping allows that,
     /// and otherwise each zone is spread over the shards as thinly as it can be.
     ///
-    /// The seed is left at 0. To place keys, give it [`Secrets::hash_seed`](crate::Secrets::hash_seed).
+    /// This says which nodes are in each shard. To place keys, use [`Cluster::layout_of`].
     pub fn layout(&self, roles: &[(&str, usize)]) -> Result<Layout, Error> {
         let known = || roles.iter().map(|&(name, _)| name).chain([GATEWAY, HUB]);
         if let Some(node) = self.nodes.iter().find(|node| !known().any(|role| node.has_role(role))) {
@@ -18,7 +31,7 @@ impl Cluster {
             return Err(Error::UnknownRole { node: node.name.clone(), role: node.role.clone(), known });
         }
         let roles = roles.iter().map(|&(role, replicas)| self.shards(role, replicas)).collect::<Result<_, _>>()?;
-        Ok(Layout::new(self.version, 0, roles, self.nodes.len(), |_| 1))
+        Ok(Layout::new(self.version, 0, roles, self.nodes.len(), |_| self.groups()))
     }
 
     /// Lines the nodes up by zone and machine, and deals them out like cards: a run of neighbours no longer than the
@@ -31,6 +44,9 @@ impl Cluster {
             return Err(Error::NodeCount { role: role.into(), replicas, nodes: line.len() });
         }
         let shards = line.len() / replicas;
+        if shards * self.groups() > PARTITIONS {
+            return Err(Error::TooManyGroups { role: role.into(), shards, groups: self.groups() });
+        }
         if let Some(run) = line.chunk_by(|a, b| a.1 == b.1).find(|run| run.len() > shards) {
             return Err(Error::SharedMachine { machine: run[0].1.clone(), role: role.into(), shards });
         }

@@ -3,7 +3,8 @@
 //! ```toml
 //! name = "production-7f3a"
 //! version = 1
-//! serve = "9f2c41d07be3a655"  # optional: the version of the program that gateways serve; the newest by default
+//! groups = 3                  # optional: the Raft groups of each shard; 1 by default
+//! serve = "9f2c41d07be3a655"  # optional: the version of the program that clients are served; the newest by default
 //! memory = "1GiB"             # optional: each node's budget
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
 //! hub_batch_ms = 6            # optional: the same for what goes to and through hubs; 4 by default
@@ -27,7 +28,7 @@
 //! machine = "m1"
 //! peer_port = 7000
 //! admin_port = 7001
-//! http = "0.0.0.0:8080"       # gateways only
+//! http = "0.0.0.0:8080"       # a gateway needs it; a node of a role that has it is a front
 //! ```
 //!
 //! Each node is the binary of its role, started as
@@ -51,6 +52,7 @@ mod hubs;
 mod layout;
 mod secrets;
 mod setting;
+mod shape;
 mod size;
 mod storage;
 #[cfg(test)]
@@ -64,6 +66,7 @@ use std::path::{Path, PathBuf};
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use becalm_node::MAX_GROUPS;
 pub use error::Error;
 pub use fingerprint::differences;
 #[cfg(feature = "folders")]
@@ -71,6 +74,7 @@ pub use folder::own_folder;
 pub use hubs::suggested_hubs;
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
+pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
 pub use storage::{LOCK_FILE, Storage};
 
@@ -87,7 +91,11 @@ pub struct Cluster {
     pub name: String,
     /// The version of the layout. Nodes that differ in it do not talk to each other.
     pub version: u64,
-    /// The version of the program that gateways serve, of those that their build carries. By default, the newest.
+    /// The Raft groups of each shard, if not 1. It never changes, because it decides which group owns each key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub groups: Option<usize>,
+    /// The version of the program that gateways and fronts serve, of those that their build carries. By default, the
+    /// newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serve: Option<String>,
     /// Each node's memory budget, unless its command line gives one.
@@ -139,7 +147,7 @@ pub struct Node {
     pub machine: String,
     pub peer_port: u16,
     pub admin_port: u16,
-    /// Where a gateway serves clients.
+    /// Where the node serves clients. A gateway must, a hub cannot, and a node of a role that does is a front.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
     /// For a hub, the one role whose nodes it carries for. Otherwise hubs are shared out by the number of nodes.
@@ -205,6 +213,10 @@ impl Machine {
 impl Node {
     pub fn is_gateway(&self) -> bool {
         self.has_role(GATEWAY)
+    }
+
+    pub fn is_front(&self) -> bool {
+        self.keeps_data() && self.http.is_some()
     }
 
     pub fn is_hub(&self) -> bool {

@@ -24,7 +24,7 @@ pub enum SettingValue {
 }
 
 impl Cluster {
-    /// Says which of a build's versions gateways serve. The first of them is the newest.
+    /// Says which of a build's versions gateways and fronts serve. The first of them is the newest.
     pub fn served(&self, versions: &[&Schema]) -> Result<usize, Error> {
         let Some(wanted) = &self.serve else { return Ok(0) };
         let name = |schema: &&Schema| format!("{:016x}", schema.version);
@@ -36,7 +36,7 @@ impl Cluster {
 
     /// The values of each version's settings, found by name and checked against that version's types.
     ///
-    /// A setting that only gateways read is needed only by the version that they serve. In the others it is left empty.
+    /// A setting that only gateways and fronts read is needed only by the version that they serve. In the others it is left empty.
     pub fn resolve_settings(&self, versions: &[&Schema]) -> Result<Vec<Vec<String>>, Error> {
         let is_declared = |name: &str| versions.iter().flat_map(|it| it.settings).any(|setting| setting.name == name);
         if let Some(name) = self.settings.keys().find(|name| !is_declared(name)) {

@@ -2,13 +2,16 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crate::{Cluster, Error, Machine, Node};
+use crate::{Cluster, Error, MAX_GROUPS, Machine, Node};
 
 impl Cluster {
     pub fn validate(&self) -> Result<(), Error> {
         check_names("cluster", [&self.name])?;
         check_names("machine", self.machines.iter().map(|machine| &machine.name))?;
         check_names("node", self.nodes.iter().map(|node| &node.name))?;
+        if !(1..=MAX_GROUPS).contains(&self.groups()) {
+            return Err(Error::GroupCount(self.groups()));
+        }
 
         let mut named = self.through_hubs.iter().flatten().chain(self.nodes.iter().flat_map(|node| &node.serves));
         if let Some(role) = named.find(|role| !self.nodes.iter().any(|node| node.has_role(role))) {
@@ -54,11 +57,11 @@ fn endpoints(node: &Node, machine: &Machine) -> Result<Vec<String>, Error> {
     if node.peer_port == 0 || node.admin_port == 0 {
         return Err(Error::PortZero(node.name.clone()));
     }
-    let http = match (node.is_gateway(), node.http) {
-        (true, None) => return Err(Error::NoHttp(node.name.clone())),
-        (false, Some(_)) => return Err(Error::StrayHttp(node.name.clone())),
-        (_, Some(http)) if http.ip().is_unspecified() || !machine.is_loopback() => Some(machine.endpoint(http.port())),
-        (_, http) => http.map(|http| http.to_string()),
+    let http = match node.http {
+        None if node.is_gateway() => return Err(Error::NoHttp(node.name.clone())),
+        Some(_) if node.is_hub() => return Err(Error::StrayHttp(node.name.clone())),
+        Some(http) if http.ip().is_unspecified() || !machine.is_loopback() => Some(machine.endpoint(http.port())),
+        http => http.map(|http| http.to_string()),
     };
     Ok([machine.endpoint(node.peer_port), machine.endpoint(node.admin_port)].into_iter().chain(http).collect())
 }

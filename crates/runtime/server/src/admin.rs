@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::fmt::Write;
 use std::time::SystemTime;
 
-use becalm_node::{Input, Node, Request, Status, Term, Time};
+use becalm_node::{Input, MAX_GROUPS, Node, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -122,7 +122,12 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
 }
 
 fn not_the_leader() -> Response<'static> {
-    Response::problem(409, "conflict", "This node does not lead its shard. Try again.")
+    Response::problem(409, "conflict", "This node does not lead that Raft group. Try again.")
+}
+
+/// The node, if it leads the workflow's group, whose index is in the low bits of the workflow's number.
+fn leader_of(now: Time, node: Option<&mut Node>, workflow: u64) -> Option<&mut Node> {
+    node.filter(|node| node.status(now).leads.contains(&((workflow % MAX_GROUPS as u64) as u8)))
 }
 
 fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static> {
@@ -135,7 +140,7 @@ fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
     let Ok(Cancel { workflow }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow as a number.");
     };
-    let Some(node) = node.filter(|node| node.status(now).leader) else { return not_the_leader() };
+    let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
     tracing::warn!(workflow, "an operator asked to cancel a workflow");
     node.handle(now, Input::Cancel { workflow });
     Response::json(200, &b"{}"[..])
@@ -145,7 +150,7 @@ fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static>
     let Ok(Resolve { workflow, idempotency_key, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow, idempotency_key, status and body.");
     };
-    let Some(node) = node.filter(|node| node.status(now).leader) else { return not_the_leader() };
+    let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
     Response::json(200, &b"{}"[..])
@@ -173,6 +178,8 @@ fn metrics(status: &Status) -> String {
     };
     put("ready", "gauge", status.ready.into());
     put("leader", "gauge", status.leader.into());
+    put("groups", "gauge", status.groups.into());
+    put("groups_led", "gauge", status.leads.len() as u64);
     put("quiescent", "gauge", status.quiescent.into());
     put("lagging_peers", "gauge", status.lagging.len() as u64);
     status.problems().into_iter().for_each(|(name, count)| put(name, "gauge", count));

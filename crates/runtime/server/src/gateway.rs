@@ -1,12 +1,11 @@
-//! A gateway's public port: two routes of its own, and the rest for the program.
-
-use std::net::SocketAddr;
+//! The public port of a gateway or a front: two routes of its own, and the rest for the program.
 
 use becalm_node::{Input, Node, Reply, RequestId, Time};
 use mio::Registry;
 
 use crate::http::{Limits, Response, Server};
 use crate::net::Source;
+use crate::setup::NodeSetup;
 
 /// A request counts for this many bytes in judging whether the node is busy, as it costs about as much as that many
 /// bytes of packets.
@@ -21,15 +20,17 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Opens the node's public port, if it has one. The node can open `sockets` more, for clients and external calls.
     pub fn listen(
-        address: SocketAddr,
+        setup: &NodeSetup,
         openapi: Option<&'static str>,
-        memory: usize,
-        files: usize,
+        sockets: usize,
         registry: &Registry,
-    ) -> anyhow::Result<Gateway> {
+    ) -> anyhow::Result<Option<Gateway>> {
+        let Some(address) = setup.node().http else { return Ok(None) };
+        let (memory, files) = (setup.for_clients(setup.memory), setup.for_clients(sockets));
         let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: memory / 4 };
-        Ok(Gateway { server: Server::listen(address, limits, registry, Source::Gateway)?, shed: 0, openapi })
+        Ok(Some(Gateway { server: Server::listen(address, limits, registry, Source::Gateway)?, shed: 0, openapi }))
     }
 
     /// Hands the node the requests that have come, and returns how many bytes they count for.

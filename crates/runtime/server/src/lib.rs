@@ -42,8 +42,8 @@ pub mod fuzz {
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Runs the node that the command line names, until the process is told to stop. A gateway has an `openapi`
-/// document for each of [`Program::versions`], and gives that of the version which it serves at `/openapi.json`.
+/// Runs the node that the command line names, until the process is told to stop. There is an `openapi` document
+/// for each of [`Program::versions`], and a gateway or a front gives that of the version which it serves at `/openapi.json`.
 pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
     let args = match Args::from_env() {
         Ok(args) => args,

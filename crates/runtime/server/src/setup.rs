@@ -18,7 +18,7 @@ const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
 /// The version of the format of the log, the store and the frames between peers. `tests/format.rs` says when it must be
 /// raised.
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 
 pub struct NodeSetup {
     pub program: &'static Program,
@@ -30,7 +30,7 @@ pub struct NodeSetup {
     pub cluster_identity: ClusterIdentity,
     layout: Arc<Layout>,
     settings: Vec<Vec<String>>,
-    /// Which of [`Program::versions`] gateways serve.
+    /// Which of [`Program::versions`] gateways and fronts serve.
     pub served: usize,
 }
 
@@ -46,6 +46,9 @@ pub struct ClusterIdentity {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub declarations: Vec<(String, u64)>,
     pub layout_version: u64,
+    /// The number of Raft groups in each shard that has any. Older formats have none.
+    #[serde(default)]
+    pub groups: usize,
     /// A digest of who holds what, which catches an edited file whose version was left alone.
     pub shards: u64,
     /// The fingerprint of the seed that places keys. Older formats have none, and must be told from damage.
@@ -66,16 +69,16 @@ impl NodeSetup {
         let fits = node.binary().eq_ignore_ascii_case(role);
         ensure!(fits, "`{}` has the role `{}`, but this binary is for `{role}`", node.name, node.role);
 
-        let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
         let secrets = cluster.load_secrets()?;
-        let layout = Arc::new(Layout { seed: secrets.hash_seed, ..cluster.layout(&roles)? });
+        let layout = Arc::new(cluster.layout_of(schema, secrets.hash_seed)?);
         let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
         let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
         let cluster_identity = ClusterIdentity {
             format: FORMAT,
             cluster: cluster.name.clone(),
             layout_version: layout.version,
-            shards: xxh3_64(&serde_json::to_vec(&layout.roles)?),
+            groups: layout.shards().map(|shard| layout.groups(shard).count()).max().unwrap_or(1),
+            shards: xxh3_64(&serde_json::to_vec(&(&layout.roles, &layout.ranges))?),
             seed: secrets.seed_fingerprint(),
             ..ClusterIdentity::of_program(schema, &settings[0])
         };
@@ -109,6 +112,11 @@ impl NodeSetup {
         SocketAddr::new(self.ip, port)
     }
 
+    /// The part of a budget that is for serving clients. A front leaves half of it for its work as a replica.
+    pub fn for_clients(&self, budget: usize) -> usize {
+        if self.node().is_front() { budget / 2 } else { budget }
+    }
+
     pub fn config(&self) -> Config {
         // The default sizes suit the default budget.
         let scale = |size: usize| (size as u128 * self.memory as u128 / u128::from(DEFAULT_MEMORY)) as usize;
@@ -120,11 +128,12 @@ impl NodeSetup {
             retained_bytes: shrink(default.retained_bytes),
             max_requests: scale(default.max_requests),
             max_workflows: scale(default.max_workflows),
-            flow_bytes: scale(default.flow_bytes),
+            // Requests and workflows each have this much, and a front runs both.
+            flow_bytes: self.for_clients(scale(default.flow_bytes)),
             ..default
         };
         Config {
-            front: false,
+            front: self.node().is_front(),
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),
@@ -164,6 +173,11 @@ impl ClusterIdentity {
             format!("belongs to an incompatible program: {changes}")
         } else if other.layout_version != self.layout_version {
             format!("has version {} of the layout, not {}", other.layout_version, self.layout_version)
+        } else if other.groups != self.groups {
+            format!(
+                "has `groups = {}`, not {}: the number of Raft groups in a shard cannot change",
+                other.groups, self.groups
+            )
         } else if other.shards != self.shards {
             "has another layout: the cluster file's stateful nodes, their order or their zones differ".into()
         } else if other.seed != self.seed {

@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (9, "e9f6e2d01dc2da41");
+const RECORDED: (u32, &str) = (10, "bab9c075e122a063");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
@@ -23,9 +23,9 @@ const BY_HAND: [(&str, &[&str]); 20] = [
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
     ("data/src/macros.rs", &["record", "variants"]),
     ("data/src/text.rs", &["encode_text"]),
-    ("node/src/api/layout.rs", &["shard_of"]),
+    ("node/src/api/layout.rs", &["new", "group_of", "hash_key", "partition_of_hash"]),
     ("node/src/bytes.rs", &["put_varint"]),
-    ("node/src/storage/key.rs", &["Space", "new", "key", "hash", "digest"]),
+    ("node/src/storage/key.rs", &["Space", "new", "lattice", "of_group", "assemble", "hash", "digester"]),
     ("node/src/storage/mod.rs", &["Meta", "key"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/wire/raft.rs", &["KINDS"]),

@@ -1,10 +1,10 @@
 //! `becalm cluster`: writes a cluster file and the cluster's own secrets, and prints where each node is.
 
 use crate::load::{Source, load};
-use crate::settings;
 use crate::up::count;
+use crate::{settings, shape};
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Secrets, SettingValue, Size};
+use becalm_cluster::{Cluster, DEFAULT_GROUPS, Secrets, SettingValue, Size};
 use becalm_ir::Program;
 use becalm_launch::CLUSTER_FILE;
 use becalm_operate::place::{Ports, parse_machines, place};
@@ -20,9 +20,11 @@ pub struct Args {
     /// A file with `ADDRESS [ZONE]` on each line
     #[arg(long, value_name = "FILE")]
     machines: PathBuf,
-    /// The number of nodes of a role, of `gateway` or of `hub` [default: one shard; 2 gateways; hubs from 60 machines]
+    /// The number of nodes of a role, of `gateway` or of `hub` [default: one shard; 2 gateways, or none with fronts; hubs from 60 machines]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
+    #[command(flatten)]
+    shape: shape::Args,
     #[command(flatten)]
     settings: settings::Args,
     /// Each node's memory budget, such as 512MiB
@@ -43,7 +45,7 @@ pub struct Args {
     /// Each node takes two ports, counting up from this one on each machine
     #[arg(long, default_value_t = 7000)]
     first_port: u16,
-    /// Where a machine's first gateway serves clients
+    /// Where a machine's first gateway or front serves clients
     #[arg(long, default_value_t = 8080)]
     http_port: u16,
     #[arg(long, value_name = "FILE", default_value = CLUSTER_FILE)]
@@ -87,6 +89,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster {
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
+        groups: args.shape.groups.or(Some(DEFAULT_GROUPS)),
         serve: None,
         memory: args.memory,
         batch_ms: args.batch_ms,
@@ -100,7 +103,13 @@ pub fn run(args: Args) -> Result<()> {
         nodes: Vec::new(),
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
-    place(&mut cluster, &roles, &args.nodes, Ports { first: args.first_port, http: args.http_port })?;
+    place(
+        &mut cluster,
+        &roles,
+        &args.nodes,
+        args.shape.fronts.as_ref(),
+        Ports { first: args.first_port, http: args.http_port },
+    )?;
     Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
     // Unlike `exists`, this also sees a link that someone has left there.
     let written = File::create_new(&args.out).and_then(|mut file| file.write_all(cluster.to_toml().as_bytes()));

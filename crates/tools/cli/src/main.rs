@@ -17,6 +17,7 @@ mod prepare;
 mod resolve;
 mod run;
 mod settings;
+mod shape;
 mod sim;
 mod start;
 mod status;

@@ -1,7 +1,7 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
 use crate::load::{Loaded, load};
-use crate::{build, settings};
+use crate::{build, settings, shape};
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -11,7 +11,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 pub struct Args {
     #[command(flatten)]
     build: build::Args,
-    /// Where the first gateway listens [default: the first free port from 127.0.0.1:8080]
+    /// Where the first gateway or front listens [default: the first free port from 127.0.0.1:8080]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     listen: Option<SocketAddr>,
     #[command(flatten)]
@@ -19,16 +19,20 @@ pub struct Args {
     /// The number of nodes of a role, of `gateway` or of `hub` [default: as before, or to suit the cores]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
+    #[command(flatten)]
+    shape: shape::Args,
     /// Each node's memory budget, such as 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
 }
 
-pub fn run(Args { build, listen, settings, nodes, memory }: Args) -> Result<()> {
+pub fn run(Args { build, listen, settings, nodes, shape, memory }: Args) -> Result<()> {
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
-    let options = becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, memory };
+    let shape::Args { groups, fronts } = shape;
+    let options =
+        becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, groups, fronts, memory };
     let earlier = build.earlier(&loaded)?;
     becalm_launch::up(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &options)
 }

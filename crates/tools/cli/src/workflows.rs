@@ -32,8 +32,8 @@ pub fn run(args: Args) -> Result<()> {
     if !args.json {
         writeln!(out, "{}", COLUMNS.join("\t"))?;
     }
-    for leader in leaders.nodes {
-        for summary in admin.workflows(leader)?.into_values() {
+    for (leader, groups) in leaders.nodes {
+        for summary in admin.workflows(leader, &groups)?.into_values() {
             let mut row = json!(summary);
             row["node"] = json!(leader.name);
             row["version"] = json!(format!("{:016x}", summary.version));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, GATEWAY, HUB, Machine, Node};
+use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node};
 use becalm_ir::Program;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,11 +15,20 @@ const CORES_PER_SHARD: usize = 16;
 const MAX_NODES: usize = 1_000;
 
 /// The nodes of each role, in lower case. Gateways and hubs come last, so that their numbers can change.
-pub struct Sizes(Vec<(String, usize)>);
+pub struct Sizes {
+    counts: Vec<(String, usize)>,
+    /// The roles whose nodes are fronts.
+    fronts: Vec<String>,
+}
 
 impl Sizes {
     /// What was `asked` for; or else what there was `before`; or else what suits the cores that we may use.
-    pub fn choose(program: &Program, asked: &[(String, usize)], before: Option<&Cluster>) -> Result<Sizes> {
+    pub fn choose(
+        program: &Program,
+        asked: &[(String, usize)],
+        fronts: Option<&Fronts>,
+        before: Option<&Cluster>,
+    ) -> Result<Sizes> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut asked: BTreeMap<_, _> = asked.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
         let had = |role: &str| before.map(|cluster| cluster.nodes.iter().filter(|node| node.has_role(role)).count());
@@ -39,9 +48,14 @@ impl Sizes {
             }
             sizes.push((name, count));
         }
+        let had_fronts = before.map(fronts_of).filter(|had| *had != Fronts::None || asked.get(GATEWAY) != Some(&0));
+        let chosen = fronts.cloned().or(had_fronts).unwrap_or(Fronts::unless_given(asked.get(GATEWAY).copied()));
+        let fronts = chosen.among(program.roles.iter().map(|role| role.name.as_str()))?;
         // Gateways take about half of the CPU, and each gets a core to itself.
-        let gateways = asked.remove(GATEWAY).or(had(GATEWAY)).unwrap_or((cores / 2).clamp(2, MAX_NODES));
-        ensure!(gateways > 0, "there must be a gateway");
+        let usual = if fronts.is_empty() { (cores / 2).clamp(2, MAX_NODES) } else { 0 };
+        let is_as_before = before.is_some_and(|cluster| fronts.is_empty() == (fronts_of(cluster) == Fronts::None));
+        let gateways = asked.remove(GATEWAY).or(had(GATEWAY).filter(|_| is_as_before)).unwrap_or(usual);
+        ensure!(gateways > 0 || !fronts.is_empty(), "there must be a gateway or a front");
         sizes.push((GATEWAY.to_owned(), gateways));
         sizes.push((HUB.to_owned(), asked.remove(HUB).or(had(HUB)).unwrap_or(0)));
         if let Some(unknown) = asked.keys().next() {
@@ -49,8 +63,14 @@ impl Sizes {
             bail!("there is no role `{unknown}`; the roles are {}", roles.join(", "));
         }
         ensure!(sizes.iter().all(|(_, count)| *count <= MAX_NODES), "a role may have at most {MAX_NODES} nodes here");
-        Ok(Sizes(sizes))
+        Ok(Sizes { counts: sizes, fronts })
     }
+}
+
+fn fronts_of(cluster: &Cluster) -> Fronts {
+    let roles: Vec<_> =
+        cluster.nodes.iter().filter(|node| node.is_front()).map(|node| node.role.to_lowercase()).collect();
+    if roles.is_empty() { Fronts::None } else { Fronts::Of(roles) }
 }
 
 /// Hands out addresses that are free now, and the same ones each time if it can.
@@ -105,11 +125,12 @@ pub fn place(
 ) -> Result<()> {
     let first = listen.map(|address| addresses.exactly(address));
     let mut first = Some(first.unwrap_or_else(|| addresses.first_free(DEFAULT_LISTEN))?);
-    for (role, count) in &sizes.0 {
+    for (role, count) in &sizes.counts {
+        let serves_http = role == GATEWAY || sizes.fronts.contains(role);
         for name in (1..=*count).map(|number| format!("{role}-{number}")) {
             let host = addresses.host();
             let (peer_port, admin_port) = (addresses.port(host)?.port(), addresses.port(host)?.port());
-            let http = (role == GATEWAY).then(|| first.take().map_or_else(|| addresses.port(host), Ok)).transpose()?;
+            let http = serves_http.then(|| first.take().map_or_else(|| addresses.port(host), Ok)).transpose()?;
             cluster.machines.push(Machine { name: name.clone(), address: host.to_string(), zone: name.clone() });
             cluster.nodes.push(Node {
                 machine: name.clone(),

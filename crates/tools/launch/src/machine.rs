@@ -18,12 +18,12 @@ pub fn cores_of(cluster: &Cluster, node: &Node) -> Option<String> {
     let cores = cores();
     // Under a quota the cores are shared with strangers, and are not ours to hand out.
     std::thread::available_parallelism().ok().filter(|usable| usable.get() == cores.len())?;
-    let gateways: Vec<_> = cluster.nodes.iter().filter(|it| it.is_gateway()).collect();
+    let gateways: Vec<_> = cluster.nodes.iter().filter(|it| it.http.is_some()).collect();
     let own = share(&cores, gateways.len(), gateways.iter().position(|it| it.name == node.name))?;
     Some(own.iter().map(usize::to_string).collect::<Vec<_>>().join(","))
 }
 
-/// Each gateway has a core, and the other nodes share the rest, if that leaves them a third.
+/// Each gateway or front has a core, and the other nodes share the rest, if that leaves them a third.
 fn share(cores: &[usize], gateways: usize, gateway: Option<usize>) -> Option<&[usize]> {
     let (front, back) = cores.split_at_checked(gateways).filter(|(_, back)| 3 * back.len() >= cores.len())?;
     Some(gateway.map_or(back, |at| &front[at..=at]))

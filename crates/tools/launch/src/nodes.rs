@@ -70,7 +70,7 @@ pub fn start(
     Ok(processes)
 }
 
-/// Where a client on this machine finds a gateway.
+/// Where a client on this machine finds a gateway or a front.
 pub fn base_url(node: &Node) -> Option<String> {
     let address = match node.http? {
         SocketAddr::V4(any) if any.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, any.port()).into(),

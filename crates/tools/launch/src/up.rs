@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Node, SECRETS_FILE, Secrets, Size, Storage};
+use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::{Cluster, DEFAULT_GROUPS, Fronts, Node, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::Init;
@@ -39,6 +39,8 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     pub settings: Vec<(String, String)>,
     pub nodes: Vec<(String, usize)>,
+    pub groups: Option<usize>,
+    pub fronts: Option<Fronts>,
     pub memory: Option<Size>,
 }
 
@@ -47,7 +49,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let _lock = claim(dir)?;
     furnish(dir)?;
     let before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
-    let sizes = Sizes::choose(program, &options.nodes, before.as_ref())?;
+    let sizes = Sizes::choose(program, &options.nodes, options.fronts.as_ref(), before.as_ref())?;
     let mut cluster = without_nodes(source.name, before, options)?;
 
     // Whatever can be found wrong is, before the wait for the build.
@@ -78,7 +80,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let nodes = nodes::start(&group, &cluster, program, &binaries, dir)?;
     let mut running = Running { group, cluster, settings, nodes, stubs, stop };
     let seeds = if is_new && options.settings.is_empty() { demo.seeds.as_slice() } else { &[] };
-    let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway");
+    let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
     if (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)? {
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
@@ -110,9 +112,14 @@ fn furnish(dir: &Path) -> Result<()> {
 }
 
 fn without_nodes(program: &str, before: Option<Cluster>, options: &Options) -> Result<Cluster> {
-    let new = Cluster { name: new_cluster_name(program)?, version: 1, ..Cluster::default() };
-    let Cluster { name, version, memory, .. } = before.unwrap_or(new);
-    Ok(Cluster { name, version, memory: options.memory.or(memory), ..Cluster::default() })
+    let groups = options.groups.or(Some(DEFAULT_GROUPS));
+    let cluster =
+        before.unwrap_or(Cluster { name: new_cluster_name(program)?, version: 1, groups, ..Cluster::default() });
+    if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
+        bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
+    }
+    let Cluster { name, version, groups, memory, .. } = cluster;
+    Ok(Cluster { name, version, groups, memory: options.memory.or(memory), ..Cluster::default() })
 }
 
 struct Running {
@@ -165,7 +172,7 @@ impl Running {
         })
     }
 
-    /// Waits for the first gateway, and sends it the seeds. False if a signal came first.
+    /// Waits for the first gateway or front, and sends it the seeds. False if a signal came first.
     fn get_ready(&mut self, base: &str, seeds: &[Request], dir: &Path) -> Result<bool> {
         for request in [&Request::get("/healthz")].into_iter().chain(seeds) {
             let is_answered = |running: &Running| {
@@ -183,11 +190,13 @@ impl Running {
     /// A cluster can start without a minority of a role, such as a node with a damaged disk.
     fn check_hope(&self) -> Result<()> {
         let nodes: Vec<_> = self.cluster.nodes.iter().zip(&self.nodes).collect();
+        if let Some((node, _)) = nodes.iter().find(|(node, _)| node.http.is_some()).filter(|it| it.1.has_failed()) {
+            bail!("the cluster cannot start: `{}` failed, and it is the node that clients are sent to", node.name);
+        }
         for role in nodes.chunk_by(|a, b| a.0.role == b.0.role) {
             let ((first, _), failed) = (role[0], role.iter().filter(|(_, process)| process.has_failed()).count());
-            let bearable = if first.is_gateway() { !role[0].1.has_failed() } else { 2 * failed < role.len() };
             ensure!(
-                bearable || first.is_hub(),
+                2 * failed < role.len() || !first.keeps_data(),
                 "the cluster cannot start: {failed} of its `{}` nodes failed",
                 first.role
             );
@@ -197,7 +206,9 @@ impl Running {
 
     fn announce(&self, name: &str, base: &str, dir: &Path, tries: &[Request]) -> Result<()> {
         let roles = self.cluster.nodes.chunk_by(|a, b| a.role == b.role);
-        let roles: Vec<_> = roles.map(|nodes| format!("{} {}", nodes.len(), nodes[0].role)).collect();
+        let kind = |node: &Node| if node.is_front() { " (fronts)" } else { "" };
+        let roles: Vec<_> =
+            roles.map(|nodes| format!("{} {}{}", nodes.len(), nodes[0].role, kind(&nodes[0]))).collect();
         println!("\n{name} is up at {base}\n");
         println!("  nodes: {}; see {}", roles.join(", "), dir.join(LISTING_FILE).display());
         self.settings.generated().for_each(|name| println!("  {name}: in {}", dir.join(secret_file(name)).display()));

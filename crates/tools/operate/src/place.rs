@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, GATEWAY, HUB, Machine, Node, suggested_hubs};
+use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, suggested_hubs};
 
-/// A machine's first node takes `first` and `first + 1`, and its first gateway takes `http`. Later ones count up.
+/// A machine's first node takes `first` and `first + 1`, and its first gateway or front takes `http`. Later ones
+/// count up.
 #[derive(Clone, Copy)]
 pub struct Ports {
     pub first: u16,
@@ -35,8 +36,16 @@ pub fn parse_machines(text: &str) -> Result<Vec<Machine>> {
 /// `counts` says how many nodes each has, and how many gateways and hubs there are.
 ///
 /// Each replica goes to a zone that its shard lacks, if there is one, and there to the machine with the fewest nodes.
-pub fn place(cluster: &mut Cluster, roles: &[(&str, usize)], counts: &[(String, usize)], ports: Ports) -> Result<()> {
+pub fn place(
+    cluster: &mut Cluster,
+    roles: &[(&str, usize)],
+    counts: &[(String, usize)],
+    fronts: Option<&Fronts>,
+    ports: Ports,
+) -> Result<()> {
     let mut counts: BTreeMap<_, _> = counts.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
+    let usual = Fronts::unless_given(counts.get(GATEWAY).copied());
+    let fronts = fronts.unwrap_or(&usual).among(roles.iter().map(|(role, _)| *role))?;
     let mut load = vec![Load::default(); cluster.machines.len()];
     for (role, replicas) in roles.iter().map(|&(role, replicas)| (role.to_lowercase(), replicas)) {
         let count = counts.remove(&role).unwrap_or(replicas);
@@ -51,11 +60,18 @@ pub fn place(cluster: &mut Cluster, roles: &[(&str, usize)], counts: &[(String, 
             let free = (0..load.len()).filter(|index| !shard.contains(index));
             let index = free.min_by_key(|&index| (neighbours(index), load[index].nodes)).expect("there are enough");
             shard.push(index);
-            cluster.nodes.push(load[index].take(&cluster.machines[index], &role, number, ports)?);
+            cluster.nodes.push(load[index].take(
+                &cluster.machines[index],
+                &role,
+                number,
+                fronts.contains(&role),
+                ports,
+            )?);
         }
     }
 
-    let gateways = counts.remove(GATEWAY).unwrap_or(2);
+    let gateways = counts.remove(GATEWAY).unwrap_or(if fronts.is_empty() { 2 } else { 0 });
+    ensure!(gateways > 0 || !fronts.is_empty(), "there must be a gateway or a front");
     let hubs = counts.remove(HUB).unwrap_or(suggested_hubs((cluster.nodes.len() + gateways).min(load.len())));
     for (role, count) in [(GATEWAY, gateways), (HUB, hubs)] {
         let mut by_zone: BTreeMap<&str, usize> = cluster.machines.iter().map(|machine| (&*machine.zone, 0)).collect();
@@ -63,7 +79,7 @@ pub fn place(cluster: &mut Cluster, roles: &[(&str, usize)], counts: &[(String, 
             let crowding = |&index: &usize| (load[index].nodes, by_zone[&*cluster.machines[index].zone]);
             let index = (0..load.len()).min_by_key(crowding).context("there are no machines")?;
             *by_zone.entry(&cluster.machines[index].zone).or_default() += 1;
-            cluster.nodes.push(load[index].take(&cluster.machines[index], role, number, ports)?);
+            cluster.nodes.push(load[index].take(&cluster.machines[index], role, number, role == GATEWAY, ports)?);
         }
     }
     if let Some(unknown) = counts.keys().next() {
@@ -78,26 +94,26 @@ pub fn place(cluster: &mut Cluster, roles: &[(&str, usize)], counts: &[(String, 
 #[derive(Clone, Default)]
 struct Load {
     nodes: usize,
-    gateways: usize,
+    http_ports: usize,
 }
 
 impl Load {
-    fn take(&mut self, machine: &Machine, role: &str, number: usize, ports: Ports) -> Result<Node> {
+    fn take(&mut self, machine: &Machine, role: &str, number: usize, serves_http: bool, ports: Ports) -> Result<Node> {
         let port = |first: u16, offset: usize| u16::try_from(usize::from(first) + offset).context("the ports run out");
         // Loopback addresses stand for different machines, so each must listen only on its own.
         let ip = machine.address.parse().ok().filter(|ip: &IpAddr| ip.is_loopback() || ip.is_ipv6());
-        let http = SocketAddr::new(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port(ports.http, self.gateways)?);
+        let http = SocketAddr::new(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port(ports.http, self.http_ports)?);
         let node = Node {
             name: format!("{}-{}", role.replace('_', "-"), number + 1),
             role: role.into(),
             machine: machine.name.clone(),
             peer_port: port(ports.first, 2 * self.nodes)?,
             admin_port: port(ports.first, 2 * self.nodes + 1)?,
-            http: (role == GATEWAY).then_some(http),
+            http: serves_http.then_some(http),
             serves: None,
         };
         self.nodes += 1;
-        self.gateways += usize::from(node.is_gateway());
+        self.http_ports += usize::from(serves_http);
         Ok(node)
     }
 }
@@ -115,7 +131,7 @@ mod tests {
         let machines = parse_machines(&list)?;
         let mut cluster = Cluster { name: "test".into(), machines, trust_network: true, ..Cluster::default() };
         let counts: Vec<_> = ["store", "ledger", GATEWAY].map(String::from).into_iter().zip(counts).collect();
-        place(&mut cluster, &ROLES, &counts, Ports { first: 7000, http: 8080 })?;
+        place(&mut cluster, &ROLES, &counts, None, Ports { first: 7000, http: 8080 })?;
         Ok(cluster)
     }
 

@@ -1,11 +1,11 @@
-//! The workflows that are in flight at shards' leaders, and the two ways in which an operator can end a wait.
+//! The workflows that are in flight at groups' leaders, and the two ways in which an operator can end a wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{WorkflowPage, WorkflowSummary};
+use becalm_node::{MAX_GROUPS, Status, WorkflowPage, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -15,8 +15,9 @@ const ENDING_LIMIT: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 pub struct Leaders<'a> {
-    pub nodes: Vec<&'a Node>,
-    /// Replicas whose shard may have workflows, but has no leader that answers.
+    /// Each leader, with the indexes of the groups that it leads.
+    pub nodes: Vec<(&'a Node, Vec<u8>)>,
+    /// Replicas whose shard may have workflows, in a group that has no leader that answers.
     pub leaderless: Vec<&'a Node>,
 }
 
@@ -25,18 +26,21 @@ impl<'a> Admin<'a> {
         let (answers, mut leaders) = (self.ask_all(), Leaders { nodes: Vec::new(), leaderless: Vec::new() });
         let statuses = || answers.iter().flatten();
         for (node, id) in self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.keeps_data()) {
-            if answers[id as usize].as_ref().is_ok_and(|status| status.leader) {
-                leaders.nodes.push(node);
-            } else if !statuses().any(|it| it.shard.contains(&id) && (it.leader || it.groups == 0)) {
+            if let Ok(Status { leader: true, leads, .. }) = &answers[id as usize] {
+                leaders.nodes.push((node, leads.clone()));
+            }
+            let shard = || statuses().filter(|it| it.shard.contains(&id));
+            let is_led = |group| shard().any(|it| it.leads.contains(&group));
+            if !shard().any(|it| (0..it.groups).all(is_led)) {
                 leaders.leaderless.push(node);
             }
         }
         leaders
     }
 
-    /// Lists a leader's workflows by their numbers. One that leaves or enters memory while the pages are read may be
+    /// Lists the workflows of the groups that a node leads, by their numbers. One that leaves or enters memory while the pages are read may be
     /// missed.
-    pub fn workflows(&self, leader: &Node) -> Result<BTreeMap<u64, WorkflowSummary>> {
+    pub fn workflows(&self, leader: &Node, groups: &[u8]) -> Result<BTreeMap<u64, WorkflowSummary>> {
         let (mut workflows, mut next) = (BTreeMap::new(), Some(0));
         while let Some(from) = next {
             let page: WorkflowPage = self
@@ -45,21 +49,28 @@ impl<'a> Admin<'a> {
             workflows.extend(page.workflows.into_iter().map(|summary| (summary.workflow, summary)));
             next = page.next;
         }
+        // A node lists only what it leads, so the workflows of a group that it has handed over would seem to have ended.
+        let Status { leads, .. } = self.get(leader, "/status")?;
+        ensure!(
+            groups.iter().all(|it| leads.contains(it)),
+            "`{}` has just lost the lead of a group. Try again",
+            leader.name
+        );
         Ok(workflows)
     }
 
     /// Gives the stuck call that has this idempotency key the response that its service would have given.
     pub fn resolve(&self, key: &str, status: u16, body: &str) -> Result<&'a Node> {
         // A status names only so many stuck calls, so it is the lists that are searched.
-        let find = |leader| {
+        let find = |leader, groups: &[u8]| {
             let has_key = |it: &WorkflowSummary| it.stuck_call.as_ref().is_some_and(|call| call.idempotency_key == key);
-            anyhow::Ok(self.workflows(leader)?.into_values().find(has_key).map(|it| it.workflow))
+            anyhow::Ok(self.workflows(leader, groups)?.into_values().find(has_key).map(|it| it.workflow))
         };
-        for leader in self.leaders().nodes {
-            let Some(workflow) = find(leader)? else { continue };
+        for (leader, groups) in self.leaders().nodes {
+            let Some(workflow) = find(leader, &groups)? else { continue };
             let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
             self.tell(leader, "/resolve", &command.to_string())?;
-            let resolved = find(leader)?.is_none();
+            let resolved = find(leader, &[group_of(workflow)])?.is_none();
             ensure!(
                 resolved,
                 "the call is still stuck: that status and body match no `answer` of the program's service"
@@ -72,29 +83,48 @@ impl<'a> Admin<'a> {
     /// Cancels these workflows of the shard that `replica` is in, and waits for them to end. None is cancelled unless
     /// all may be.
     pub fn cancel(&self, replica: &Node, numbers: &[u64]) -> Result<()> {
-        let id = self.cluster.node_id(&replica.name)?;
-        let mut answers = self.cluster.nodes.iter().zip(self.ask_all());
-        let found = answers.find(|(_, answer)| answer.as_ref().is_ok_and(|it| it.leader && it.shard.contains(&id)));
-        let (leader, _) = found.with_context(|| format!("`{}` is in no shard whose leader answers", replica.name))?;
-
-        let listed = self.workflows(leader)?;
+        let listed = self.workflows_among(replica, numbers)?;
         for number in numbers {
-            let summary = listed.get(number).with_context(|| format!("`{}` has no workflow {number}", leader.name))?;
+            let (_, summary) = listed
+                .get(number)
+                .with_context(|| format!("the shard of `{}` has no workflow {number}", replica.name))?;
             ensure!(
                 summary.may_be_cancelled,
                 "workflow {number} has made an external call and may yet finish, or is not waiting"
             );
         }
-        numbers
-            .iter()
-            .try_for_each(|number| self.tell(leader, "/cancel", &json!({ "workflow": number }).to_string()))?;
+        for (number, (leader, _)) in &listed {
+            self.tell(leader, "/cancel", &json!({ "workflow": number }).to_string())?;
+        }
 
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
-            let listed = self.workflows(leader)?;
-            let Some(number) = numbers.iter().find(|number| listed.contains_key(number)) else { return Ok(()) };
+            let Some(number) = self.workflows_among(replica, numbers)?.into_keys().next() else { return Ok(()) };
             ensure!(Instant::now() < deadline, "workflow {number} has not ended yet: see `becalm workflows`");
             std::thread::sleep(BETWEEN_LOOKS);
         }
     }
+
+    /// Those of these workflows that are in flight in the shard that `replica` is in, each with its group's leader.
+    fn workflows_among(&self, replica: &Node, numbers: &[u64]) -> Result<BTreeMap<u64, (&'a Node, WorkflowSummary)>> {
+        let id = self.cluster.node_id(&replica.name)?;
+        let (mut found, mut unseen) = (BTreeMap::new(), BTreeSet::from_iter(numbers.iter().map(|&it| group_of(it))));
+        for (node, answer) in self.cluster.nodes.iter().zip(self.ask_all()) {
+            let Some(status) = answer.ok().filter(|it| it.leader && it.shard.contains(&id)) else { continue };
+            let mut listed = self.workflows(node, &status.leads)?;
+            found.extend(numbers.iter().filter_map(|number| Some((*number, (node, listed.remove(number)?)))));
+            unseen.retain(|group| *group < status.groups && !status.leads.contains(group));
+        }
+        ensure!(
+            unseen.is_empty(),
+            "`{}` is in no shard whose leader answers for each of these workflows",
+            replica.name
+        );
+        Ok(found)
+    }
+}
+
+/// The index of a workflow's group is in the low bits of its number.
+fn group_of(workflow: u64) -> u8 {
+    (workflow % MAX_GROUPS as u64) as u8
 }

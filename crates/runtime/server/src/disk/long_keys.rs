@@ -17,7 +17,8 @@ pub fn stored(key: &[u8]) -> Cow<'_, [u8]> {
     }
 }
 
-/// Turns entries that are sorted by the node's keys into the entries to store, sorted by their stored keys.
+/// Turns entries that are sorted by the node's keys into the entries to store, sorted by their stored keys. An empty
+/// value, which deletes its key, stays empty.
 pub fn fold<K: AsRef<[u8]>, V: AsRef<[u8]>>(
     entries: impl Iterator<Item = (K, V)>,
 ) -> impl Iterator<Item = (Slice, Slice)> {
@@ -26,7 +27,10 @@ pub fn fold<K: AsRef<[u8]>, V: AsRef<[u8]>>(
         if run.is_empty() {
             while let Some((key, value)) = entries.next_if(|(key, _)| key.as_ref().len() > LONGEST) {
                 let (key, value) = (key.as_ref(), value.as_ref());
-                let value = [&(key.len() as u32).to_le_bytes(), key, value].concat();
+                let value = match value {
+                    [] => Vec::new(),
+                    _ => [&(key.len() as u32).to_le_bytes(), key, value].concat(),
+                };
                 run.push((Slice::from(&*stored(key)), Slice::from(value)));
             }
             run.sort_unstable_by(|a, b| b.0.cmp(&a.0));

@@ -17,10 +17,11 @@ spec:
   selector: { app.kubernetes.io/name: becalm }
   ports: [{ name: admin, port: @admin_port@ }]
 ---
+# Where clients are served: by the gateways and the fronts that are ready.
 apiVersion: v1
 kind: Service
 metadata:
   name: gateway
 spec:
-  selector: { app.kubernetes.io/name: becalm, becalm/group: gateway }
+  selector: { app.kubernetes.io/name: becalm, becalm/serves-http: "true" }
   ports: [{ name: http, port: 80, targetPort: @http_port@ }]

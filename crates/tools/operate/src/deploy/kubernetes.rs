@@ -89,6 +89,7 @@ fn stateful_set(cluster: &Cluster, node: &Node, group: &str, options: &Options) 
     let values = [
         ("name", &*name),
         ("group", group),
+        ("serves_http", &node.http.is_some().to_string()),
         ("zone", &json!(cluster.machine_of(node).zone).to_string()),
         ("image", &json!(options.image).to_string()),
         ("command", &json!(command).to_string()),

@@ -12,7 +12,7 @@ spec:
     matchLabels: { becalm/node: @name@ }
   template:
     metadata:
-      labels: { app.kubernetes.io/name: becalm, becalm/node: @name@, becalm/group: @group@ }
+      labels: { app.kubernetes.io/name: becalm, becalm/node: @name@, becalm/group: @group@, becalm/serves-http: "@serves_http@" }
     spec:
       nodeSelector: { topology.kubernetes.io/zone: @zone@ }
       automountServiceAccountToken: false

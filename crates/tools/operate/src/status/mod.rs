@@ -26,7 +26,7 @@ type Numbers = BTreeMap<String, u64>;
 #[derive(Serialize)]
 pub struct Report {
     pub cluster: String,
-    /// Every node is ready, every shard that needs a leader has one, and no replica lags. So it is safe to stop one
+    /// Every node is ready, every Raft group has a leader, and no replica lags. So it is safe to stop one
     /// replica of each shard.
     pub ready: bool,
     /// The cluster is `ready`, and there are no `problems`.
@@ -50,7 +50,7 @@ pub struct Report {
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Ready,
-    /// A replica that counts towards no majority yet, or a gateway that has not heard from every shard.
+    /// A replica that counts towards no majority yet, or a gateway or front that has not heard from every shard.
     CatchingUp,
     DiskFailed,
     Down,
@@ -65,7 +65,9 @@ pub struct Node {
     pub state: State,
     /// Why it is thought to be down.
     pub error: Option<String>,
+    /// Whether it leads any Raft group, and the indexes of those that it leads.
     pub leader: bool,
+    pub leads: Vec<u8>,
     pub counters: Numbers,
     pub gauges: Numbers,
 }
@@ -75,6 +77,7 @@ pub struct Role {
     pub name: String,
     pub nodes: usize,
     pub ready: usize,
+    /// How many Raft groups its nodes lead.
     pub leaders: usize,
     pub totals: Totals,
 }
@@ -90,8 +93,8 @@ pub struct Totals {
 pub struct Shard {
     pub replicas: Vec<String>,
     pub has_majority: bool,
-    pub needs_leader: bool,
-    pub leader: Option<String>,
+    /// The leader of each of its Raft groups, if that has one. A role with only lattices has no groups.
+    pub leaders: Vec<Option<String>>,
     /// All its replicas run and are blank, so it waits for `becalm init`.
     pub needs_init: bool,
     /// If all its replicas run, and no majority has its data: the replica from which forced recovery would lose least.
@@ -189,6 +192,7 @@ impl Node {
             state,
             error: answer.as_ref().err().cloned(),
             leader: status.leader,
+            leads: status.leads.clone(),
             counters,
             gauges: status.gauges.iter().cloned().collect(),
         }
@@ -204,7 +208,7 @@ impl Role {
                 name: name.clone(),
                 nodes: members().count(),
                 ready: members().filter(|node| node.state == State::Ready).count(),
-                leaders: members().filter(|node| node.leader).count(),
+                leaders: members().map(|node| node.leads.len()).sum(),
                 totals: Totals::of(members()),
             }
         };
@@ -231,12 +235,12 @@ impl Shard {
         let lags =
             |&(id, node): &(NodeId, &Node)| node.state == State::Ready && statuses().any(|it| it.lagging.contains(&id));
         let name = |(_, node): (NodeId, &Node)| node.name.clone();
+        let leader = |group| replicas().find(|(_, node)| node.leads.contains(&group)).map(name);
         let stall = Stall::of(ids, answers);
         Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
-            needs_leader: statuses().any(|status| status.groups > 0),
-            leader: replicas().find(|(_, node)| node.leader).map(name),
+            leaders: (0..statuses().map(|status| status.groups).max().unwrap_or(0)).map(leader).collect(),
             needs_init: stall.is_some_and(|it| it.is_blank),
             recover_from: stall.filter(|it| !it.is_blank).map(|it| nodes[it.founder as usize].name.clone()),
             lagging: replicas().filter(lags).map(name).collect(),
@@ -244,7 +248,7 @@ impl Shard {
     }
 
     fn lacks_leader(&self) -> bool {
-        self.needs_leader && self.leader.is_none()
+        self.leaders.contains(&None)
     }
 
     fn is_healthy(&self) -> bool {

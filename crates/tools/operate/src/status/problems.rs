@@ -60,7 +60,7 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "The node's log names the state. Make the rule cheaper or its keys smaller; a restart clears this notice.",
         ),
         "lacks_version" => (
-            "A leader lacks a version that a gateway serves",
+            "A leader lacks a version that a gateway or a front serves",
             "Give every node a build that has it, or `serve` one that all have. The manual upgrades in two passes.",
         ),
         "stuck_calls" => (
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn each_problem_alone_makes_a_cluster_unhealthy_and_says_what_to_do() {
         let cluster = Cluster::parse(ONE_NODE).unwrap();
-        let well = || Status { ready: true, shard: vec![0], groups: 1, leader: true, ..Status::default() };
+        let well = || Status { ready: true, shard: vec![0], groups: 1, leads: vec![0], ..Status::default() };
         let report = |status| Report::new(&cluster, &[Ok(status)], None, None);
         assert!(report(well()).healthy);
 

@@ -67,3 +67,14 @@ fn a_cluster_is_ready_for_a_restart_whatever_waits_for_an_operator() {
         assert!(!report([unsafe_to_stop, Ok(well()), Ok(well())]).ready);
     }
 }
+
+#[test]
+fn each_group_needs_a_leader() {
+    let leading = |leads: &[u8]| Ok(Status { groups: 4, leads: leads.to_vec(), ..well() });
+    let whole = report([leading(&[0, 3]), leading(&[1]), leading(&[2])]);
+    let leaders = "store-1 (groups 0, 3), store-2 (group 1), store-3 (group 2)";
+    assert!(whole.ready && whole.to_string().contains(leaders), "{whole}");
+    let short = report([leading(&[0, 3]), leading(&[]), leading(&[2])]);
+    let leaderless = "without a leader:\n  store-1, store-2, store-3 (group 1)";
+    assert!(!short.ready && short.to_string().contains(leaderless), "{short}");
+}

@@ -4,7 +4,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use becalm_cluster::HUB;
 
-use super::{Node, Numbers, Problem, Report, State, Stuck, WrongClock};
+use super::{Node, Numbers, Problem, Report, Shard, State, Stuck, WrongClock};
 
 /// The most lines that are shown of any one list.
 const LINES_SHOWN: usize = 8;
@@ -42,7 +42,7 @@ impl Display for Report {
             "Shards without a majority",
             shards().filter(|it| !it.has_majority).map(|it| it.replicas.join(", ")),
         )?;
-        list(out, "Shards without a leader", shards().filter(|it| it.lacks_leader()).map(|it| it.replicas.join(", ")))?;
+        list(out, "Shards without a leader", shards().filter(|it| it.lacks_leader()).map(describe_leaderless))?;
         let blank = shards().filter(|it| it.needs_init).map(|it| it.replicas.join(", "));
         advise(out, "Shards whose replicas are all blank", blank, IF_BLANK)?;
         let short = shards().filter_map(|it| {
@@ -57,7 +57,7 @@ impl Display for Report {
         )?;
         list(out, "Lagging", shards().flat_map(|shard| shard.lagging.clone()))?;
         if shards().count() <= LINES_SHOWN {
-            list(out, "Leaders", shards().filter_map(|shard| shard.leader.clone()))?;
+            list(out, "Leaders", shards().filter_map(describe_leaders))?;
         }
         let hot_keys = self.hot_keys.iter();
         list(
@@ -134,6 +134,27 @@ fn get(numbers: &Numbers, name: &str) -> f64 {
 
 fn describe_node(Node { name, machine, zone, error, .. }: &Node) -> String {
     format!("{name} on {machine} in {zone}{}", error.as_ref().map(|error| format!(": {error}")).unwrap_or_default())
+}
+
+/// The leaders of a shard, each with the groups that it leads if there are several.
+fn describe_leaders(shard: &Shard) -> Option<String> {
+    let leads = |name: &String| Some(format!("{name}{}", groups_led_by(shard, Some(name))?));
+    Some(Vec::from_iter(shard.replicas.iter().filter_map(leads)).join(", ")).filter(|line| !line.is_empty())
+}
+
+fn describe_leaderless(shard: &Shard) -> String {
+    shard.replicas.join(", ") + &groups_led_by(shard, None).unwrap_or_default()
+}
+
+/// Names the groups that have this leader, or `None` if none has. A shard's only group needs no name.
+fn groups_led_by(shard: &Shard, leader: Option<&String>) -> Option<String> {
+    let groups = shard.leaders.iter().zip(0..).filter(|(it, _)| it.as_ref() == leader);
+    match &groups.map(|(_, index)| index.to_string()).collect::<Vec<_>>()[..] {
+        [] => None,
+        _ if shard.leaders.len() == 1 => Some(String::new()),
+        [group] => Some(format!(" (group {group})")),
+        groups => Some(format!(" (groups {})", groups.join(", "))),
+    }
 }
 
 fn describe_clock(WrongClock { machine, seconds_ahead }: &WrongClock) -> String {

@@ -95,8 +95,9 @@ impl Contract {
 
     /// While no checkpoint is being written.
     pub fn check_store(&self, store: &dyn Store) {
-        let expected: BTreeMap<_, _> =
+        let mut expected: BTreeMap<_, _> =
             Position(0).after_through(self.checkpoints[0]).flat_map(|at| self.entries(at)).collect();
+        expected.retain(|_, value| !value.is_empty());
         for key in (0..=KEYS as u8).map(|key| vec![key]) {
             assert!(store.get(&key).as_ref() == expected.get(&key), "the store is wrong about {key:?}");
         }
@@ -121,11 +122,13 @@ impl Contract {
     }
 
     /// As with a node, every checkpoint writes the least and the greatest key, so that tables overlap. One value is
-    /// larger than the library's buffer.
-    fn entries(&self, position: Position) -> [(Vec<u8>, Vec<u8>); 3] {
+    /// larger than the library's buffer. Each position also deletes the key that was written three positions before,
+    /// which a later position writes again.
+    fn entries(&self, position: Position) -> [(Vec<u8>, Vec<u8>); 4] {
         let size = if position == Position(3) { 70_000 } else { 40 };
         let entry = |key: u64, size| (vec![key as u8], self.noise(position, size));
-        [entry(0, 8), entry(1 + position.0 % (KEYS - 2), size), entry(KEYS - 1, 8)]
+        let middle = |ahead: u64| 1 + (position.0 + ahead) % (KEYS - 2);
+        [entry(0, 8), entry(middle(0), size), entry(middle(2), 0), entry(KEYS - 1, 8)]
     }
 
     fn noise(&self, position: Position, size: usize) -> Vec<u8> {

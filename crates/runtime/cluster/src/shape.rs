@@ -1,0 +1,56 @@
+//! What the tools choose for a new cluster: how many Raft groups a shard has, and which nodes serve HTTP.
+
+use std::convert::Infallible;
+use std::str::FromStr;
+
+use crate::Error;
+
+/// The Raft groups of each shard in a new cluster, unless `--groups` says otherwise.
+pub const DEFAULT_GROUPS: usize = 1;
+/// The fronts of a new cluster, unless `--fronts` says otherwise or gateways are asked for.
+pub const DEFAULT_FRONTS: Fronts = Fronts::None;
+
+/// The roles whose nodes are fronts, and so serve HTTP themselves.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fronts {
+    None,
+    All,
+    Of(Vec<String>),
+}
+
+impl Fronts {
+    /// What a new cluster has if `--fronts` is not given. Whoever asks for gateways gets only those.
+    pub fn unless_given(gateways: Option<usize>) -> Fronts {
+        match gateways {
+            None => DEFAULT_FRONTS,
+            Some(0) if DEFAULT_FRONTS == Fronts::None => Fronts::All,
+            Some(0) => DEFAULT_FRONTS,
+            Some(_) => Fronts::None,
+        }
+    }
+
+    /// Picks the fronts' roles out of the program's, in lower case.
+    pub fn among<'a>(&self, roles: impl Iterator<Item = &'a str>) -> Result<Vec<String>, Error> {
+        let roles: Vec<_> = roles.map(str::to_lowercase).collect();
+        match self {
+            Fronts::None => Ok(Vec::new()),
+            Fronts::All => Ok(roles),
+            Fronts::Of(named) => match named.iter().find(|role| !roles.contains(role)) {
+                Some(role) => Err(Error::NoSuchRoleForFronts { role: role.clone(), known: roles.join(", ") }),
+                None => Ok(named.clone()),
+            },
+        }
+    }
+}
+
+impl FromStr for Fronts {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Fronts, Infallible> {
+        Ok(match text {
+            "none" => Fronts::None,
+            "all" => Fronts::All,
+            roles => Fronts::Of(roles.split(',').map(str::to_lowercase).collect()),
+        })
+    }
+}

@@ -1,0 +1,16 @@
+//! The options that say how many Raft groups a shard has, and which nodes serve HTTP.
+
+use becalm_cluster::Fronts;
+use clap::builder::RangedU64ValueParser;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=becalm_cluster::MAX_GROUPS as u64))]
+    pub groups: Option<usize>,
+    /// The roles whose nodes serve HTTP themselves: `all` (if no value is given), `none`, or a list with commas. With
+    /// fronts there are no gateways, unless --nodes asks for some
+    #[arg(long, value_name = "ROLES", num_args = 0..=1, require_equals = true, default_missing_value = "all")]
+    pub fronts: Option<Fronts>,
+}
