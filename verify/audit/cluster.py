@@ -25,6 +25,7 @@ class Node:
         self.anchor = self.argv[self.argv.index("--anchor") + 1] if "--anchor" in self.argv else None
         self.admin = entry["admin"]
         self.preparation = entry["prepare"]
+        self.is_front = bool(entry["http"] and self.data)
         self.door = urlsplit(entry["http"] or entry["admin"])
         self.process = os.pidfd_open(entry["pid"])  # Unlike a pid, it can never come to mean another process.
         self.child = None
@@ -93,7 +94,9 @@ class Cluster:
             time.sleep(0.2)
         self.nodes = {n["name"]: Node(n) for n in json.loads((self.folder / "cluster.json").read_text())["nodes"]}
         self.gateways, self.hubs = self.of("gateway"), self.of("hub")
+        self.fronts = [name for name, node in self.nodes.items() if node.is_front]
         self.wait_until_healthy()
+        self.groups = max((len(shard["leaders"]) for shard in self.status()["shards"]), default=1)
         self.shards = {role: self.find_shards(role) for role in ROLES}
         self.states.append(self.state("calm"))
 
@@ -101,10 +104,14 @@ class Cluster:
         return [name for name, node in self.nodes.items() if node.role in roles]
 
     def find_shards(self, role):
-        """Seen from outside, a shard is three nodes of a role that are connected to each other."""
+        """Seen from outside, a shard is three nodes of a role that are connected to each other.
+
+        Fronts are connected to every node, so their shards are taken from `status`."""
         links, names = tcp_links(), self.of(role)
         shards = {tuple(b for b in names if a == b or (self.nodes[a].address, self.nodes[b].address) in links)
                   for a in names}
+        if self.nodes[names[0]].is_front:
+            shards = {tuple(shard["replicas"]) for shard in self.status()["shards"] if shard["replicas"][0] in names}
         if len(shards) * 3 != len(names) or any(len(shard) != 3 for shard in shards):
             raise SystemExit(f"cannot tell the shards of {role} from its connections: {shards}")
         return sorted(shards)
@@ -117,7 +124,8 @@ class Cluster:
 
     @contextlib.contextmanager
     def change(self, name, then_wait=0, **marks):
-        """The marks are `well`, which is what `status` must say, and `only_a_delay`, if no checkout may be turned away."""
+        """The marks are `well`, which is what `status` must say, `only_a_delay`, if no checkout may be turned away, and
+        `data_is_whole`, if the nodes that are unsure have lost nothing."""
         self.states[-1]["to"] = time.monotonic()
         yield
         self.states.append({**self.state(name), **marks})
@@ -218,7 +226,7 @@ class Cluster:
 
     def connection_limit(self):
         memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]
-        return int(memory[:-3]) * {"MiB": 128, "GiB": 128 * 1024}[memory[-3:]]
+        return int(memory[:-3]) * {"MiB": 128, "GiB": 128 * 1024}[memory[-3:]] // (2 if self.fronts else 1)
 
     def wait_until_healthy(self, tend=lambda: None):
         deadline = time.monotonic() + 60

@@ -66,8 +66,10 @@ class Faults:
         pairs = [self.rng.sample([name for name in shard if name not in self.bad_disks], 2) for shard in shards]
         return [list(column) for column in zip(*pairs)]
 
-    def gateway(self):
-        return self.rng.choice(self.cluster.gateways)
+    def with_gateway(self, names):
+        """These nodes and a gateway. A front among them stands for it, since one more replica would be a second fault."""
+        c = self.cluster
+        return names if set(names) & set(c.fronts) else names + [self.rng.choice(c.gateways or c.fronts)]
 
     def others(self, names):
         return [name for name in self.cluster.nodes if name not in names]
@@ -105,19 +107,19 @@ class Faults:
         for column in self.columns():
             with c.change("one column killed, the last just restarted", 2.7):
                 c.revive(list(c.down))
-                c.kill(column + [self.gateway()])
+                c.kill(self.with_gateway(column))
 
     def relay_of_pauses(self):
         c = self.cluster
         for column in self.columns():
             with c.change("one column paused, the last just woken", 2.7):
                 c.revive(list(c.down))
-                c.pause(column + [self.gateway()])
+                c.pause(self.with_gateway(column))
 
     def minority(self):
         """Two columns in turn, so that most leaders are caught on the small side with a gateway to talk to."""
         for column in self.columns()[:2]:
-            side = column + [self.gateway()]
+            side = self.with_gateway(column)
             with self.cluster.change("a column and a gateway cut off", 4.5):
                 self.cluster.cut((side, self.others(side)))
 
@@ -129,7 +131,7 @@ class Faults:
             self.cluster.cut((mute, self.others(mute)), one_way=True)
 
     def crossed(self):
-        """Each gateway has a majority, but not the same one, and two columns cannot hear each other."""
+        """Each gateway or front has a majority, but not the same one, and two columns cannot hear each other."""
         columns, c = self.columns(), self.cluster
         with c.change("each gateway lacks another column", 5):
             c.cut((columns[0], columns[1]), *(([name], columns[n % 3]) for n, name in enumerate(c.gateways)))
@@ -143,7 +145,7 @@ class Faults:
         c, column = self.cluster, self.columns(["cart"])[0]
         with c.change("every checkout and stock node killed", 3):
             c.kill(c.of("checkout", "stock"))
-        side = column + [self.gateway()]
+        side = self.with_gateway(column)
         with c.change("every checkout and stock node killed, a column and a gateway cut off", 4):
             c.cut((side, self.others(side)))
 
@@ -315,7 +317,7 @@ class Faults:
         c, limit = self.cluster, self.cluster.connection_limit()
         if limit > 8192:
             raise SystemExit("crowd needs a --memory of 64MiB or less")
-        crowds = {name: [] for name in c.gateways}
+        crowds = {name: [] for name in c.gateways + c.fronts}
         with c.change("every gateway at its limit of connections", 4):
             for name, crowd in crowds.items():
                 door = c.nodes[name].door
@@ -332,6 +334,8 @@ class Faults:
     def force_recover(self):
         """Two replicas of three are lost. All else has stopped first, so the third lacks nothing, and nothing is excused."""
         c = self.cluster
+        if set(c.fronts) - set(c.of("cart")):
+            raise SystemExit("force_recover needs gateways or `--fronts cart`, so that no write reaches the shards that it wipes")
         for role in "stock", "checkout":
             survivors, *lost = self.columns([role])
             lost = sum(lost, [])
@@ -345,7 +349,7 @@ class Faults:
                 for name in lost:
                     wipe(c.nodes[name])
                 c.unsure.update(c.of(role))
-                # The command needs a majority of every shard to answer. The gateways stay down.
+                # The command needs a majority of every shard to answer. The gateways stay down, but fronts come back.
                 c.revive(lost + [name for name in c.of(*ROLES) if c.nodes[name].role != role])
                 deadline = time.monotonic() + 20
                 while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:

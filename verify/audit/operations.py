@@ -136,7 +136,7 @@ class Operations(Faults):
         """One node alone fails in each way, and then all is well for long enough that `status` must say so."""
         c = self.cluster
         c.wanted += ["status due to be healthy", "status due to be unhealthy"]
-        for role in *ROLES, "gateway":
+        for role in filter(c.of, [*ROLES, "gateway"]):
             name = self.rng.choice(c.of(role))
             for how, harm, seconds in (("killed", c.kill, 3), ("paused", c.pause, 6),
                                        ("cut off", lambda side: c.cut((side, self.others(side))), 8)):
@@ -178,19 +178,51 @@ class Operations(Faults):
         with c.change("payments stuck", 6, well=False, only_a_delay=True):
             stuck = c.status()["stuck_calls"]
         self.expect(stuck and self.raised("becalm_stuck_calls", c.of("checkout")), f"{len(stuck)} stuck calls are listed")
-        self.restart("payments stuck", self.leaders("checkout"), lambda node: None, only_a_delay=True)
-        self.soon(lambda: c.status()["stuck_calls"], "the next leader lists them too", 5)
+        victims = self.one_leader_each("checkout", prefer=[call["node"] for call in stuck])
+        theirs = {call["idempotency_key"] for call in stuck if call["node"] in victims}
+        self.restart("payments stuck", victims, lambda node: None, only_a_delay=True)
+        self.soon(lambda: theirs & {call["idempotency_key"] for call in c.status()["stuck_calls"]},
+                  "the next leader lists them too", 5)
         with c.change("payments released", only_a_delay=True):
             self.provider.release()
         c.wait_until_healthy()
 
+    def leaders_by_shard(self, *roles):
+        """For each shard of these roles, the leader of each of its groups that has one."""
+        c = self.cluster
+        return [list(filter(None, shard["leaders"])) for shard in c.status()["shards"] if shard["replicas"][0] in c.of(*roles)]
+
     def leaders(self, *roles):
-        return [shard["leader"] for shard in self.cluster.status()["shards"]
-                if shard["leader"] and self.cluster.nodes[shard["leader"]].role in roles]
+        return sum(self.leaders_by_shard(*roles), [])
+
+    def one_leader_each(self, *roles, prefer=()):
+        """One from each shard, since all the leaders of its groups may be the whole shard."""
+        return [max(leaders, key=prefer.count) for leaders in self.leaders_by_shard(*roles) if leaders]
+
+    def pass_lead_around(self, names):
+        """With several groups, these nodes can be made to lead neither all nor none, since each takes back its share.
+
+        So they lose their groups to the others, and take them back. They then lead and follow in every shard at once."""
+        c = self.cluster
+        if c.groups < 3:
+            raise SystemExit("this fault needs one group, or at least three, so that every replica leads some")
+
+        def led(test):
+            shards = self.leaders_by_shard("checkout", "stock")
+            return all(len(leaders) == c.groups and test({name in names for name in leaders}) for leaders in shards)
+
+        with c.change("leaders cut off, for an election", 2.5):
+            c.cut((names, self.others(names)))
+        lost = self.soon(lambda: led(lambda ours: ours == {False}), "the others took the lead of every group", 5)
+        with c.change("an election is over", 1.5):
+            c.cut()
+        return lost and self.soon(lambda: led(lambda ours: ours == {False, True}), "the lead is shared again")
 
     def elect(self, names, to_lead):
         """Cuts off leaders until these nodes lead their shards, or until none of them does."""
         c, shards = self.cluster, self.cluster.shards["checkout"] + self.cluster.shards["stock"]
+        if c.groups > 1:
+            return self.pass_lead_around(names)
         for _ in range(8):
             leaders = self.leaders("checkout", "stock")
             if len(leaders) == len(shards):
@@ -347,7 +379,7 @@ class Operations(Faults):
         c = self.cluster
         checkout, stock = c.of("checkout"), c.of("stock")
         c.wanted.append("exact counts within a partition")
-        side = self.leaders("checkout", "stock") + [self.gateway()]
+        side = self.with_gateway(self.one_leader_each("checkout", "stock"))
         for name, pair, one_way in (("leaders and a gateway cut off", (side, self.others(side)), False),
                                     ("checkout and stock cut apart", (checkout, stock), False),
                                     ("stock is not heard by checkout", (stock, checkout), True),
@@ -395,7 +427,7 @@ class Operations(Faults):
                     Path(c.nodes[node].data, "ballast").write_bytes(bytes(48 << 20))
                 resize(names, 24 << 20 if free is None else free)
             self.soon(lambda: set(low()) == set(names), f"{name}: becalm_disk_low is raised on just those")
-            with c.change(name, 8, well=False):
+            with c.change(name, 8, well=False, data_is_whole=True):
                 pass
             with c.change("room again"):
                 resize(names, 1 << 30)

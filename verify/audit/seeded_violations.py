@@ -228,7 +228,7 @@ def unknown_without_a_majority(history, ledger):
     world = history.world
     for _, a in attempts(history, "add", 503):
         state = world.steady(a["t0"] - 2, a["t1"])
-        if state and max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < 2:
+        if state and a["gateway"] not in state["down"] and max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < 2:
             a["status"] = 504
             return True
 
@@ -238,7 +238,8 @@ def acknowledged_by_one(history, ledger):
     world = history.world
     for cart, a in attempts(history, "add", 503):
         state = world.steady(a["t0"], a["t1"])
-        if state and not cart.possible and max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < 2:
+        if (state and a["gateway"] not in state["down"] and not cart.possible
+                and max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < 2):
             a["status"] = 200
             return True
 

@@ -23,6 +23,11 @@ def gateway_ran(history, a):
     return not any(a["gateway"] in state["down"] for state in history.world.during(a["t0"], a["t1"]))
 
 
+def may_lack_data(state, a):
+    """Whether the attempt went to a front whose own data may be blank or old. Such a front refuses every request."""
+    return a["gateway"] in state["unsure"] and not state.get("data_is_whole")
+
+
 def dropped(history, a):
     """Whether a gateway closed the connection that this attempt was about to use, without having been killed. That counts
     as no answer. A pause is no excuse, since the process keeps its connections."""
@@ -74,7 +79,8 @@ def progress(history, cart):
         if failed or a["t1"] - a["t0"] > 1 + history.own_delay(a["t0"], a["t1"]):
             state = world.steady(a["t0"] - 1, min(a["t1"], a["t0"] + 1))
             due = state and (write or world.calm(a["t0"], a["t1"])) and gateway_ran(history, a)
-            if (due and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= 2
+            if (due and not may_lack_data(state, a)
+                    and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= 2
                     and len(cart.possible) < 1000
                     and not any(may_hold(history, checkout, a) for checkout in cart.checkouts.values())):
                 yield timed(history, "adds-go-on", a, f"{a['op']} failed or was slow, with a majority in reach")
