@@ -66,6 +66,8 @@ def plot(results, draw, path):
 @contextmanager
 def opened(args, *up, cores=None, provider=(), program=EXAMPLE, becalm=TARGET / "release" / "becalm"):
     """`up` are options for `becalm up`. The service gets the first `cores` of the `--cores` that are kept for it."""
+    if any(option.startswith("--fronts") and option != "--fronts=none" for option in args.up):
+        up = [option for option in up if not option.startswith("--nodes=gateway=")]
     available = sorted(os.sched_getaffinity(0))
     if len(available) < args.cores + 2:
         sys.exit(f"there are {len(available)} cores, and the generator needs two of them: lower --cores")

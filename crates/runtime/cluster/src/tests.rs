@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use becalm_node::{Reader, Schema, Setting};
+use becalm_node::{Reader, Role, Schema, Setting};
 
 use crate::*;
 
@@ -73,6 +73,10 @@ fn mistakes_are_refused() {
     check(|c| c.nodes[1].machine = "m9".into(), "does not list");
     check(|c| c.nodes[1].admin_port = 7001, "both listen on 127.0.0.1:7001");
     check(|c| c.nodes[1].role = GATEWAY.into(), "needs an `http` address");
+    check(|c| (c.nodes[1].role, c.nodes[1].http) = (HUB.into(), "0.0.0.0:80".parse().ok()), "hub `store-2` has");
+    check(|c| c.nodes[1].http = "0.0.0.0:7001".parse().ok(), "both listen on 127.0.0.1:7001");
+    check(|c| c.groups = Some(0), "from 1 to 8 Raft groups");
+    check(|c| c.groups = Some(9), "from 1 to 8 Raft groups");
     check(|c| c.machines[0].address = "10.0.0.1".into(), "mutual TLS");
 }
 
@@ -84,6 +88,15 @@ const LIMIT: Setting = Setting {
 };
 const KEY: Setting = Setting { name: "key", check: |_| Ok(()), default: None, reader: Reader::Call };
 const OLD: Schema = Schema { name: "", fingerprint: &[], version: 1, settings: &[LIMIT, KEY], roles: &[], tables: &[] };
+
+#[test]
+fn only_a_role_that_runs_raft_is_split_into_groups() {
+    const RAFT: Role = Role { name: "Store", coordinated: true, replicas: 3 };
+    const LATTICES: Role = Role { coordinated: false, ..RAFT };
+    let cluster = Cluster { groups: Some(4), ..three() };
+    let ranges = |roles| cluster.layout_of(&Schema { roles, ..OLD }, 0).unwrap().ranges[0].len();
+    assert_eq!([ranges(&[RAFT]), ranges(&[LATTICES])], [4, 1]);
+}
 
 #[test]
 fn each_version_finds_its_settings_by_name() {

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 #[derive(clap::Args, Clone)]
 #[group(skip)]
 pub struct Target {
-    /// A gateway's base URL. Repeat it, or separate several with commas.
+    /// The base URL of a gateway or a front. Repeat it, or separate several with commas.
     #[arg(long = "url", value_name = "URL", value_delimiter = ',', required_unless_present = "cluster")]
     pub urls: Vec<String>,
-    /// The cluster.json that `becalm up` wrote: use all of its gateways.
+    /// The cluster.json that `becalm up` wrote: use all of its gateways and fronts.
     #[arg(long, value_name = "FILE", conflicts_with = "urls")]
     pub cluster: Option<PathBuf>,
     #[arg(long, env = "QUILLMART_ADMIN_TOKEN", hide_env_values = true)]

@@ -8,7 +8,7 @@ use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
 use serde_json::Value;
 
 pub struct Cluster {
-    /// The first gateway's address.
+    /// The address of the first gateway or front.
     pub address: SocketAddr,
     /// All that was printed once it was up.
     pub announcement: String,
@@ -43,7 +43,11 @@ pub fn signal(name: &str, pid: impl ToString) -> bool {
 
 impl Cluster {
     pub fn up(program: &Path, dir: &Path, settings: &[String]) -> Cluster {
-        let mut process = up_command(program, dir, settings).stdout(Stdio::piped()).spawn().unwrap();
+        Cluster::up_with(program, dir, settings, &[])
+    }
+
+    pub fn up_with(program: &Path, dir: &Path, settings: &[String], options: &[&str]) -> Cluster {
+        let mut process = up_command(program, dir, settings).args(options).stdout(Stdio::piped()).spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap()).lines();
         let lines = output.by_ref().map(Result::unwrap).take_while(|line| !line.starts_with("Ctrl-C"));
         let announcement: String = lines.map(|line| line + "\n").collect();

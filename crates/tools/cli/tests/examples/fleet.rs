@@ -60,12 +60,17 @@ impl Fleet {
 
     /// With more options for `becalm cluster`.
     pub fn plan_with(options: &str) -> Fleet {
-        Fleet::plan_for(PROGRAM, options)
+        Fleet::plan_for(PROGRAM, &format!("--nodes gateway=3 {options}"))
+    }
+
+    /// Machine N has only `desk-N`, which is a front. The shard has three groups.
+    pub fn plan_fronts() -> Fleet {
+        Fleet::plan_for(PROGRAM, "--fronts --groups 3")
     }
 
     /// For `two_roles.calm`, so machine N also has `vault-N`.
     pub fn plan_two_roles() -> Fleet {
-        let fleet = Fleet::plan_for(TWO_ROLES, "");
+        let fleet = Fleet::plan_for(TWO_ROLES, "--nodes gateway=3");
         std::os::unix::fs::symlink(&*TWO_ROLES_BIN, fleet.path("bin")).unwrap();
         fleet
     }
@@ -78,7 +83,7 @@ impl Fleet {
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
         std::os::unix::fs::symlink(program, fleet.path("program.calm")).unwrap();
         fleet.ok(&format!(
-            "cluster . --machines machines --nodes gateway=3 {options} --memory 128MiB --first-port {PEER_PORT} \
+            "cluster . --machines machines {options} --memory 128MiB --first-port {PEER_PORT} \
              --http-port {HTTP_PORT} --set mail_url=http://127.0.0.1:1 --set-file admin_token=token --set-env mail_key=KEY"
         ));
         fleet.ok("certs .");

@@ -164,3 +164,14 @@ fn wait_until(done: impl Fn() -> bool) {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+#[test]
+fn a_folder_keeps_its_groups_and_its_fronts_until_told_otherwise() {
+    let (program, dir) = (example("poll"), tempdir().unwrap());
+    let has_fronts = |options| Cluster::up_with(&program, dir.path(), &[], options).announcement.contains("(fronts)");
+    assert_eq!([&["--fronts", "--groups=2"][..], &[], &["--fronts=none"]].map(has_fronts), [true, true, false]);
+    for (option, words) in [("--groups=3", "2 groups a shard, and not 3"), ("--fronts=nobody", "no role `nobody`")] {
+        let said = up_command(&program, dir.path(), &[]).arg(option).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains(words), "{option}");
+    }
+}

@@ -8,6 +8,8 @@ mod cluster;
 mod edits;
 mod fleet;
 #[cfg(target_os = "linux")]
+mod fronts;
+#[cfg(target_os = "linux")]
 mod intruders;
 #[cfg(target_os = "linux")]
 mod late_fault;
@@ -98,6 +100,11 @@ mod on_a_cluster {
     #[test]
     fn quillmart_conforms() {
         quillmart(Service::up);
+    }
+
+    #[test]
+    fn quillmart_conforms_with_fronts_and_several_groups() {
+        quillmart(Service::up_with_fronts);
     }
 
     #[test]

@@ -43,9 +43,13 @@ impl Drop for Raise<'_> {
     }
 }
 
-/// Does `upkeep` to each machine in turn while clients write, and then finds every write there exactly once.
 fn under_load(upkeep: impl Fn(&Fleet, usize)) {
-    let (fleet, next, drawn, done) = (Fleet::running(), AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
+    under_load_on(Fleet::running(), upkeep);
+}
+
+/// Does `upkeep` to each machine in turn while clients write, and then finds every write there exactly once.
+pub fn under_load_on(fleet: Fleet, upkeep: impl Fn(&Fleet, usize)) {
+    let (next, drawn, done) = (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
     send(&fleet, &format!(r#"PUT /desks/front/tickets {{"count": {TICKETS}}}"#));
     let client = || {
         while !done.load(SeqCst) {

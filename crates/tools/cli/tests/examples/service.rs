@@ -34,8 +34,17 @@ impl Service {
 
     /// Compiled, and on a cluster of processes.
     pub fn up(name: &str, settings: &[String]) -> Service {
+        Service::up_with(name, settings, &[])
+    }
+
+    /// Clients are sent to a front, though there are gateways too.
+    pub fn up_with_fronts(name: &str, settings: &[String]) -> Service {
+        Service::up_with(name, settings, &["--fronts", "--groups=4"])
+    }
+
+    fn up_with(name: &str, settings: &[String], options: &[&str]) -> Service {
         let dir = tempfile::tempdir().unwrap();
-        let cluster = Cluster::up(&example(name), dir.path(), settings);
+        let cluster = Cluster::up_with(&example(name), dir.path(), settings, options);
         Service { address: cluster.address, _server: Box::new((cluster, dir)) }
     }
 }

@@ -33,6 +33,15 @@ fn serve(fleet: &Fleet, version: &str, meanwhile: impl Fn()) {
 
 #[test]
 fn an_edited_workflow_goes_out_in_two_passes_and_comes_back() {
+    roll_out_and_back(Fleet::plan());
+}
+
+#[test]
+fn fronts_serve_the_version_that_the_cluster_file_names() {
+    roll_out_and_back(Fleet::plan_fronts());
+}
+
+fn roll_out_and_back(fleet: Fleet) {
     let built = tempfile::tempdir().unwrap();
     let said = build(built.path(), |text| {
         let text = text.replace("setting admin_token", "setting bonus: Int = 100\nsetting admin_token");
@@ -41,7 +50,8 @@ fn an_edited_workflow_goes_out_in_two_passes_and_comes_back() {
     let version = |after: &str| said.split_once(after).unwrap_or_else(|| panic!("{said}")).1[..16].to_owned();
     let (new, old) = (version("This is version "), version("also carries version "));
 
-    let (fleet, asked) = (Fleet::running(), std::cell::Cell::new(0));
+    fleet.launch();
+    let asked = std::cell::Cell::new(0);
     send(&fleet, "PUT /desks/front/open");
     let queue = |id: i64| -> Value { send(&fleet, &format!(r#"POST /desks/front/queue {{"id": {id}}}"#)) };
     let bonus = || {

@@ -1,0 +1,126 @@
+//! A cluster with several Raft groups in each shard, whose replicas serve HTTP themselves.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::fleet::{Fleet, MACHINES, printed};
+use crate::intruders::exchange;
+use crate::operations::{send, under_load_on, wait_for};
+
+/// Enough keys that every group has some.
+const DESKS: usize = 40;
+
+fn running() -> Fleet {
+    let fleet = Fleet::plan_fronts();
+    fleet.launch();
+    fleet
+}
+
+fn await_one_group_each(fleet: &Fleet) {
+    wait_for(|| (fleet.status()["shards"][0]["leaders"] == json!(["desk-1", "desk-2", "desk-3"])).then_some(()));
+}
+
+#[test]
+fn each_front_leads_a_group_and_takes_any_request() {
+    let fleet = running();
+    await_one_group_each(&fleet);
+    assert!(fleet.ok("status . --wait 60").contains("desk-1 (group 0), desk-2 (group 1), desk-3 (group 2)"));
+    for machine in MACHINES {
+        let (client, metrics) =
+            (fleet.client(machine), exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
+        assert!(metrics.contains("becalm_groups 3\n") && metrics.contains("becalm_groups_led 1\n"), "{metrics}");
+        assert!(client.ok("GET /openapi.json")["paths"].is_object());
+        for desk in 0..DESKS {
+            client.ok(&format!(r#"PUT /desks/d{desk}/tickets {{"count": 2}}"#));
+            assert_eq!(client.ok(&format!(r#"POST /desks/d{desk}/draws {{"id": {machine}}}"#)), machine <= 2);
+        }
+    }
+}
+
+#[test]
+fn each_front_in_turn_is_replaced_by_an_empty_one() {
+    under_load_on(running(), |fleet, machine| {
+        fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+        fleet.prepare(machine);
+    });
+}
+
+#[test]
+fn the_workflows_of_every_group_are_listed_cancelled_and_resolved() {
+    let fleet = running();
+    await_one_group_each(&fleet);
+    let queue = |desk: usize| format!(r#"POST /desks/d{desk}/queue {{"id": 1}}"#);
+    let invite = |guest: usize| format!("PUT /invitations/g{guest} {{}}");
+    std::thread::scope(|scope| {
+        for request in (0..DESKS).map(queue).chain((0..DESKS / 4).map(invite)) {
+            let client = fleet.client(1);
+            scope.spawn(move || client.assert_waits(&request));
+        }
+    });
+    let list = || -> Vec<Value> {
+        fleet.ok("workflows . --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+    let is_settled = |it: &Value| it["may_be_cancelled"] == true || it["stuck_call"].is_object();
+    let listed = wait_for(|| Some(list()).filter(|all| all.len() == DESKS + DESKS / 4 && all.iter().all(is_settled)));
+    let (calling, waiting): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it["waits_for"] == "call");
+    assert_eq!(BTreeSet::from_iter(waiting.iter().map(|it| it["node"].as_str())).len(), MACHINES.len());
+
+    let numbers: Vec<_> = waiting.iter().map(|it| it["workflow"].to_string()).collect();
+    fleet.ok(&format!("cancel . desk-1 {}", numbers.join(" ")));
+    (0..DESKS).for_each(|desk| assert_eq!(fleet.client(2).send(&queue(desk)).1["code"], "cancelled"));
+    for key in calling.iter().map(|it| it["stuck_call"]["idempotency_key"].as_str().unwrap()) {
+        fleet.ok(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
+    }
+    (0..DESKS / 4).for_each(|guest| assert_eq!(send(&fleet, &invite(guest)), json!({"id": "by-hand"})));
+}
+
+#[test]
+fn every_group_is_recovered_from_the_last_front() {
+    let fleet = running();
+    let draw = |desk: usize, id: usize| send(&fleet, &format!(r#"POST /desks/d{desk}/draws {{"id": {id}}}"#));
+    // With the second away, the third must have whatever is acknowledged.
+    fleet.stop(2);
+    for desk in 0..DESKS {
+        send(&fleet, &format!(r#"PUT /desks/d{desk}/tickets {{"count": 1}}"#));
+        assert_eq!(draw(desk, 1), true);
+    }
+    fleet.stop(1);
+    for machine in [1, 2] {
+        fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+        fleet.start_prepared(machine);
+    }
+    wait_for(|| (fleet.status()["shards"][0]["recover_from"] == "desk-3").then_some(()));
+    assert_eq!(["GET /healthz", "GET /desks/d0/notes"].map(|request| fleet.client(1).attempt(request).0), [503; 2]);
+    fleet.ok("force-recover . desk-3 --accept-loss");
+    fleet.await_health();
+
+    fleet.stop(3);
+    (0..DESKS).for_each(|desk| assert_eq!([draw(desk, 2), draw(desk, 1)], [false, true]));
+}
+
+#[test]
+fn another_number_of_groups_is_refused_by_name() {
+    let fleet = running();
+    let ours = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    fs::write(fleet.path("other.toml"), ours.replace("groups = 3", "groups = 2")).unwrap();
+    fleet.stop(3);
+    fleet.start_from("other.toml", 3);
+    wait_for(|| fleet.log(3, "desk").contains("/data/desk-3 has `groups = 3`, not 2").then_some(()));
+
+    fs::remove_dir_all(fleet.path("m3")).unwrap();
+    fleet.prepare(3);
+    fleet.start_from("other.toml", 3);
+    wait_for(|| fleet.log(1, "desk").contains("`desk-3`, and has `groups = 2`, not 3").then_some(()));
+    assert!(printed(&fleet.becalm("cluster . --machines machines --groups 9")).contains("1..=8"));
+}
+
+#[test]
+fn kubernetes_sends_clients_to_the_fronts() {
+    let fleet = Fleet::plan_fronts();
+    fleet.ok("deploy kubernetes . --program . --image example/operated:1 --out out");
+    let manifests = fs::read_to_string(fleet.path("out/manifests.yaml")).unwrap();
+    // One is the Service's selector.
+    assert_eq!(manifests.matches(r#"becalm/serves-http: "true""#).count(), 1 + MACHINES.len());
+}
