@@ -8,6 +8,7 @@
 
 mod admin;
 mod affinity;
+mod allocator;
 mod args;
 mod batch_interval;
 mod calls;
@@ -40,7 +41,7 @@ pub mod fuzz {
 }
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Runs the node that the command line names, until the process is told to stop. There is an `openapi` document
 /// for each of [`Program::versions`], and a gateway or a front gives that of the version which it serves at `/openapi.json`.
@@ -54,6 +55,7 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
     };
     start_logging();
     os::exit_on_signals();
+    allocator::reuse_freed_blocks();
     let Err(error) = NodeSetup::find(program, &args).and_then(|setup| match setup.node().is_hub() {
         true => hub::run(&setup),
         false => Driver::start(&setup, &args, openapi.get(setup.served).copied())?.run(),

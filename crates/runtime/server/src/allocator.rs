@@ -1,0 +1,148 @@
+//! The global allocator: mimalloc, behind a small stack of freed blocks for each size and thread.
+//!
+//! mimalloc hands out all of a page's free blocks before any that was freed meanwhile. A node makes many short-lived
+//! allocations, which therefore wander over megabytes, and most begin with a cache miss. The block that was freed last
+//! is still in the CPU's cache, so it is the one to use next.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr::{self, null_mut};
+
+use mimalloc::MiMalloc;
+
+/// Sizes up to [`LARGEST`] are rounded up to a multiple of this, which is also the alignment of their blocks.
+const STEP: usize = 16;
+const LARGEST: usize = 1024;
+/// The most bytes that one stack holds, so all of a thread's stacks hold at most 4 MiB.
+const STACK_BYTES: usize = 64 << 10;
+
+pub struct Allocator;
+
+/// A linked list of free blocks of one size. Each begins with the address of the next.
+struct Stack {
+    top: Cell<*mut u8>,
+    /// How many more bytes it may take.
+    room: Cell<usize>,
+}
+
+thread_local! {
+    static STACKS: [Stack; LARGEST / STEP] =
+        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; LARGEST / STEP] };
+}
+
+/// Makes the calling thread keep the blocks that it frees. It never gives them back, so it should last as long as the
+/// process does.
+pub fn reuse_freed_blocks() {
+    STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(STACK_BYTES)));
+}
+
+/// The layout of the block that holds `layout`. Every thread rounds alike, since one may free what another allocated.
+fn block_for(layout: Layout) -> Layout {
+    match layout.size() <= LARGEST && layout.align() <= STEP {
+        // SAFETY: `STEP` is a power of two, and the size is small.
+        true => unsafe { Layout::from_size_align_unchecked(layout.size().next_multiple_of(STEP), STEP) },
+        false => layout,
+    }
+}
+
+fn with_stack<T>(block: Layout, act: impl FnOnce(&Stack) -> Option<T>) -> Option<T> {
+    STACKS.with(|stacks| act(stacks.get(block.size().wrapping_sub(1) / STEP).filter(|_| block.align() == STEP)?))
+}
+
+// SAFETY: every block comes from mimalloc with the layout that `block_for` gives. A stack holds only blocks of its own
+// size that their owners have freed, which are large and aligned enough for an address, and it yields each once.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let block = block_for(layout);
+        let reused = with_stack(block, |stack| {
+            let top = Some(stack.top.get()).filter(|top| !top.is_null())?;
+            stack.top.set(unsafe { top.cast::<*mut u8>().read() });
+            stack.room.set(stack.room.get() + block.size());
+            Some(top)
+        });
+        reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(block) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
+        let block = block_for(layout);
+        let kept = with_stack(block, |stack| {
+            stack.room.set(stack.room.get().checked_sub(block.size())?);
+            unsafe { address.cast::<*mut u8>().write(stack.top.replace(address)) };
+            Some(())
+        });
+        kept.unwrap_or_else(|| unsafe { MiMalloc.dealloc(address, block) })
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc_zeroed(block_for(layout)) }
+    }
+
+    unsafe fn realloc(&self, address: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        if block_for(wanted) == block_for(layout) {
+            return address;
+        } else if layout.size().min(size) > LARGEST {
+            return unsafe { MiMalloc.realloc(address, layout, size) };
+        }
+        let moved = unsafe { self.alloc(wanted) };
+        if !moved.is_null() {
+            unsafe {
+                ptr::copy_nonoverlapping(address, moved, layout.size().min(size));
+                self.dealloc(address, layout);
+            }
+        }
+        moved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_block_that_was_freed_last_is_used_next() {
+        reuse_freed_blocks();
+        let [first, second] = [(); 2].map(|()| Vec::<u8>::with_capacity(1000));
+        let address = second.as_ptr();
+        drop(std::hint::black_box((first, second)));
+        let next = std::hint::black_box(Vec::<u8>::with_capacity(993));
+        assert_eq!(next.as_ptr(), address);
+    }
+
+    #[test]
+    fn live_blocks_keep_their_contents_and_alignment_whichever_thread_resizes_or_frees_them() {
+        let churn = |blocks: Vec<(usize, Layout, u8)>, seed: usize| {
+            reuse_freed_blocks();
+            let change = |(index, (address, layout, fill)): (usize, (usize, Layout, u8))| unsafe {
+                let (address, size) = (address as *mut u8, 1 + (index + 1) * seed % (LARGEST + 200));
+                let wanted = Layout::from_size_align(size, layout.align()).unwrap();
+                let holds = |at, length| std::slice::from_raw_parts(at, length).iter().all(|&byte: &u8| byte == fill);
+                assert!(holds(address, layout.size()));
+                let address = if (index + seed).is_multiple_of(3) {
+                    Allocator.dealloc(address, layout);
+                    Allocator.alloc(wanted)
+                } else {
+                    let moved = Allocator.realloc(address, layout, size);
+                    assert!(holds(moved, size.min(layout.size())));
+                    moved
+                };
+                assert!(address.addr().is_multiple_of(layout.align()));
+                address.write_bytes(fill, size);
+                (address as usize, wanted, fill)
+            };
+            blocks.into_iter().enumerate().map(change).collect::<Vec<_>>()
+        };
+        let block = |index: usize| unsafe {
+            let layout = Layout::from_size_align(1, 1 << (index % 8)).unwrap();
+            let address = Allocator.alloc(layout);
+            address.write(index as u8);
+            (address as usize, layout, index as u8)
+        };
+        let mut blocks: Vec<_> = (0..2000).map(block).collect();
+        for seed in [1, 7, 16, 131] {
+            blocks = std::thread::spawn(move || churn(churn(blocks, seed), seed + 1)).join().unwrap();
+        }
+    }
+}
