@@ -28,6 +28,10 @@ impl BatchInterval {
         }
     }
 
+    pub fn current(&self) -> Micros {
+        self.period
+    }
+
     /// Records that an iteration took in `bytes`, and returns the least time from its start to that of the next.
     pub fn period(&mut self, now: Time, bytes: usize) -> Micros {
         self.bytes += bytes as u64;

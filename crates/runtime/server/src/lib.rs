@@ -24,6 +24,7 @@ mod os;
 mod peers;
 mod prefault;
 mod setup;
+mod sync_interval;
 
 use std::process::ExitCode;
 

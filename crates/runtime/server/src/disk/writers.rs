@@ -15,7 +15,7 @@ use super::{DiskEvent, DiskState};
 const LONGEST_CHECKPOINT: Duration = Duration::from_secs(3);
 
 pub enum LogJob {
-    Append(Anchor, Vec<u8>),
+    Append(Vec<(Anchor, Vec<u8>)>),
     Release(Position),
 }
 
@@ -47,9 +47,11 @@ impl DiskState {
             let mut latest = None;
             for job in std::iter::once(first).chain(jobs.try_iter()) {
                 match job {
-                    LogJob::Append(anchor, batch) => {
-                        self.retry_while_full(|| log.append(anchor.position, &batch))?;
-                        latest = Some(anchor);
+                    LogJob::Append(batches) => {
+                        for (anchor, batch) in batches {
+                            self.retry_while_full(|| log.append(anchor.position, &batch))?;
+                            latest = Some(anchor);
+                        }
                     }
                     LogJob::Release(position) => self.retry_while_full(|| log.release(position))?,
                 }

@@ -270,7 +270,7 @@ impl<'a> Node<'a> {
 
     pub fn append(&mut self) {
         let (anchor, batch) = self.world().contract.append(self.run);
-        self.disk.append(anchor, batch);
+        self.disk.append(vec![(anchor, batch)]);
     }
 
     pub fn commit(&mut self, batches: usize) {

@@ -1,0 +1,68 @@
+//! The sync interval: the least time from the start of one sync of the log to the start of the next.
+//!
+//! A sync costs about as much CPU as a whole iteration of the loop, whatever it carries, and only writes wait for it. So
+//! a busy node gathers the batches of several iterations for each. It makes up the time by acting on a finished sync at
+//! once (see `mailbox`). A quiet node has a batch interval of zero, and so holds nothing back.
+
+use becalm_node::{Anchor, Micros, Time};
+
+/// This many bytes are worth a sync at any time. Much more would not fit in the anchor, and would take two.
+const ENOUGH: usize = 64 << 10;
+
+#[derive(Default)]
+pub struct SyncInterval {
+    batches: Vec<(Anchor, Vec<u8>)>,
+    bytes: usize,
+    earliest: Time,
+}
+
+impl SyncInterval {
+    pub fn hold(&mut self, anchor: Anchor, batch: Vec<u8>) {
+        self.bytes += batch.len();
+        self.batches.push((anchor, batch));
+    }
+
+    /// When [`SyncInterval::take_due`] will next return batches, if no more are held meanwhile.
+    pub fn next_iteration(&self) -> Time {
+        if self.batches.is_empty() { Time::MAX } else { self.earliest }
+    }
+
+    /// Returns the batches to sync now, oldest first. The next sync is then due in two and a half batch intervals.
+    pub fn take_due(&mut self, now: Time, batch_interval: Micros) -> Option<Vec<(Anchor, Vec<u8>)>> {
+        (now >= self.next_iteration() || self.bytes >= ENOUGH).then(|| {
+            (self.earliest, self.bytes) = (now + batch_interval * 5 / 2, 0);
+            std::mem::take(&mut self.batches)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_node::{Incarnation, Position};
+
+    use super::*;
+
+    /// Holds one batch at each of six iterations, a millisecond apart. Returns the positions that each one syncs, and
+    /// when the loop must run for the rest.
+    fn syncs(batch_interval: Micros, bytes: usize) -> (Vec<Vec<u64>>, Time) {
+        let mut sync_interval = SyncInterval::default();
+        let iteration = |number: u64| {
+            sync_interval.hold(Anchor { incarnation: Incarnation(1), position: Position(number) }, vec![0; bytes]);
+            let batches = sync_interval.take_due(Time(number * 1000), batch_interval)?;
+            Some(batches.iter().map(|(anchor, _)| anchor.position.0).collect())
+        };
+        ((1..=6).filter_map(iteration).collect(), sync_interval.next_iteration())
+    }
+
+    #[test]
+    fn a_busy_node_shares_a_sync_between_iterations_and_wakes_for_the_last() {
+        assert_eq!(syncs(1000, 10), (vec![vec![1], vec![2, 3, 4]], Time(6500)));
+    }
+
+    #[test]
+    fn neither_a_quiet_node_nor_a_large_batch_waits() {
+        let at_once = ((1..=6).map(|position| vec![position]).collect(), Time::MAX);
+        assert_eq!(syncs(0, 10), at_once);
+        assert_eq!(syncs(1000, ENOUGH), at_once);
+    }
+}
