@@ -32,7 +32,7 @@ They were written down, and attacked on paper by someone else, before any code.
 | A peer founds whatever is delegated to it | It may have restarted with other data since its log was compared | The delegation carries the log's end |
 | Only a replica that is caught up invites | A founder with a delegated group never is, so nobody would begin | One that has the lattices invites |
 | A snapshot is cut at buckets | Keys now begin with their partition, so all answers under one key would be one chunk | A snapshot is cut at any hash |
-| A leader whose handover fails goes on | It would begin its workflows' numbers again in the same term | It steps down, and waits twice as long before the next handover |
+| A leader whose handover fails goes on | It would begin its workflows' numbers again in the same term | It steps down, and waits twice as long before the next, until one succeeds |
 | A node says that it is full | One full group would have the others' requests refused | A mask, with a bit for each group |
 | A leader never forwards within its own shard | With two leaders in a shard, one cut link would stop the requests between them | Any request may be forwarded once |
 
@@ -51,6 +51,8 @@ Half of the seeds draw up to eight groups for each role, and four in ten draw fr
 - **A deleted key came back** (one seed of the first 28,000). A snapshot logged a deletion for each key that the follower had and the leader lacked. But a key that the
   follower had deleted itself since its last checkpoint was not among them, and a restart does not apply entries that a snapshot has replaced. A chunk now logs the range that it erases.
 - **A front that was out of service answered an invalid request with 503,** which told the client to try it elsewhere. It now routes the request before it refuses.
+- **A new member fetched three snapshots in a row** (one seed of 200,000, with every packet duplicated). The duplicate of a fetch moved the pin on the leader's log past the
+  answer that the member had taken. This was an old fault, and cost only time.
 - No seed of 2,000 delegated a group by chance, so a targeted scenario arranges that. A founder that does not delegate is then caught by 30 seeds of 1,000.
 
 ## What was weighed

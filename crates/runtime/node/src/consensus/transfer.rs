@@ -47,6 +47,7 @@ pub struct Transfer {
 /// Keeps the log that a copy needs from being trimmed.
 #[derive(Clone, Copy, Default)]
 pub struct Pin {
+    request: u64,
     copied: Copied,
     until: Time,
 }
@@ -116,8 +117,10 @@ impl Group {
             (keys, copied.end) = (found, end - all.start);
         }
         let needed = if first == 0 { anew } else { had };
-        if self.pins[replica_index].copied != needed {
-            self.pins[replica_index] = Pin { copied: needed, until: env.now + PIN_TIMEOUT };
+        // A repeated fetch is answered from a later index, but the follower may have taken the first answer.
+        let pin = &mut self.pins[replica_index];
+        if pin.copied != needed && !(pin.request == request && env.now < pin.until) {
+            *pin = Pin { request, copied: needed, until: env.now + PIN_TIMEOUT };
         }
         let snapshot_meta = (all.start + copied.end == all.end).then(|| self.snapshot_meta());
         let chunk = Chunk { term: self.raft.raft.term, first, writes, keys, copied, snapshot_meta };

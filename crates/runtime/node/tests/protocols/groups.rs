@@ -39,6 +39,18 @@ fn each_replica_leads_its_share_and_gets_it_back_after_a_restart() {
 }
 
 #[test]
+fn handovers_that_succeed_do_not_delay_the_next() {
+    let mut cluster = spread(2);
+    for _ in 0..6 {
+        cluster.kill(FLOWS[1]);
+        cluster.wait(3 * SECOND);
+        cluster.start(FLOWS[1]);
+        cluster.wait(3 * SECOND);
+        assert_eq!(cluster.status(FLOWS[1]).leads, [1]);
+    }
+}
+
+#[test]
 fn a_replica_that_is_low_on_space_is_not_handed_a_group() {
     let mut cluster = spread(3);
     cluster.kill(FLOWS[1]);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use becalm_node::{Layout, Micros, SECOND};
+use becalm_node::{Input, Layout, Micros, SECOND};
 
 use crate::cluster::{Cluster, Data, UNITS};
 
@@ -96,4 +96,25 @@ fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
     cluster.run_until(|cluster| cluster.status(new).ready);
     let packets = cluster.packets(&[leader], &[new]);
     assert!(chunks(&cluster) > 2 && packets.len() < 15, "{packets:?}");
+}
+
+#[test]
+fn a_repeated_fetch_does_not_let_go_of_the_log_after_its_first_answer() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 100_000), UNITS);
+    let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
+        numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
+    };
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.restart_with(new, Data::default());
+    cluster.history.clear();
+    cluster.run_until(|cluster| cluster.packets(&[leader], &[new]).iter().any(|&size| size > 1000));
+    cluster.cut_off.insert(new);
+    increment(&mut cluster, 100..300);
+    let sent = cluster.history.iter().filter(|packet| (packet.0, packet.1) == (new, leader));
+    for (from, _, bytes) in sent.cloned().collect::<Vec<_>>() {
+        cluster.input(leader, Input::Packet { from, bytes: &bytes });
+    }
+    cluster.wait(SECOND);
+    assert!(cluster.figure(leader, "log_entries") >= 200);
 }
