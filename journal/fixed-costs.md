@@ -8,7 +8,7 @@ and notifying the virtual disk. In the leaders, the top two lines of the profile
 than most of the gains below. So a scratch build read its switches from shared memory, and they changed every second *within*
 one run. Each figure is the median of 5 to 12 such seconds, in percent of a core, from the kernel's account of each thread. The
 service had 8 cores and the standard traffic. CPU figures repeat to about 3%. Latencies mean something only where the
-generator's own lag was under a millisecond, as it was in the two tables that give them. No passing rate was measured.
+generator's own lag was under a millisecond, as it was in the two tables that give them.
 
 ## Fewer syncs, and no wait after one
 A node synced at nearly every iteration, and a finished sync then waited for the next. At 180,000/s:
@@ -53,6 +53,19 @@ It costs 16 bytes for each block of 4 KiB, and more of the library's undocumente
 
 What is left is the read from the page cache (23% of the thread) and the filters of up to a dozen runs (10%). The tables were in the
 page cache throughout, so this says nothing of a slow disk.
+
+## Whole runs, before and after
+These alternate `ba87e58` with and without the three changes, for 8 to 12 s each, on the same shared machine. The figures are medians of the runs.
+
+| rate | runs of each | passed: before, after | CPU µs a request | of which checkout and stock | view's median, ms | add's median | checkout's median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000/s | 4 | 4, 4 | 35.1, 31.6 | 13.4, 11.6 | 3.1, 2.7 | 3.8, 4.0 | 28, 30 |
+| 150,000/s | 7 | **3, 0** | 29.6, 27.0 | 9.4, 8.5 | 3.7, 3.9 | 4.6, 6.3 | 37, 46 |
+| 220,000/s | 3 | 1, 1 | 24.0, 26.0 | 7.8, 7.9 | 3.6, 4.0 | 4.4, 5.5 | 32, 40 |
+
+**They show no gain in the passing rate, and do not rule out a loss.** In most of the misses, other work had taken the cores of a gateway or of the generator.
+But at 150,000/s the tail was worse after the changes in most pairs, which the switching within one run did not show. Writes do wait longer. This needs repeating
+on a quiet machine. If the loss is real, first try a sync interval of zero, and then the allocator.
 
 ## Tried and dropped
 | | Result |
