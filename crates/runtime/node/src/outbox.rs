@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::bytes::put;
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::{FromReplica, Message};
-use crate::{MILLISECOND, Micros, NodeId, Position, Time};
+use crate::{NodeId, Position};
 
 /// A packet takes no more messages once it is this long.
 const FULL_PACKET: usize = 1 << 20;
@@ -13,8 +13,6 @@ const FULL_PACKET: usize = 1 << 20;
 /// short request can have a long answer, and a disk can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
 const BULK: usize = 16 << 10;
-/// How long a message that nobody is waiting for may be kept, so that more can join it.
-const DEFERRAL: Micros = 8 * MILLISECOND;
 
 /// A packet's destination, and its encoded messages.
 type Packet = (NodeId, Vec<u8>);
@@ -24,9 +22,6 @@ pub struct Outbox {
     /// Long answers to reads. Any client can ask for more of them than a link can carry, and they must not take votes
     /// and heartbeats with them when they are dropped.
     bulk: Packets,
-    /// The messages that are in no hurry, and when they must go.
-    deferred: Packets,
-    pub deferred_until: Time,
     /// The messages that wait for the log batch that is being built.
     held: Packets,
     /// The packets that wait for a log batch to be synced, by the batch's position.
@@ -45,32 +40,12 @@ struct Packets {
 impl Outbox {
     pub fn new(nodes: usize) -> Outbox {
         let packets = || Packets { list: Vec::new(), latest: vec![0; nodes], queued: vec![0; nodes] };
-        Outbox {
-            ready: packets(),
-            bulk: packets(),
-            deferred: packets(),
-            deferred_until: Time::MAX,
-            held: packets(),
-            waiting: VecDeque::new(),
-            messages_sent: 0,
-        }
+        Outbox { ready: packets(), bulk: packets(), held: packets(), waiting: VecDeque::new(), messages_sent: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
         self.messages_sent += 1;
         if is_bulk(message) { self.bulk.put(to, message) } else { self.ready.put(to, message) }
-    }
-
-    /// Sends within a few milliseconds, so that the receiver handles and syncs many such messages at once.
-    pub fn send_later(&mut self, now: Time, to: NodeId, message: &Message) {
-        self.messages_sent += 1;
-        self.deferred.put(to, message);
-        self.deferred_until = self.deferred_until.min(now + DEFERRAL);
-    }
-
-    /// Makes ready what was to be sent later to this node, so that the next message does not overtake it.
-    pub fn hurry(&mut self, to: NodeId) {
-        self.deferred.take_for(to).into_iter().for_each(|(to, messages)| self.ready.append(to, messages));
     }
 
     /// Sends once everything logged so far is durable. Every message that acknowledges this node's state goes this way.
@@ -98,11 +73,7 @@ impl Outbox {
         }
     }
 
-    pub fn take_ready(&mut self, now: Time) -> Vec<Packet> {
-        if now >= self.deferred_until {
-            self.deferred_until = Time::MAX;
-            self.deferred.take().into_iter().for_each(|(to, messages)| self.ready.append(to, messages));
-        }
+    pub fn take_ready(&mut self) -> Vec<Packet> {
         let mut packets = self.ready.take();
         packets.append(&mut self.bulk.take());
         packets
@@ -118,7 +89,7 @@ impl Outbox {
     /// Drops every queued message. What an ended incarnation was about to say must not go out under the next one's
     /// header.
     pub fn clear(&mut self) {
-        self.take_ready(Time::MAX);
+        self.take_ready();
         self.held.list.clear();
         self.held.queued.fill(0);
         self.waiting.clear();
@@ -198,7 +169,7 @@ mod tests {
                 Message::ToLeader(CorrelationId { rpc: 0, sub_request: 0 }, ToLeader { group: 0, request: &long });
             (0..1000).for_each(|_| outbox.send(0, &message));
             outbox.send(1, &Message::Pong);
-            let packets = outbox.take_ready(Time::MAX);
+            let packets = outbox.take_ready();
             assert!((MAX_QUEUED..2 * MAX_QUEUED).contains(&memory_for(0, &packets)));
             assert!(memory_for(1, &packets) > 0);
         }
@@ -210,7 +181,7 @@ mod tests {
         let long = Message::Outcome(correlation_id, crate::Outcome::Values(vec![Some(vec![0; 100_000][..].into())]));
         (0..1000).for_each(|_| outbox.send(0, &long));
         outbox.send(0, &Message::Pong);
-        assert_eq!(outbox.take_ready(Time::MAX)[0].1, crate::bytes::encode(&Message::Pong));
+        assert_eq!(outbox.take_ready()[0].1, crate::bytes::encode(&Message::Pong));
     }
 
     #[test]
