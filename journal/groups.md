@@ -63,3 +63,40 @@ Half of the seeds draw up to eight groups for each role, and four in ten draw fr
 
 ## What it replaces
 `Coordinate` and the `forward` flag of `ToLeader` are one message, `Forward`. The second seed for stored keys is gone, and so is the enum that made a node either a gateway or a storage node.
+
+## What it has gained so far
+These are single runs of 12 s on 8 cores of an EPYC, with 300,000 carts, so they show a direction and claim no rate. CPU is in µs for each request.
+
+| Standard traffic | Rate | Verdict | View's median, ms | CPU | of which checkout and stock |
+| --- | --- | --- | --- | --- | --- |
+| `fbb993e` | 200,000/s | pass | 3.6 | 27.3 | 8.8 |
+| gateways, one group (two runs) | 200,000/s | pass, pass | 3.6, 3.6 | 27.2, 27.3 | 8.7, 8.6 |
+| gateways, four groups (two runs) | 200,000/s | miss, pass | 3.5, 3.5 | 27.4, 28.3 | 10.0, 10.6 |
+| **gateways, one group** | 230,000/s | pass | 3.4 | 21.8 | 6.9 |
+| every node a front | 230,000/s | miss | 6.4 | 27.0 | |
+| every node a front, three groups | 230,000/s | miss | 5.2 | 28.1 | |
+| cart and stock nodes as fronts, and two gateways | 230,000/s | miss | 5.2 | 26.7 | |
+| cart nodes as fronts, and three gateways | 230,000/s | miss | 6.1 | 28.2 | |
+| `fbb993e` | 250,000/s | miss | 4.2 | 25.0 | 7.1 |
+| gateways, one group | 250,000/s | miss | 3.9 | 23.6 | 6.6 |
+| five gateways, and not four | 250,000/s | miss, narrowly | 4.0 | 25.4 | 7.0 |
+
+**Gateways and one group stay the default.** We had expected fronts to win. But without routing by key, a front saves only one of a view's two messages, and only if its own
+shard has the cart. Meanwhile six or nine threads serve HTTP in place of four, so we suspect that each has smaller batches; and a replica's replies wait behind its clients. An earlier
+run of the mixed shape passed at 180,000/s where gateways collapsed, but other work was sharing the cores then.
+
+| `checkout-heavy`, three generators | Passes | Misses, by checkouts' p99 |
+| --- | --- | --- |
+| `fbb993e` | 22,000/s | 27,000/s (231 ms) |
+| one group | | 27,000/s (369 ms) |
+| three groups | | 33,000/s (131 ms), and 40,000/s (176 ms) |
+
+Three groups carry 40,000/s with all three checkout threads busy, and with a shorter tail than one group has at 27,000/s. But every replica still applies every entry,
+so a checkout costs more than it did with one leader. With one generator, runs at 30,000/s and more collapse whatever the service, probably for want of connections.
+
+**The spare follower's larger batches** were built (`e60f150`) and removed. A leader kept its entries for the follower that was furthest behind for up to 8 ms. That saved
+about 5% of the checkout and stock roles in one pair of runs and nothing in another, once [syncs were shared](fixed-costs.md). With leaders on every replica, there is no idle node to spare.
+One test, which counts packets, fails at that commit.
+
+**What is left.** The profile of a leader is flat: its top line is 4%. Half of the two roles' time is in the kernel, so halving their CPU needs fewer messages and commits for
+each checkout. At 250,000/s the gateways' threads are the limit.
