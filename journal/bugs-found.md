@@ -79,7 +79,7 @@ tests had many schedules of the faults that we had thought of, and none of the o
 | A lower bound passed for a final answer. | It was allowed by design. | [`so far`](so-far.md) |
 | `run` and `up` differed on odd JSON; a checked program failed in rustc; `check` took 115 s; a role of two words could not be deployed. | Tests sent well-formed JSON, asked only whether a limit fires, and had small programs with one-word roles. | |
 | One request could exhaust each leader in turn, or store a large answer for ever. | Nothing looked at what a request costs. | [The budget](budget.md) |
-| Stuck or waiting workflows filled a shard. | No provider answered 200 without charging. And we knew of the limit, and had called it "by design". | [The shelf](shelf.md) |
+| Stuck or waiting workflows filled a shard. | No provider answered 200 without charging. And we knew of the limit, and had called it "by design". | [The shelf](suspended-workflows.md) |
 | A web page could settle a payment, and a local user could speak as a peer. | The only strangers in the tests were misconfigured nodes. | [Authentication](authentication.md) |
 | In a shortage of buffers the honest client was cut. | The test's honest request came in one packet, and needed no buffer. | [Hogs](hogs.md) |
 | Secrets in emitted files and command lines. | Only the nodes' own command lines were searched. | [Authentication](authentication.md) |

@@ -14,7 +14,7 @@ and then waits did the same.
 
 A gateway has room for so much weight in each role's lane. A request may take a quarter of what is free, so the heavy are
 refused first and the light still find room; one that has written already gets 504 and not 503. A leader counts weight beside
-journals, so heavy workflows go to [the shelf](shelf.md) as soon as they wait. The same rule limits the replies that reads hold
+journals, so heavy workflows go to [the shelf](suspended-workflows.md) as soon as they wait. The same rule limits the replies that reads hold
 while they wait for a second replica: one that does not fit is dropped, and asked for again.
 
 | Peak memory with a budget of 256 MiB, one run each | Before | After |
