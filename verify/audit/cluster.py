@@ -9,6 +9,7 @@ import socket
 import subprocess
 import time
 import tomllib
+from http.client import HTTPConnection
 from urllib.parse import urlsplit
 from urllib.request import ProxyHandler, build_opener
 
@@ -55,6 +56,14 @@ class Node:
         with build_opener(ProxyHandler({})).open(f"{self.admin}/metrics", timeout=5) as page:
             return sum(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
 
+    def healthz(self):
+        with contextlib.closing(HTTPConnection(self.door.netloc, timeout=5)) as connection:
+            try:
+                connection.request("GET", "/healthz")
+                return connection.getresponse().status
+            except OSError:
+                return None
+
     def listens(self):
         with socket.socket() as probe:
             return probe.connect_ex((self.door.hostname, self.door.port)) == 0
@@ -78,7 +87,8 @@ class Cluster:
         self.damaged = set()  # Nodes that may rightly stop, because their files are corrupt.
         self.states, self.troubles, self.notes = [], [], []
         self.wanted = ["cards that needed authentication"]  # What the record must show, or a fault had no effect.
-        self.editions, self.version_missing, self.mounts, self.polls = {}, False, [], []
+        self.editions, self.versions = {}, {}  # For each edition: the folder of its binaries, and its name in `serve`.
+        self.mounts, self.polls = [], []
 
     def launch(self, program, port, provider_url, options):
         command = [self.becalm, "up", program, "--dir", self.folder, "--listen", f"127.0.0.1:{port}",
@@ -119,13 +129,12 @@ class Cluster:
     def state(self, name):
         return {"name": name, "from": time.monotonic(), "to": float("inf"), "down": sorted(self.down),
                 "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way,
-                "version_missing": self.version_missing,
                 "paused": sorted(name for name in self.down if not self.nodes[name].exited())}
 
     @contextlib.contextmanager
     def change(self, name, then_wait=0, **marks):
-        """The marks are `well`, which is what `status` must say, `only_a_delay`, if no checkout may be turned away, and
-        `data_is_whole`, if the nodes that are unsure have lost nothing."""
+        """The marks are `well`, which is what `status` must say, `only_a_delay`, if no checkout may be turned away,
+        `data_is_whole`, if the nodes that are unsure have lost nothing, and `serves_first`, if no gateway serves the second edition."""
         self.states[-1]["to"] = time.monotonic()
         yield
         self.states.append({**self.state(name), **marks})
@@ -199,6 +208,9 @@ class Cluster:
 
     def healthy(self):
         return self.status()["healthy"]
+
+    def is_safe_to_stop(self, wait=0):
+        return self.command("status", "--ready", *(["--wait", wait] if wait else []))
 
     def watch_status(self, stop):
         while not stop.wait(1):

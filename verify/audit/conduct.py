@@ -17,10 +17,10 @@ def payments(history, checkout):
         return
     if len({call.get("door") for call in calls}) > 1:
         yield Finding("one-address", key, f"{checkout.id} was sent to two addresses", calls)
-    # A node without the second edition may make a call of the first for a workflow that the second admitted.
     second = "edition" in calls[0]["form"]
-    if (checkout.reply.get("reason") == "payment_declined" and ("edition" in checkout.reply) != second
-            and (second or not history.world.awaiting_version(checkout.start, checkout.end))):
+    if second and checkout.live and history.world.serves_first(checkout.start, calls[0]["t"]):
+        yield Finding("served-version", key, f"{checkout.id} ran a version that was not being served", calls)
+    if checkout.reply.get("reason") == "payment_declined" and ("edition" in checkout.reply) != second:
         yield Finding("one-version", key, f"{checkout.id} was finished by another version", [checkout.reply, calls])
     if not retry_for:
         return
@@ -89,6 +89,10 @@ def effects(history):
             "payments of the second edition": "edition" in first["form"],
             "payments finished by an earlier edition": "edition" not in last["form"] and span > 5
                                                        and state == "the second edition everywhere",
+            "payments finished by a later edition": "edition" in last["form"] and span > 5
+                                                    and state == "the first edition served again",
+            "payments begun while only the first edition was served": checkout.live
+                                                                      and world.serves_first(checkout.start, first["t"]),
             "payments that settled after over a minute": span > 60 and checkout.finals,
             "calls retried to the end of their time": world.retry_for and span > world.retry_for - 5,
             "calls resolved by the operator": any(call["event"] == "looked_up" for call in checkout.calls),

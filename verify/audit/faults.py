@@ -212,11 +212,20 @@ class Faults:
                 c.kill(bad)
                 c.revive(bad)
 
+    def check_blank_fronts(self):
+        """The third replica is still away, so a front that has lost its data is waiting for it."""
+        c = self.cluster
+        for name in sorted(set(self.bad_disks) & set(c.fronts)):
+            status = c.nodes[name].healthz()
+            (c.notes if status == 503 else c.troubles).append(f"{name} lacks its data, and its /healthz gave {status}")
+
     def empty_disk(self):
         self.amnesia("an empty", empty)
+        self.check_blank_fronts()
 
     def new_machine(self):
         self.amnesia("a new machine's", wipe)
+        self.check_blank_fronts()
 
     def roll_back(self, name, whole_machine):
         c, anchors = self.cluster, {}
@@ -331,6 +340,18 @@ class Faults:
             for connection in crowd:
                 connection.close()
 
+    def check_founders(self, survivors, lost):
+        """`status` must name the replicas that have the data, and no command may go on from a blank one."""
+        c, deadline = self.cluster, time.monotonic() + 20
+        while (named := {shard["recover_from"] for shard in c.status()["shards"]} - {None}) != set(survivors):
+            if time.monotonic() > deadline:
+                c.troubles.append(f"status would recover from {sorted(named)}, and not from {survivors}")
+                break
+            time.sleep(0.2)
+        c.troubles += [f"{name} was recovered, though it is blank" for name in lost if c.force_recover(name)]
+        if c.command("init", "--wait", 5):
+            c.troubles.append("init accepted a shard that has had data")
+
     def force_recover(self):
         """Two replicas of three are lost. All else has stopped first, so the third lacks nothing, and nothing is excused."""
         c = self.cluster
@@ -351,6 +372,7 @@ class Faults:
                 c.unsure.update(c.of(role))
                 # The command needs a majority of every shard to answer. The gateways stay down, but fronts come back.
                 c.revive(lost + [name for name in c.of(*ROLES) if c.nodes[name].role != role])
+                self.check_founders(survivors, lost)
                 deadline = time.monotonic() + 20
                 while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
                     time.sleep(0.2)

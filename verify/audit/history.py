@@ -198,9 +198,9 @@ class World:
         return (bool(state) and bool(state["down"] or state["cuts"])
                 and all(map(of_hubs, self.during(start - RECOVERY, end))))
 
-    def awaiting_version(self, start, end):
-        """Whether a version that had admitted workflows was missing from some node's build, at any of these times."""
-        return any(state.get("version_missing") for state in self.during(start, end))
+    def serves_first(self, start, end):
+        """Whether every gateway had been told to serve the first edition, at all of these times."""
+        return all(state.get("serves_first") for state in self.during(start, end))
 
     def had_quiet_spell(self, start, end):
         return any(state["name"] == "calm" and min(end, state["to"]) - max(start, state["from"]) >= RECOVERY

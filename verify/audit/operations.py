@@ -61,18 +61,21 @@ class Operations(Faults):
         with c.change(f"{why}: restarted", 1.5, **marks):
             c.revive(names)
 
-    def roll(self, why, meanwhile=lambda node: None, loses_version=False):
+    def roll(self, why, meanwhile=lambda node: None, loses_version=False, **marks):
         """A column and a gateway at a time. Workflows awaiting their version keep `status` from succeeding, so `loses_version` waits for less."""
         c = self.cluster
         for n, column in enumerate(self.columns()):
-            self.restart(why, column + c.gateways[n::3] + c.hubs[n::3], meanwhile, only_a_delay=True)
+            self.restart(why, column + c.gateways[n::3] + c.hubs[n::3], meanwhile, only_a_delay=True, **marks)
             if loses_version:
                 self.soon(lambda: len(self.raised("becalm_ready", c.nodes)) == len(c.nodes), "every node is ready again")
+                self.expect(c.is_safe_to_stop(wait=20), "`status --ready` does not wait for a missing version")
             else:
                 c.wait_until_healthy()
 
     def new_settings(self):
-        """Another address and key for the provider. What one address knows of a key, the other does not."""
+        """Another address and key for the provider. What one address knows of a key, the other does not.
+
+        The manual has an operator pause for this, lest one provider get the other's secret. Here both take either secret."""
         c, file = self.cluster, self.cluster.folder / "cluster.toml"
         c.wanted += ["calls at the new address", "calls with the new secret", "calls that kept their address"]
         self.provider.withhold(0.05, inf)
@@ -90,19 +93,59 @@ class Operations(Faults):
 
         return install
 
+    def serve(self, edition):
+        """Names this edition's version in the cluster file, or with `None`, no version."""
+        file = self.cluster.folder / "cluster.toml"
+        line = f'serve = "{self.cluster.versions[edition]}"\n' if edition else ""
+        file.write_text(line + re.sub(r"(?m)^serve = .*\n", "", file.read_text()))
+
+    def restart_gateways(self, why):
+        c = self.cluster
+        if c.fronts:
+            return self.roll(why)
+        for name in c.gateways:
+            self.restart(why, [name], lambda node: None, only_a_delay=True)
+            c.wait_until_healthy()
+
     def new_program(self):
-        """The second edition keeps the first. The first, to which it then goes back, knows nothing of the second."""
-        c, checkouts = self.cluster, self.cluster.of("checkout")
-        c.wanted += ["payments finished by an earlier edition", "payments of the second edition"]
+        """The second edition keeps the first, and the first knows nothing of the second."""
+        self.upgrade_in_two_passes()
+        self.go_back()
+        self.lose_a_version()
+
+    def upgrade_in_two_passes(self):
+        c = self.cluster
+        c.wanted += ["payments begun while only the first edition was served", "payments finished by an earlier edition",
+                     "payments of the second edition"]
         self.provider.withhold(0.05, inf)
         time.sleep(3)
-        self.roll("an edit, the old version kept", self.edition(2))
+        self.serve(1)
+        self.roll("new binaries, the first edition served", self.edition(2), serves_first=True)
+        self.serve(2)
+        self.restart_gateways("the second edition served")
         with c.change("the second edition everywhere", 5, only_a_delay=True):
             self.provider.release()
-        self.soon(lambda: not self.raised("becalm_workflows_awaiting_version", checkouts), "nothing is awaiting its version with its version kept", 0)
+        self.expect(not self.raised("becalm_workflows_awaiting_version", c.of("checkout")),
+                    "nothing is awaiting its version with its version kept")
+
+    def go_back(self):
+        """The new binaries stay, and finish what the second edition has begun."""
+        c = self.cluster
+        c.wanted.append("payments finished by a later edition")
         self.provider.withhold(0.05, inf)
         time.sleep(3)
-        c.version_missing = True
+        self.serve(1)
+        self.restart_gateways("going back")
+        with c.change("the first edition served again", 5, only_a_delay=True, serves_first=True):
+            self.provider.release()
+
+    def lose_a_version(self):
+        """Against the manual, the old binaries come back too late, and the new ones then go out in one pass."""
+        c, checkouts = self.cluster, self.cluster.of("checkout")
+        self.serve(None)
+        self.restart_gateways("the newest edition served")
+        self.provider.withhold(0.05, inf)
+        time.sleep(3)
         self.roll("an edit, the old version not kept", self.edition(1), loses_version=True)
         self.provider.release()
         self.soon(lambda: self.raised("becalm_workflows_awaiting_version", checkouts), "the metric counts workflows awaiting their version")
@@ -118,7 +161,6 @@ class Operations(Faults):
         self.soon(lambda: not self.raised("becalm_workflows_awaiting_version", checkouts), "none is awaiting its version once its version is back")
         with c.change("the second edition everywhere", 5):
             pass
-        c.version_missing = False
         c.wait_until_healthy()
 
     def half_upgraded(self):
@@ -128,6 +170,8 @@ class Operations(Faults):
         self.provider.withhold(0.05, 6)
         for to_lead in True, False, True, False:
             self.expect(self.elect(column, to_lead), f"the {'first' if to_lead else 'second'} edition took the lead")
+            if to_lead:
+                self.soon(lambda: "lacks_version" in self.cluster.status()["problems"], "status says that a leader lacks a version", 5)
             time.sleep(3)
         self.provider.release()
         self.restart("that column on the second edition", column, self.edition(2))
@@ -142,6 +186,8 @@ class Operations(Faults):
                                        ("cut off", lambda side: c.cut((side, self.others(side))), 8)):
                 with c.change(f"one {role} node {how}", seconds):
                     harm([name])
+                if how == "killed":
+                    self.expect(not c.is_safe_to_stop(), f"`status --ready` fails while a {role} node is down")
                 self.heal(0)
             time.sleep(8)
 
@@ -178,6 +224,7 @@ class Operations(Faults):
         with c.change("payments stuck", 6, well=False, only_a_delay=True):
             stuck = c.status()["stuck_calls"]
         self.expect(stuck and self.raised("becalm_stuck_calls", c.of("checkout")), f"{len(stuck)} stuck calls are listed")
+        self.expect(c.is_safe_to_stop(wait=5), "`status --ready` does not wait for stuck calls")
         victims = self.one_leader_each("checkout", prefer=[call["node"] for call in stuck])
         theirs = {call["idempotency_key"] for call in stuck if call["node"] in victims}
         self.restart("payments stuck", victims, lambda node: None, only_a_delay=True)

@@ -272,9 +272,17 @@ def retried_elsewhere(history, ledger):
 @violation("one-version")
 def finished_by_another_version(history, ledger):
     for checkout in paid(history):
-        if checkout.reply.keys() == {"status", "id", "reason"} and not history.world.awaiting_version(checkout.start, checkout.end):
+        if checkout.reply.keys() == {"status", "id", "reason"}:
             checkout.reply["edition"] = 2
             return True
+
+
+@violation("served-version")
+def served_too_soon(history, ledger):
+    calls = next(called(c) for c in paid(history) if c.live and history.world.serves_first(c.start, c.calls[0]["t"]))
+    for call in calls:
+        call["form"]["edition"] = "2"
+    return True
 
 
 @violation("retry-for")

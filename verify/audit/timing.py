@@ -23,9 +23,9 @@ def gateway_ran(history, a):
     return not any(a["gateway"] in state["down"] for state in history.world.during(a["t0"], a["t1"]))
 
 
-def may_lack_data(state, a):
-    """Whether the attempt went to a front whose own data may be blank or old. Such a front refuses every request."""
-    return a["gateway"] in state["unsure"] and not state.get("data_is_whole")
+def refused_for_want_of_data(state, a):
+    """Whether the attempt was refused by a front whose own data may be blank or old. Nothing else of that front's is excused."""
+    return a["status"] == 503 and a["gateway"] in state["unsure"] and not state.get("data_is_whole")
 
 
 def dropped(history, a):
@@ -79,7 +79,7 @@ def progress(history, cart):
         if failed or a["t1"] - a["t0"] > 1 + history.own_delay(a["t0"], a["t1"]):
             state = world.steady(a["t0"] - 1, min(a["t1"], a["t0"] + 1))
             due = state and (write or world.calm(a["t0"], a["t1"])) and gateway_ran(history, a)
-            if (due and not may_lack_data(state, a)
+            if (due and not refused_for_want_of_data(state, a)
                     and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= 2
                     and len(cart.possible) < 1000
                     and not any(may_hold(history, checkout, a) for checkout in cart.checkouts.values())):
