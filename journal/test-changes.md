@@ -286,3 +286,40 @@ By a reviewer who wrote none of these changes. The snapshot tests were run, with
 **The fetch that is held up** now has chunks of 450 bytes, and asserts that it is unfinished. That is not enough, because the room for writes in a chunk
 grows with its size. The old test failed if `WRITES_PER_CHUNK` was 1, and had writes that took several chunks. The repaired one has neither, and
 `a_fetch_gains_on_more_writes_than_fit_in_one_chunk` has both. These two changes are the reviewer's own work.
+
+## An eighth review: groups and fronts in the audit and the simulator
+By the audit's checker, who wrote neither these changes nor the system. It covers 9a6c9f3, b856be3, f7eb4e8, 9952978, 66174ab and c1083c8.
+The snapshot tests were run with bugs planted, and the audit's rules were tried on kept records. The simulator's were only read.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The audit's `may_lack_data` | Obsolete: a front that waits for its data refuses requests. | **No.** It also excused a 504, a dropped connection or a slow answer from that front. Now only a 503 is excused. |
+| `with_gateway`, `one_leader_each`, shards from `status`, a front's limit of connections | Obsolete with fronts or groups | Yes. With gateways and one group, the same nodes fail as before. |
+| `stuck_payments` | Too wide: any stuck call would do. | **Stricter.** The next leader must list one of the killed leader's calls. |
+| `pass_lead_around` | Obsolete with groups: no replica can be kept from leading. | Yes, and it found a fault in handovers. But with groups `wrong_leaders` and `wrong_followers` are one test, so both are still run with one group. |
+| Two seeded violations avoid a gateway that is down | Yes. The rules never judged such an attempt. | Yes. No rule changed. |
+| The simulator's voters, convergence and replaced member | Obsolete: each is now judged for every group. | Yes. With one group they are the same, and with more, every group must pass. |
+| The excuse of a full shard, in `limits.rs` | Obsolete: a group has its share of the limit. | Yes. It counts only that group's workflows. |
+| No image of a front's memory while it has a request | New | It takes nothing from the old shapes, but a front that is resumed in the middle of a request is never simulated. |
+| The shapes that seeds draw | Too narrow | No rule is looser. But only 3 seeds in 10 now have one group and no front, and the numbers of seeds did not grow. The two seeds that once charged twice keep their shape. |
+| The seventh review's two snapshot tests | Yes, as it says | Yes. With chunks of 500 bytes both fail at their new assertion, and with `WRITES_PER_CHUNK` at 1 the second fails. |
+| `a_repeated_fetch_…` | New | It fails without its fix. |
+
+### The audit's `new_program` was wrong
+It failed with "not healthy within a minute" three times, and with no wrong answer. The record shows why.
+
+1. It put the new binaries on one column and its gateway, with no `serve`. That gateway served the new version at once, and the other leaders
+   lacked it. `status` said `lacks_version`, as the manual has it. The test waited for health before it would upgrade those leaders, so it waited in vain, twice.
+2. It withholds some payments until the last column is done, which used to take seconds. After the first lost minute they were stuck calls, rightly
+   listed. So the third wait failed too, although every node had the new build and `lacks_version` had gone.
+3. Within 10 s of the payments' release, the cluster was healthy with no operator's help.
+
+**Its replacement** follows the manual's two passes, and demands plain `status` after every restart as before. It then goes back by `serve`, which is new.
+The rest is kept: the old binaries come back, workflows wait for their version, and the new binaries go out in one pass, after which the cluster must be healthy. No limit
+changed. The same change, which is this reviewer's own work, makes the audit stricter in these ways:
+
+- *one-version* no longer excuses a call by other code while a version is missing. The manual has ceased to allow that.
+- *served-version* is new, with a seeded violation: no checkout may meet the new edition while the old one is served.
+- `status` must report `lacks_version`, and `status --ready` must fail with a node down, and pass with stuck calls or a missing version.
+- Before a forced recovery, `status` must name the survivors, and `init` and `force-recover` on a blank replica must fail.
+- A blank front's `/healthz` must give 503.
