@@ -2,6 +2,41 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The whole audit at 3ee12e6, with groups and fronts
+By a checker who had written none of the system, with the audit as [the eighth review](test-changes.md#an-eighth-review-groups-and-fronts-in-the-audit-and-the-simulator) left it.
+The twelve commands ran once each, side by side, in 7 minutes on 32 oversubscribed cores. **None had a wrong answer or a timed finding, in 5,751,990 attempts.
+One failed, with trouble with a node.** No seeded violation was missed, and each of the 38 had a place in some run. The timed rules allow for the time by which the recorder was behind.
+
+| Arguments | Attempts | Recorder behind, at worst | The record also shows |
+| --- | --- | --- | --- |
+| none | 783,984 | 0.41 s | 6,966 writes that were only ever refused |
+| `--seed 2 --nodes 6 --processes 3 --only new_settings new_program` | 288,940 | 0.20 s | 38 payments finished by the earlier edition, 13 by the later, and 29 workflows that awaited their version |
+| `--seed 3 --processes 3 --only wrong_leaders` | 527,416 | 0.33 s | 95 calls that ran out of time and were resolved |
+| `--seed 4 --processes 3 --only wrong_followers` | 481,710 | 0.27 s | 73 such calls |
+| `--seed 5 --nodes 6 --processes 3 --only no_volumes silent_rollback full_disks` | 279,425 | 0.21 s | 9,059 writes refused, and 3,977 reads served, on nearly full disks |
+| `--seed 6 --processes 3 --only stuck_payments long_partitions status_tells` | 590,147 | 0.21 s | 29 payments that settled after over a minute, and 424 exact counts in a partition |
+| `--seed 7 --processes 3 --only damage_told` | 35,991 | 0.14 s | |
+| `--seed 7 --hubs 3 --nodes 12` | 1,110,768 | 0.62 s | |
+| `--seed 8 --hubs 3 --nodes 6 --memory 16MiB --only crowd force_recover back_to_hubs` | 193,937 | 0.34 s | |
+| `--groups 3 --fronts` | 817,250 | 0.44 s | 16,666 writes that were only ever refused |
+| `--seed 3 --processes 3 --groups 3 --only wrong_leaders` | 563,246 | 0.23 s | **Failed:** `status` did not name every stopped clock |
+| `--seed 8 --processes 3 --groups 3 --fronts cart --only force_recover` | 79,176 | 0.19 s | |
+
+**A busy node whose clock stopped hung until the clock ran again.** For those 20 s `cart-2` did not answer `status`, and its shard went on without it. Groups had no part in this.
+Since 81a4c63 a busy node slept by `Condvar::wait_timeout_while`, which asks the clock how much of the sleep is left, and so waited again and again. A quiet node does not
+sleep, which is why the other runs passed. A script that stopped the clocks of nodes just after a pause, when they are busy, hung 9 of 36, and a debugger showed one in `Mailbox::sleep`.
+
+The node now waits once. With that fix, which is the checker's own, the script hung none of 36, and the failed command was run once more and had no finding in 559,022 attempts.
+The other eleven were not repeated. No test in `cargo test` can stop the clock, so only the audit can catch this, and only when the node happens to be busy.
+
+**Three earlier runs had failed,** while groups and fronts were being written. Their records were read for this account.
+
+| Run | Finding | What was wrong |
+| --- | --- | --- |
+| The default deck, with groups and fronts | After a column was replaced, one charged checkout stayed a stuck call, and held its cart | It fits the rule that a replaced replica's clock gave no age. The system was changed in d7aa007 |
+| `wrong_leaders`, with groups | From the fifth election on, a replica did not get its groups back in 20 s | The system: the wait doubled after handovers that succeeded. Fixed in c1083c8 |
+| `new_program` | Not healthy within a minute | [The test](test-changes.md#the-audits-new_program-was-wrong) |
+
 ## Following the manual at ba87e58
 Someone new to the code followed `docs/operations` and the section on edits in `docs/up.md`, with Quillmart as 12 processes on
 loopback, over TLS. Each procedure was done once cleanly and once with a node killed part of the way through. Three clients wrote
