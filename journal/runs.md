@@ -2,6 +2,28 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The whole audit at 1608e5f, after the last fix
+By a checker who had written neither the system nor the audit, after 1cee742 ended a busy node's sleep under a stopped clock. The twelve commands ran once each,
+side by side, in 7 minutes on 32 oversubscribed cores. **All exited with 0: none had a wrong answer, a timed finding or trouble with a node, in 5,757,096 attempts.**
+No seeded violation was missed, and each of the 38 had a place in some run. The timed rules allow for the time by which the recorder was behind.
+
+| Arguments | Attempts | Recorder behind, at worst | Seeded violations that had a place, all found |
+| --- | --- | --- | --- |
+| none | 783,241 | 0.30 s | 33 |
+| `--seed 2 --nodes 6 --processes 3 --only new_settings new_program` | 288,025 | 0.09 s | 33 |
+| `--seed 3 --processes 3 --only wrong_leaders` | 531,379 | 0.18 s | 33 |
+| `--seed 4 --processes 3 --only wrong_followers` | 495,622 | 0.20 s | 32 |
+| `--seed 5 --nodes 6 --processes 3 --only no_volumes silent_rollback full_disks` | 279,715 | 0.26 s | 33 |
+| `--seed 6 --processes 3 --only stuck_payments long_partitions status_tells` | 575,990 | 0.23 s | 34 |
+| `--seed 7 --processes 3 --only damage_told` | 35,119 | 0.06 s | 29 |
+| `--seed 7 --hubs 3 --nodes 12` | 1,110,888 | 0.77 s | 34 |
+| `--seed 8 --hubs 3 --nodes 6 --memory 16MiB --only crowd force_recover back_to_hubs` | 191,878 | 0.32 s | 32 |
+| `--groups 3 --fronts` | 829,574 | 0.75 s | 33 |
+| `--seed 3 --processes 3 --groups 3 --only wrong_leaders` | 558,358 | 0.27 s | 33 |
+| `--seed 8 --processes 3 --groups 3 --fronts cart --only force_recover` | 77,307 | 0.12 s | 30 |
+
+The command that failed at 3ee12e6, `wrong_leaders` with groups, passed. That hang needs a node to be busy when its clock stops, so a pass alone says little about the fix.
+
 ## The whole audit at 3ee12e6, with groups and fronts
 By a checker who had written none of the system, with the audit as [the eighth review](test-changes.md#an-eighth-review-groups-and-fronts-in-the-audit-and-the-simulator) left it.
 The twelve commands ran once each, side by side, in 7 minutes on 32 oversubscribed cores. **None had a wrong answer or a timed finding, in 5,751,990 attempts.
