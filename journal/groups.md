@@ -81,6 +81,17 @@ These are single runs of 12 s on 8 cores of an EPYC, with 300,000 carts, so they
 | gateways, one group | 250,000/s | miss | 3.9 | 23.6 | 6.6 |
 | five gateways, and not four | 250,000/s | miss, narrowly | 4.0 | 25.4 | 7.0 |
 
+Full-length runs on another, slower EPYC alternated `fbb993e` with `91bf4ff`, three times each. None broke a promise.
+
+| | `fbb993e` | `91bf4ff` |
+| --- | --- | --- |
+| 125,000/s: runs passed; worst p99, ms | 0; 48, 73, 73 | 1; 25, 72, 13 |
+| 125,000/s: CPU | 52.1, 50.3, 48.3 | 45.8, 46.6, 47.6 |
+| 165,000/s | none passed | none passed |
+| `checkout-heavy`, one generator | none passed at 18,000/s | collapsed at 36,000/s, with three groups |
+
+An hour before, `fbb993e` had passed 125,000/s there three times of three. In three of these six runs at that rate, something stalled for over a second, on both commits. The cause is not known.
+
 **Gateways and one group stay the default.** We had expected fronts to win. But without routing by key, a front saves only one of a view's two messages, and only if its own
 shard has the cart. Meanwhile six or nine threads serve HTTP in place of four, so we suspect that each has smaller batches; and a replica's replies wait behind its clients. An earlier
 run of the mixed shape passed at 180,000/s where gateways collapsed, but other work was sharing the cores then.
