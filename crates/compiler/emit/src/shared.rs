@@ -41,7 +41,7 @@ impl<'a> Emitter<'a> {
                 StateKind::Bounded => quote!(Bounded),
                 StateKind::Ordered { .. } => quote!(Ordered),
             };
-            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind })
+            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: None })
         });
         quote! {
             pub static SCHEMA: Schema = Schema {

@@ -45,6 +45,18 @@ pub enum Op {
     Settle { holds: Vec<(StepId, Verdict)> },
 }
 
+/// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are
+/// written and awaited, and never what they say. The default waits for everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Schedule {
+    /// A `Seal` sends its fence without waiting for its intent to be committed. The table must have a `sealed_at`.
+    pub fence_at_once: bool,
+    /// Only pure steps follow this `Settle`, so the answer is stored in the same entry as the decision.
+    pub answer_with_decision: bool,
+    /// The flow goes on from this `Settle` without waiting for counters to hear of its commits.
+    pub skip_commit_wait: bool,
+}
+
 /// An addition to a bounded counter. Increments with the same key, identity and amount are duplicates, and count once.
 /// One operation may have several increments for a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +143,7 @@ struct Mailbox {
     settings: Rc<Settings>,
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
+    schedule: Cell<Schedule>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
     given: Cell<usize>,
@@ -139,8 +152,8 @@ struct Mailbox {
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
-        let (given, gained) = Default::default();
-        Cx(Rc::new(Mailbox { settings, op: Cell::new(None), outcome: Cell::new(None), given, gained }))
+        let (op, outcome, schedule, given, gained) = Default::default();
+        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, given, gained }))
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -153,6 +166,11 @@ impl Cx {
 
     pub fn settings(&self) -> &Settings {
         &self.0.settings
+    }
+
+    /// Sets the schedule of the next operation, and of no other.
+    pub fn schedule(&self, schedule: Schedule) {
+        self.0.schedule.set(schedule);
     }
 
     pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
@@ -189,10 +207,16 @@ impl Coroutine {
         self.cx.0.given.get() + self.cx.0.gained.get()
     }
 
+    /// The schedule of the operation that the flow is waiting for.
+    pub fn schedule(&self) -> Schedule {
+        self.cx.0.schedule.get()
+    }
+
     /// Runs to the next operation or the end. There is no outcome the first time.
     pub fn resume(&mut self, outcome: Option<Outcome>) -> Next {
         self.cx.may_hold(DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read));
         self.cx.0.outcome.set(outcome);
+        self.cx.0.schedule.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {

@@ -75,6 +75,9 @@ pub struct Table {
     pub name: &'static str,
     pub role: RoleId,
     pub kind: TableKind,
+    /// The role that decides this state's seals, if each is decided by the group of the very key that is sealed. That
+    /// group is asked to thaw a key that stays frozen.
+    pub sealed_at: Option<RoleId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,0 +1,48 @@
+# Rewrites that shorten a workflow
+
+**The problem.** Each step of a workflow was its own remote operation, and waited for its own Raft commit. A confirmed checkout
+took 24 hops and 8 syncs in sequence, and its median was 30 ms at 150,000 requests a second.
+
+A rewrite changes only *when* things are written and awaited. The journal has the same entries in the same order, so a build with
+the rewrites finishes what a build without them began, and the other way round. The compiler's passes prove each condition, and
+tell the runtime by a `Schedule` on the operation.
+
+## The rules
+
+### Fence at once
+A seal's fence is sent as soon as its intent is in the leader's open entry, without waiting for the commit. The outcome is journalled
+after the intent, and every later effect and answer still waits for the commit of both.
+
+*Why it keeps the meaning.* Nobody can observe a freeze, except as a delay: requests at a frozen key wait. `busy` comes from the
+group's locks, and is answered only after a commit. So a fence whose intent is never committed changes no answer. It only leaves an
+*orphan*: a frozen key that no workflow holds.
+
+*Orphans are thawed on demand.* A caller that has found a key frozen for some time tells the group that decides its seals. If no
+workflow, in memory or suspended, has a lock on the key, the leader takes a new fencing token. Once an entry that it proposed
+after looking is committed, it tells the replicas to reopen the key under that token, with no facts, exactly as a seal that gave up does.
+Nothing is journalled and nothing is resent, since the caller asks again while it waits.
+
+- The commit proves that no later leader existed when this one looked, so its locks were all the locks there were.
+- Every workflow that seals the key after the look has a greater token, so a late reopening cannot undo its fence.
+- Every workflow that held the key before the look has had its decision acknowledged by a majority, since only then does its lock go.
+- A deposed leader's fence can raise the token of a key that its successor's workflow holds. The key stays frozen, the holder's
+  commit overrides any token, and after its release the key is an orphan.
+
+*Condition.* Callers must be able to find the deciding group, so every seal of the state must be decided at one role, by the sealed key itself.
+
+### Store the answer with the decision
+If only pure steps lie between a `commit` or `release` and the end of the flow, the leader runs them at once, and stores the answer in the
+entry that has the decision. It tells nobody, a repeat of the request included, until that entry is committed and the seal decisions and releases
+are acknowledged. It then answers without a further commit. A successor that finds both a journal and a stored answer sends the
+settlements again, and likewise tells nobody until they are acknowledged. The step's outcome is journalled when they are, which frees its locks.
+
+*Why it keeps the meaning.* The step can only end in `Done`, and pure steps see nothing else. A runtime error in those steps is not stored early.
+
+### Do not wait for a counter to hear of a commit
+Held units already count as gone, so a commit changes only whether a later take is told `short` or `busy`, and the language lets it arrive after
+the answer. The wait is dropped if no later step of the same flow takes from or reads a counter. Releases are still awaited.
+
+## Not built: logging a take's intent during the read before it
+It would save two hops, but sends the take before the read's outcome is committed. A successor reads again, later than the take. A client
+that has seen the hold can then set a price that the workflow goes on to use, which the single program cannot do, whether or not the tests between the two steps
+are monotone. A successor that gives up instead is sound, but turns every handover into a few `unavailable` answers. Fencing at once saves more, and shows nothing.
