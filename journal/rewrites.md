@@ -17,16 +17,17 @@ after the intent, and every later effect and answer still waits for the commit o
 group's locks, and is answered only after a commit. So a fence whose intent is never committed changes no answer. It only leaves an
 *orphan*: a frozen key that no workflow holds.
 
-*Orphans are thawed on demand.* A caller that has found a key frozen for some time tells the group that decides its seals. If no
+*Orphans are thawed.* Each replica keeps the set of its frozen keys, in its checkpoints too, and reports one that has stayed frozen for
+1.5 s to the group that decides its seals. If no
 workflow, in memory or suspended, has a lock on the key, the leader takes a new fencing token. Once an entry that it proposed
 after looking is committed, it tells the replicas to reopen the key under that token, with no facts, exactly as a seal that gave up does.
-Nothing is journalled and nothing is resent, since the caller asks again while it waits.
+Nothing is journalled and nothing is resent, since a replica that stays frozen reports again.
 
 - The commit proves that no later leader existed when this one looked, so its locks were all the locks there were.
 - Every workflow that seals the key after the look has a greater token, so a late reopening cannot undo its fence.
 - Every workflow that held the key before the look has had its decision acknowledged by a majority, since only then does its lock go.
-- A deposed leader's fence can raise the token of a key that its successor's workflow holds. The key stays frozen, the holder's
-  commit overrides any token, and after its release the key is an orphan.
+- No fence can raise the token of a key that a workflow holds. That would take a deposed leader which had let go of a lock that its
+  successor still has, which only a seal that gives up can do. So while such an outcome is uncommitted, fences wait for their commits.
 
 *Condition.* Callers must be able to find the deciding group, so every seal of the state must be decided at one role, by the sealed key itself.
 
@@ -36,7 +37,7 @@ entry that has the decision. It tells nobody, a repeat of the request included, 
 are acknowledged. It then answers without a further commit. A successor that finds both a journal and a stored answer sends the
 settlements again, and likewise tells nobody until they are acknowledged. The step's outcome is journalled when they are, which frees its locks.
 
-*Why it keeps the meaning.* The step can only end in `Done`, and pure steps see nothing else. A runtime error in those steps is not stored early.
+*Why it keeps the meaning.* The step can only end in `Done`, and pure steps see nothing else. 
 
 ### Do not wait for a counter to hear of a commit
 Held units already count as gone, so a commit changes only whether a later take is told `short` or `busy`, and the language lets it arrive after
@@ -45,4 +46,11 @@ the answer. The wait is dropped if no later step of the same flow takes from or 
 ## Not built: logging a take's intent during the read before it
 It would save two hops, but sends the take before the read's outcome is committed. A successor reads again, later than the take. A client
 that has seen the hold can then set a price that the workflow goes on to use, which the single program cannot do, whether or not the tests between the two steps
-are monotone. A successor that gives up instead is sound, but turns every handover into a few `unavailable` answers. Fencing at once saves more, and shows nothing.
+are monotone. A successor could give up instead, where the tests stay true and the `unavailable` arm ignores what was read, but that turns every handover into a few `unavailable` answers. Fencing at once saves more, and shows nothing.
+
+## What the reading on paper found
+- **A lost removal.** The first rule let a deposed leader's fence raise a holder's token, and called that harmless. But a replica that stays frozen
+  drops the sealed value that a release writes back, and still acknowledges it. A checkout could answer `empty_cart`, and the next one buy the removed line.
+- **Dormant orphans.** The first rule had *callers* report a frozen key, which needs no set at the replicas. An orphan that nobody touched would then
+  refuse adds days later, if the deciding role happened to be down.
+- A successor without the workflow's version must not let an operator overwrite an answer that is stored, and may have been told.

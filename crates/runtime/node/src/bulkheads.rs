@@ -25,11 +25,7 @@ impl Bulkheads {
     pub fn admit(&self, env: &Env, first: &Op) -> Option<Permit> {
         let role = match *first {
             Op::Once { role, .. } => role,
-            Op::Merge { table, .. }
-            | Op::Read { table, .. }
-            | Op::Increment { table, .. }
-            | Op::LeaderRead { table, .. } => env.known_table(table).role,
-            _ => unreachable!("no flow begins with {first:?}"),
+            _ => env.known_table(first.table().expect("a flow begins at a state or a `once`")).role,
         };
         let bulkhead = &self.0[role as usize];
         (Rc::strong_count(bulkhead) <= env.config.tuning.max_requests)

@@ -151,10 +151,10 @@ impl Gateway {
                 TaskWait::Tick
             }
             Op::Read { .. } | Op::LeaderRead { .. } => {
-                TaskWait::Rpc(caller.begin(env, Owner::Request(id), Work::of(env, step, op)))
+                TaskWait::Rpc(caller.begin(env, Owner::Request(id), Work::of(env, step, op, None)))
             }
             op => {
-                let work = Work::of(env, step, op);
+                let work = Work::of(env, step, op, None);
                 match if task.wrote { Reachability::Yes } else { reachability(env, caller, &work) } {
                     Reachability::Yes => task.write(env, caller, id, work),
                     Reachability::Overloaded => return respond(env, id, overloaded()),

@@ -59,6 +59,9 @@ bugs! {
     NumbersWithoutGroup,
     SnapshotErasesOtherGroups,
     FounderDoesNotDelegate,
+    NoThaw,
+    ThawIgnoresLocks,
+    StoredAnswerToldEarly,
 }
 
 #[cfg(feature = "sim")]

@@ -12,8 +12,8 @@ use crate::{Bytes, Facts, Flow, Reply, RoleId, Settings, StepId, TableId, Versio
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
 /// The variants from `Seal` on are for workflows only.
 ///
-/// An operation is encoded only by the simulator, to compare two of them.
-#[derive(Clone, Debug, Serialize)]
+/// This is the runtime's one type for an operation: a journal records it, and a leader is sent its own part of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Op {
     /// Merges facts into lattices (CRDTs). Gives `Done`, `Sealed` or `Full`.
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
@@ -34,15 +34,41 @@ pub enum Op {
     Take { table: TableId, amounts: Vec<(Bytes, u64)> },
     /// Applies the update of this step, exactly once. Gives `Folded` or `RuntimeError`.
     Fold { table: TableId, key: Bytes, event: Bytes },
+    /// Ends holds, named by the steps that took them. Gives `Done`. A flow that ends releases any that are left.
+    Settle { holds: Vec<(StepId, Verdict)> },
     /// Calls an external service, and retries until a response `resolves` the call. Gives `Response`.
+    /// It is never logged or sent to a node. It comes last, since a variant that is not decoded takes no number.
+    #[serde(skip_deserializing)]
     Call {
         call: Box<Call>,
         retry_seconds: u64,
         #[serde(skip)]
         resolves: fn(u16, &[u8]) -> bool,
     },
-    /// Ends holds, named by the steps that took them. Gives `Done`. A flow that ends releases any that are left.
-    Settle { holds: Vec<(StepId, Verdict)> },
+}
+
+impl Op {
+    /// The state that the operation reads or changes, if it names one.
+    pub fn table(&self) -> Option<TableId> {
+        match *self {
+            Op::Merge { table, .. }
+            | Op::Read { table, .. }
+            | Op::Increment { table, .. }
+            | Op::LeaderRead { table, .. }
+            | Op::Seal { table, .. }
+            | Op::Take { table, .. }
+            | Op::Fold { table, .. } => Some(table),
+            Op::Poll | Op::Once { .. } | Op::Settle { .. } | Op::Call { .. } => None,
+        }
+    }
+
+    /// Whether a workflow stops waiting for the operation after a while, with the outcome `Unavailable`.
+    pub(crate) fn may_give_up(&self) -> bool {
+        match *self {
+            Op::Read { may_give_up, .. } | Op::LeaderRead { may_give_up, .. } => may_give_up,
+            _ => matches!(self, Op::Seal { .. } | Op::Take { .. }),
+        }
+    }
 }
 
 /// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are

@@ -5,7 +5,7 @@ use super::{Responder, SubRequestStatus};
 use crate::bytes::encode;
 use crate::env::Env;
 use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
-use crate::{GroupId, MILLISECOND, Micros, NodeId, Shard};
+use crate::{GroupId, MILLISECOND, Micros, NodeId, Op, Shard};
 
 const ELECTION_POLL: Micros = 50 * MILLISECOND;
 
@@ -23,8 +23,8 @@ pub struct LeaderExchange {
 
 impl LeaderExchange {
     pub fn new(group: GroupId, request: &LeaderRequest) -> LeaderExchange {
-        let need =
-            if matches!(request, LeaderRequest::Once(_)) { Need::NewWorkflow } else { Need::Leader }(group.index);
+        let is_once = matches!(request, LeaderRequest::Perform { op: Op::Once { .. }, .. });
+        let need = if is_once { Need::NewWorkflow } else { Need::Leader }(group.index);
         LeaderExchange { group, request: encode(request), may_forward: true, need, asked: None, unanswered_attempts: 0 }
     }
 

@@ -11,14 +11,12 @@ use crate::bytes::decode_each;
 use crate::clocks::ClockReadings;
 use crate::env::Env;
 use crate::wire::Admission;
-use crate::{
-    Bytes, Facts, FencingToken, Increment, OperationNumber, Outcome, Run, StepId, TableId, Trace, Verdict, WorkflowId,
-};
+use crate::{Bytes, FencingToken, Op, Outcome, Run, StepId, TableId, Trace, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum JournalEntry {
     Admitted(Admission),
-    /// Committed before anything of the step leaves the node.
+    /// Committed before anything of the step leaves the node, unless that is a fence which is sent at once.
     Began(StepId, Intent),
     /// A step's outcome. A step that only read has no `Began`.
     Ended(StepId, Outcome),
@@ -31,36 +29,14 @@ pub enum JournalEntry {
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Intent {
-    Merge {
-        table: TableId,
-        writes: Vec<(Bytes, Facts)>,
-    },
-    Increment {
-        table: TableId,
-        increments: Vec<Increment>,
-    },
-    Seal(Fence),
-    Take {
-        operation_id: OperationNumber,
-        table: TableId,
-        amounts: Vec<(Bytes, u64)>,
-    },
-    Fold {
-        operation_id: OperationNumber,
-        table: TableId,
-        key: Bytes,
-        event: Bytes,
-    },
+    /// An operation on the cluster's own state. `number` is a seal's fencing token, or a take's or a fold's operation id.
+    Op { op: Op, number: u64 },
     /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
     /// response, so it may as well rebuild the request too.
-    Call {
-        since: ClockReadings,
-    },
-    Settle(Vec<(StepId, Verdict)>),
+    Call { since: ClockReadings },
 }
 
 /// One attempt to seal one key, under a fencing token that no other attempt has.
-#[derive(Clone, Serialize, Deserialize)]
 pub struct Fence {
     pub table: TableId,
     pub key: Bytes,

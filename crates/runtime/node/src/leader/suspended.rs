@@ -98,9 +98,9 @@ impl SuspendedSet {
     }
 
     /// Whether a suspended workflow holds this key frozen. The checker sees to it that all workflows which seal a key
-    /// have one key at their `once`, and so the partition of this `name`.
-    pub fn locks(&self, cx: &Context, name: &Key, (table, key): &(TableId, Bytes)) -> bool {
-        self.read::<WorkflowId>(cx, Name::Lock(partition_of(name), key), *table).is_some()
+    /// have one key at their `once`, and so one `partition`.
+    pub fn locks(&self, cx: &Context, partition: Partition, (table, key): &(TableId, Bytes)) -> bool {
+        self.read::<WorkflowId>(cx, Name::Lock(partition, key), *table).is_some()
     }
 
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {

@@ -39,7 +39,7 @@ impl Scheduler {
             let end = suspended.size.indexes.min(first + limit as u64);
             let summaries = (first..end).filter_map(|index| {
                 let id = suspended.at_index(cx, index)?;
-                Some(self.replay(cx, id, &suspended.journal(cx, id)?, true)?.summary(cx.env, &self.shared, now))
+                Some(self.replay(cx, id, &suspended.journal(cx, id)?, true)?.summary(cx.env, now))
             });
             return WorkflowPage { workflows: summaries.collect(), next: Some(from + (end - first) * NUMBER_STEP) };
         }

@@ -11,15 +11,15 @@
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{AfterCommit, NUMBER_STEP, SchedulerState, State, Workflow};
+use super::{NUMBER_STEP, SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::clocks::{ClockReadings, slack};
-use crate::consensus::journal::JournalEntry;
+use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Call, CallId, Effect, MILLISECOND, Micros, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
+use crate::{Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
@@ -77,10 +77,28 @@ impl Attempt {
 }
 
 impl Workflow {
+    /// Puts the pending call together from its intent and from `op`, which the body asks for. `None` if no call is pending.
+    pub(super) fn calling(&self, env: &Env, op: Op, attempt: Attempt) -> Option<Calling> {
+        let Some((step, Intent::Call { since })) = self.obligations.pending else { return None };
+        let Op::Call { call, retry_seconds, resolves } = op else { return None };
+        let (key, retry_for) =
+            (idempotency_key(&env.config.cluster, &self.name, step), retry_seconds.saturating_mul(SECOND));
+        Some(Calling { call: *call, key, resolves, since, asked: since, retry_for, attempt })
+    }
+
+    /// Begins a call whose intent is committed.
+    pub(super) fn call(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, calling: Box<Calling>) {
+        if calling.looks_old_already(cx.env) {
+            return self.restart_call_timer(cx, shared, step, calling);
+        }
+        self.state = State::Calling(step, calling);
+        self.attempt_call(cx, shared);
+    }
+
     /// Logs a new start time for a call that has not been sent yet. A leader that has just woken may have taken the
     /// first from stale clock readings, which makes the call look old. This is done at most once: with a fast clock
     /// every new start would look old too, and the call would never be sent.
-    pub(super) fn restart_call_timer(
+    fn restart_call_timer(
         &mut self,
         cx: &mut Context,
         shared: &mut SchedulerState,
@@ -90,7 +108,7 @@ impl Workflow {
         covered("call timer restarted");
         (calling.since, calling.attempt) = (cx.env.clocks.latest(cx.env.now), Attempt::First { timer_restarted: true });
         self.log_start(cx, shared, calling.since);
-        self.state = State::Logging(AfterCommit::Call(step, calling));
+        self.state = State::Retiming(step, calling);
         cx.proposer.then(Then::Committed(self.id));
     }
 
@@ -202,7 +220,7 @@ impl Calling {
 
     /// Whether a call that has not been sent is already over 1 s old by some clock. A leader that wakes with a stopped
     /// clock logs a call's start from stale readings, and learns the time from the peers that commit that entry.
-    pub(super) fn looks_old_already(&self, env: &Env) -> bool {
+    fn looks_old_already(&self, env: &Env) -> bool {
         self.attempt == Attempt::First { timer_restarted: false }
             && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
     }

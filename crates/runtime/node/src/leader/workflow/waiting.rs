@@ -1,14 +1,14 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
-use super::{AfterCommit, Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
+use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
 use crate::consensus::Name;
 use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Micros, Next, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
+use crate::{Micros, Next, Op, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
 /// How long a workflow has gone without progress, and how far its retries have backed off.
 #[derive(Clone, Copy)]
@@ -130,11 +130,12 @@ impl Workflow {
 
     pub fn summary(&self, env: &Env, now: Time) -> WorkflowSummary {
         let (waits_for, stuck_call) = match &self.state {
-            State::Calling(_, calling) | State::Logging(AfterCommit::Call(_, calling)) => {
+            State::Calling(_, calling) | State::Retiming(_, calling) => {
                 (WaitsFor::Call, calling.stuck(env, now, self.id))
             }
+            State::Logging(Some((_, Op::Call { .. }))) => (WaitsFor::Call, None),
             _ if matches!(self.body, Body::Errored) => (WaitsFor::Operator, None),
-            State::Blocked | State::Logging(AfterCommit::Block) => (WaitsFor::Program, None),
+            State::Blocked => (WaitsFor::Program, None),
             State::BetweenPolls { .. } => (WaitsFor::Data, None),
             State::Working { .. } if self.obligations.pending.is_none() => (WaitsFor::Data, None),
             _ => (WaitsFor::Shard, None),
@@ -172,12 +173,12 @@ impl Workflow {
 
 impl ReplayedWorkflow {
     /// Summarises a suspended workflow without resuming it.
-    pub fn summary(self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
+    pub fn summary(self, env: &Env, now: Time) -> WorkflowSummary {
         let workflow = &self.workflow;
         let (waits_for, stuck_call) = match self.next {
             Some(Next::Perform(_, op)) if workflow.obligations.pending.is_some() => {
-                match workflow.action_for_pending(env, shared, Some(op), false) {
-                    AfterCommit::Call(_, calling) => (WaitsFor::Call, calling.stuck(env, now, workflow.id)),
+                match workflow.calling(env, op, Attempt::Inherited) {
+                    Some(calling) => (WaitsFor::Call, calling.stuck(env, now, workflow.id)),
                     _ => (WaitsFor::Shard, None),
                 }
             }

@@ -1,0 +1,76 @@
+//! The keys that are frozen at this replica, among which there may be *orphans*.
+//!
+//! A leader may send a fence and lose its place before the fence's intent is committed. No workflow then holds the key,
+//! and none will reopen it. A replica cannot tell, so it reports each key that stays frozen to the group that decides
+//! its seals, whose leader can.
+
+use crate::env::{Env, HashMap};
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::key::{Key, Space, hash_of, split};
+use crate::storage::{Disk, Meta};
+use crate::wire::{KeyRef, Message, Phase};
+use crate::{Bytes, MILLISECOND, Micros, Time};
+
+const SWEEP_EVERY: Micros = 500 * MILLISECOND;
+/// Nearly every key is let go before it has been through this many sweeps, and so is never reported.
+const SWEEPS_BEFORE_REPORT: u32 = 3;
+/// About this many keys are reported at a sweep. If more stay frozen, as when a service is down, they take turns.
+const REPORTS_PER_SWEEP: usize = 2000;
+
+pub struct FrozenKeys {
+    /// Each stored key, with the number of sweeps that it has been through.
+    keys: HashMap<Key, u32>,
+    sweep_at: Time,
+}
+
+impl FrozenKeys {
+    pub fn recover(env: &Env, disk: &Disk) -> FrozenKeys {
+        let (saved, mut keys): (Vec<Bytes>, _) = (disk.meta(Meta::FrozenKeys).unwrap_or_default(), env.new_map());
+        keys.extend(saved.iter().map(|key| (Key::from_slice(key), 0)));
+        FrozenKeys { keys, sweep_at: env.now }
+    }
+
+    pub fn checkpoint(&self) -> (Bytes, Bytes) {
+        Meta::FrozenKeys.entry(&self.keys.keys().map(|key| serde_bytes::Bytes::new(key)).collect::<Vec<_>>())
+    }
+
+    /// Records that a key has moved to a later phase.
+    pub fn moved(&mut self, key: &[u8], phase: Phase) {
+        if phase.is_open() || phase == Phase::SEALED {
+            self.keys.remove(key);
+        } else {
+            self.keys.insert(Key::from_slice(key), 0);
+        }
+    }
+
+    pub fn fire_timers(&mut self, env: &mut Env) {
+        if env.now < self.next_timer() {
+            return;
+        }
+        self.sweep_at = env.now + SWEEP_EVERY;
+        let overdue = self.keys.values().filter(|&&sweeps| sweeps >= SWEEPS_BEFORE_REPORT).count();
+        let turns = overdue.div_ceil(REPORTS_PER_SWEEP) as u32;
+        for (key, sweeps) in &mut self.keys {
+            if *sweeps >= SWEEPS_BEFORE_REPORT && sweeps.wrapping_add(hash_of(key)).is_multiple_of(turns) {
+                report(env, key);
+            }
+            *sweeps = sweeps.saturating_add(1);
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        if self.keys.is_empty() || planted(Bug::NoThaw) { Time::MAX } else { self.sweep_at }
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+}
+
+fn report(env: &mut Env, stored: &Key) {
+    let Some((table, key)) = split(Space::Lattice, stored) else { return };
+    let Some(role) = env.table(table).and_then(|table| table.sealed_at) else { return };
+    let group = env.config.layout.group_of(role, key);
+    let message = Message::StillFrozen(group.index, KeyRef { table, key });
+    env.config.layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send(node, &message));
+}
