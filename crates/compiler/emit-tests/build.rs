@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-use becalm_emit::Source;
+use becalm_emit::{Passes, Source};
 
 const PROGRAMS: [(&str, &str); 4] = [
     ("settings", "programs/settings.calm"),
@@ -35,7 +35,8 @@ fn main() {
 
 fn module(name: &str, text: &str) -> String {
     let program = becalm_resolve::resolve(text).expect("the program resolves");
-    becalm_check::check(&program).expect("the program passes");
-    let emitted = becalm_emit::library(Source { name, text, program: &program });
+    let checked = becalm_check::check(&program).expect("the program passes");
+    let emitted =
+        becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
     format!("pub mod {name} {{ {emitted} pub const SOURCE: &str = {text:?}; }}\n")
 }

@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-use becalm_emit::Source;
+use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
 const PROGRAMS: [(&str, &str); 12] = [
@@ -98,11 +98,12 @@ fn main() {
 /// Adds the module to `code`, and gives an expression for its `ProgramUnderTest`.
 fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mistake) -> String {
     let mut program = becalm_resolve::resolve(text).expect("the program resolves");
-    becalm_check::check(&program).expect("the program passes");
+    let checked = becalm_check::check(&program).expect("the program passes");
     if let Mistake::Planned(make) = mistake {
         make(&mut program);
     }
-    let mut emitted = becalm_emit::library(Source { name, text, program: &program });
+    let mut emitted =
+        becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
     if let Mistake::Emitted(right, wrong) = mistake {
         emitted = replace(&emitted, right, wrong);
     }

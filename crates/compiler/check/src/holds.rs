@@ -33,6 +33,13 @@ pub struct Lock {
     constant: Option<Number>,
 }
 
+impl Lock {
+    /// The deciding role, if the sealed key is enough to find the deciding group.
+    pub fn sealed_at(self) -> Option<RoleId> {
+        self.by_own_key.then_some(self.role)
+    }
+}
+
 impl HoldState {
     pub fn new(step: &Step, name: VarId) -> Self {
         HoldState { name, is_seal: matches!(step.op, Op::Seal { .. }), fate: Fate::Held, taken: step.span }

@@ -20,7 +20,7 @@ mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{Program, StateId, StepId, VarId};
+use becalm_ir::{Program, RoleId, StateId, StepId, VarId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use growth::{Loss, Monotonicity, Shape};
@@ -35,6 +35,8 @@ pub struct Checked {
     pub shapes: Vec<Shape>,
     /// The rules whose output comes back to their input.
     pub recursive_rules: BTreeSet<StepId>,
+    /// The role that decides a state's seals, if each is decided by the group of the very key that is sealed.
+    pub sealed_at: BTreeMap<StateId, RoleId>,
 }
 
 /// Checks the whole program, and gives its errors, up to [`MAX_DIAGNOSTICS`], in the order of the text.
@@ -48,9 +50,10 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
         }
     }
     let recursive_rules = checker.rules();
-    let Checker { mut errors, streams, values, .. } = checker;
+    let Checker { mut errors, streams, values, locks, .. } = checker;
     if errors.is_empty() {
-        return Ok(Checked { streams, shapes: values.growth.into_shapes(), recursive_rules });
+        let sealed_at = locks.into_iter().filter_map(|(state, lock)| Some((state, lock.sealed_at()?))).collect();
+        return Ok(Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at });
     }
     errors.sort_by_key(|error| error.primary.span);
     // An arm for several outcomes is checked once for each.

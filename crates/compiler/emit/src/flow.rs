@@ -4,10 +4,10 @@ use becalm_ir::{Arm, End, Expr, Op, Outcome, Span, Step, VarId};
 use proc_macro2::{Literal, TokenStream};
 use quote::quote;
 
-use crate::Emitter;
 use crate::print;
 use crate::scope::{Input, Kind};
 use crate::walk::Rest;
+use crate::{Emitter, Pass};
 
 impl Emitter<'_> {
     /// The body of an `async fn`.
@@ -27,6 +27,7 @@ impl Emitter<'_> {
             if let Op::Call { .. } = step.op {
                 statements.extend(self.prepay(&becalm_ir::expressions_after(&rest.steps[index..], rest.end)));
             }
+            statements.extend(self.schedule(step));
             statements.extend(self.step(step));
         }
         let (End::Reply { status, span, .. } | End::Error { status, span, .. }) = rest.end;
@@ -53,6 +54,17 @@ impl Emitter<'_> {
             Input::Setting(_) => None,
         });
         quote!(#(sent(#payments)?;)*)
+    }
+
+    /// Tells the runtime what the passes have found that this step need not wait for.
+    fn schedule(&self, step: &Step) -> Option<TokenStream> {
+        let passes = &self.schedules[&step.id];
+        let fields = passes.iter().map(|pass| match pass {
+            Pass::FenceAtOnce => quote!(fence_at_once),
+            Pass::AnswerWithDecision => quote!(answer_with_decision),
+            Pass::SkipCommitWait => quote!(skip_commit_wait),
+        });
+        (!passes.is_empty()).then(|| quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });))
     }
 
     fn step(&mut self, step: &Step) -> TokenStream {

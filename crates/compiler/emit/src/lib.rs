@@ -21,11 +21,13 @@ mod walk;
 
 use std::collections::BTreeMap;
 
+use becalm_check::Checked;
 use becalm_ir::{Program, RoleId, StepId};
-use becalm_plan::Placement;
+use becalm_plan::{Placement, Schedule};
 use proc_macro2::{Ident, TokenStream};
 use quote::{format_ident, quote};
 
+pub use becalm_plan::{Pass, Passes};
 pub use fingerprint::Fingerprint;
 pub use openapi::openapi;
 pub use parts::parameters;
@@ -43,6 +45,9 @@ pub struct Source<'a> {
     pub name: &'a str,
     pub text: &'a str,
     pub program: &'a Program,
+    pub checked: &'a Checked,
+    /// The optimiser's passes to run. They change neither the fingerprint nor any version.
+    pub passes: Passes,
 }
 
 /// The sources of a cargo package, which needs `becalm-data`, `becalm-node` and `becalm-server`.
@@ -99,8 +104,8 @@ pub fn library(source: Source) -> String {
 }
 
 /// Versions of a program that agree in this can run on each other's data.
-pub fn fingerprint(program: &Program) -> Fingerprint {
-    fingerprint::of(program)
+pub fn fingerprint(program: &Program, checked: &Checked) -> Fingerprint {
+    fingerprint::of(program, checked)
 }
 
 /// The version of each workflow, with the name of its request.
@@ -141,6 +146,7 @@ struct Emitter<'a> {
     scope: Scope,
     /// What the plan gives each role.
     placement: Vec<Placement>,
+    schedules: BTreeMap<StepId, Schedule>,
     /// The code written so far for each role.
     parts: Vec<Part>,
     /// The modules that hold earlier versions.
@@ -165,6 +171,7 @@ impl<'a> Emitter<'a> {
             request: String::new(),
             scope,
             placement: becalm_plan::placement(program),
+            schedules: becalm_plan::schedules(program, source.checked, source.passes),
             parts,
             earlier: Vec::new(),
         }

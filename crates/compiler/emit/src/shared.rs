@@ -23,7 +23,8 @@ impl<'a> Emitter<'a> {
 
     fn schema(&mut self) -> TokenStream {
         let (name, program) = (self.source.name, self.program);
-        let fingerprint = fingerprint::of(program).into_iter().map(|(name, digest)| (name, hexadecimal(digest)));
+        let fingerprint =
+            fingerprint::of(program, self.source.checked).into_iter().map(|(name, digest)| (name, hexadecimal(digest)));
         let fingerprint = fingerprint.map(|(name, digest)| quote!((#name, #digest)));
         let (version, of_rules) = (hexadecimal(crate::version(self.source)), walk::settings_of_rules(program));
         let settings: Vec<_> = (0..program.settings.len()).map(|id| self.declared_setting(id, &of_rules)).collect();
@@ -31,7 +32,8 @@ impl<'a> Emitter<'a> {
             let (name, coordinated, replicas) = (&role.name, self.placement[id].consensus, number(role.replicas));
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
         });
-        let tables = program.states.iter().map(|state| {
+        let tables = program.states.iter().enumerate().map(|(index, state)| {
+            let sealed_at = option(self.source.checked.sealed_at.get(&index).copied().map(number));
             let (id, name, role) = (print::id(state.table), &state.name, number(state.role));
             let kind = match &state.kind {
                 StateKind::Lattice { limit, .. } => {
@@ -41,7 +43,7 @@ impl<'a> Emitter<'a> {
                 StateKind::Bounded => quote!(Bounded),
                 StateKind::Ordered { .. } => quote!(Ordered),
             };
-            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: None })
+            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: #sealed_at })
         });
         quote! {
             pub static SCHEMA: Schema = Schema {

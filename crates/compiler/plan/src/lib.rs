@@ -8,6 +8,7 @@ mod diagram;
 mod flows;
 mod mechanism;
 mod page;
+mod passes;
 mod placement;
 mod source;
 mod storage;
@@ -20,6 +21,7 @@ use serde::Serialize;
 pub use diagram::diagram;
 pub use mechanism::Mechanism;
 pub use page::page;
+pub use passes::{Pass, Passes, Schedule, schedules};
 pub use placement::{Placement, placement};
 
 /// The role that serves HTTP. It has no state, and runs every flow up to its `once`.

@@ -2,6 +2,7 @@
 
 use crate::terminal::printable;
 use anyhow::{Context, Result, anyhow, bail};
+use becalm_emit::Passes;
 use becalm_interpret::{Fault, Scope};
 use becalm_ir::{Program, StateKind};
 use becalm_syntax::{Diagnostic, Style, render};
@@ -49,7 +50,13 @@ fn initial_values(program: &Program) -> Result<(), Box<Diagnostic>> {
 impl Loaded {
     pub fn to_emit(&self) -> becalm_emit::Source<'_> {
         let name = self.source.path.file_stem().and_then(|stem| stem.to_str()).unwrap_or("program");
-        becalm_emit::Source { name, text: &self.source.text, program: &self.program }
+        becalm_emit::Source {
+            name,
+            text: &self.source.text,
+            program: &self.program,
+            checked: &self.checked,
+            passes: Passes::ALL,
+        }
     }
 }
 

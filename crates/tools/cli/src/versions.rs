@@ -27,7 +27,7 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path) -> Result<Vec<Lo
 
 /// Fails, and names what has changed, unless `after` can run on the data of `before`.
 pub fn allow_edit(before: &Loaded, after: &Loaded) -> Result<()> {
-    let [old, new] = [before, after].map(|version| becalm_emit::fingerprint(&version.program));
+    let [old, new] = [before, after].map(|version| becalm_emit::fingerprint(&version.program, &version.checked));
     let path = before.source.path.display();
     ensure!(old == new, "this program cannot run on the data of {path}: {}", becalm_cluster::differences(&old, &new));
     Ok(())

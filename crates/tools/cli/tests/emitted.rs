@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::process::Command;
 
-use becalm_emit::Source;
+use becalm_emit::{Passes, Source};
 use tempfile::tempdir;
 
 fn with_source<T>(name: &str, text: &str, emit: impl FnOnce(Source) -> T) -> T {
     let program = becalm_resolve::resolve(text).unwrap_or_else(|errors| panic!("{name}: {errors:?}"));
-    becalm_check::check(&program).unwrap_or_else(|errors| panic!("{name}: {errors:?}"));
-    emit(Source { name, text, program: &program })
+    let checked = becalm_check::check(&program).unwrap_or_else(|errors| panic!("{name}: {errors:?}"));
+    emit(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL })
 }
 
 #[test]

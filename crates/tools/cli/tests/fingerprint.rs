@@ -1,14 +1,17 @@
 //! Which edits a program with data may have, which of them give a workflow a new version, and how the rest are named.
 
-use becalm_emit::Source;
-use becalm_ir::Program;
+use becalm_emit::{Fingerprint, Passes, Source};
 
 const PROGRAM: &str = include_str!("fingerprint.calm");
 
-fn checked(text: &str) -> Program {
+fn with_source<T>(text: &str, passes: Passes, emit: impl FnOnce(Source) -> T) -> T {
     let program = becalm_resolve::resolve(text).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}"));
-    becalm_check::check(&program).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}"));
-    program
+    let checked = becalm_check::check(&program).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}"));
+    emit(Source { name: "p", text, program: &program, checked: &checked, passes })
+}
+
+fn fingerprint(text: &str) -> Fingerprint {
+    with_source(text, Passes::ALL, |source| becalm_emit::fingerprint(source.program, source.checked))
 }
 
 /// The edit replaces every `old` with `new`. Several edits are separated by `;;`.
@@ -20,14 +23,13 @@ fn edited(old: &str, new: &str) -> String {
 }
 
 fn objection(text: &str) -> Option<String> {
-    let [before, after] = [PROGRAM, text].map(|text| becalm_emit::fingerprint(&checked(text)));
+    let [before, after] = [PROGRAM, text].map(fingerprint);
     (before != after).then(|| becalm_cluster::differences(&before, &after))
 }
 
 /// The step and the version that the gateway names for each workflow.
 fn workflows(text: &str) -> Vec<(String, String)> {
-    let code: String =
-        becalm_emit::library(Source { name: "p", text, program: &checked(text) }).split_whitespace().collect();
+    let code: String = with_source(text, Passes::ALL, becalm_emit::library).split_whitespace().collect();
     let arguments = code.split("flow::once(").skip(1).map(|call| Vec::from_iter(call.split(',').take(4)));
     arguments.map(|arguments| (arguments[1].to_owned(), arguments[3].to_owned())).collect()
 }
@@ -144,6 +146,39 @@ fn the_amount_of_an_increment_cannot_be_edited_through_the_step_that_gives_it() 
           |> fold asked[id] from before to cents = amount * 100 ordered "the last attempt is shown"
           |> merge cents into total[id] by id
           |> reply {}"#;
-    let fingerprint = |text: &str| becalm_emit::fingerprint(&checked(text));
     assert_ne!(fingerprint(program), fingerprint(&program.replace("amount * 100", "amount * 100 + 1")));
+}
+
+/// The first version would have the group of a frozen key thaw it, while the second holds it in the group of "all".
+#[test]
+fn an_edit_cannot_move_a_seal_away_from_the_group_of_its_key() {
+    let program = r#"
+        role Desk by id: Text, replicas 3
+        state votes at Desk: Set<Text> sealed with {}
+        request finish(id: Text) = POST "/polls/{id}"
+        finish
+          |> once id at Desk["all"] global "polls are few" ordered "the first counts"
+          |> seal votes["all"] global "one poll" as cast ordered "a late vote is lost"
+               else sealed, busy, unavailable => reply 0
+          |> commit cast with {}
+          |> reply 1"#;
+    let [before, after] = [program, &program.replace(r#"votes["all"]"#, r#"votes["other"]"#)].map(fingerprint);
+    let objection = becalm_cluster::differences(&before, &after);
+    assert!(objection.contains("sealing of `votes` by its own key was removed"), "{objection}");
+}
+
+/// So the fingerprint and every version are the same in both builds, and either finishes what the other began.
+#[test]
+fn the_passes_only_add_schedules() {
+    let [plain, optimised] = [Passes::NONE, Passes::ALL].map(|passes| {
+        with_source(include_str!("../../../../examples/quillmart/quillmart.calm"), passes, becalm_emit::library)
+    });
+    assert!(optimised.contains("cx.schedule(") && !plain.contains("cx.schedule("));
+    let statements = |code: &str| {
+        let code = code.lines().filter(|line| !line.trim_start().starts_with("//")).flat_map(str::split_whitespace);
+        let code = String::from_iter(code);
+        let after = code.split("cx.schedule(").skip(1).map(|rest| rest.split_once(';').unwrap().1);
+        String::from_iter(code.split("cx.schedule(").take(1).chain(after))
+    };
+    assert!(statements(&plain) == statements(&optimised));
 }

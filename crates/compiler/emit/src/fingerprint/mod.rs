@@ -7,6 +7,7 @@
 //! 2. The body of a reply, and the detail of an error.
 //! 3. Any expression after a `once`, also in a `fold` or in a service's address or body, unless it is part of a merge
 //!    into a counter. A counter knows a repeat by its key, identity and amount, so those must never change.
+//!    Nor may the edit change whether a state's seals are all decided by the group of the sealed key.
 //! 4. A `let`, a function or a setting that only such expressions use. Each is covered where it is used, and not where
 //!    it is declared. But a `let` on the way to a `once` is always covered.
 //! 5. The default or the range of a setting that no rule reads.
@@ -19,6 +20,7 @@ mod flow;
 
 use std::collections::BTreeMap;
 
+use becalm_check::Checked;
 use becalm_ir::{
     Answer, Enum, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service, Setting, SettingId, State,
     StateId, StateKind, StepId, TextRule, Type, VarId, Variable,
@@ -31,8 +33,14 @@ use crate::walk::{self, Rest};
 /// though the runtime knows only roles by their positions.
 pub type Fingerprint = Vec<(String, u64)>;
 
-pub fn of(program: &Program) -> Fingerprint {
-    Digester::new(program, Cover::Fixed).declarations()
+pub fn of(program: &Program, checked: &Checked) -> Fingerprint {
+    let mut all = Digester::new(program, Cover::Fixed).declarations();
+    // A node asks the group of a frozen key to thaw it. That would be wrong if another version's seal of the key were
+    // decided by some other group, which an edit of the sealed key can bring about after a `once` with a constant key.
+    all.extend(checked.sealed_at.iter().map(|(&state, &role)| {
+        (format!("sealing of `{}` by its own key", program.states[state].name), text(&program.roles[role].name))
+    }));
+    all
 }
 
 /// The version of each workflow, under its `once` and under every step that follows.

@@ -3,13 +3,20 @@
 use std::path::Path;
 use std::process::Command;
 
-use becalm_emit::Source;
+use becalm_emit::{Passes, Source};
 use becalm_launch::{Cache, Package};
 
 fn main() -> anyhow::Result<()> {
     let text = include_str!("../../../../../examples/quillmart/quillmart.calm");
     let program = becalm_resolve::resolve(text).expect("Quillmart resolves");
-    let library = becalm_emit::library(Source { name: "quillmart", text, program: &program });
+    let checked = becalm_check::check(&program).expect("Quillmart passes");
+    let library = becalm_emit::library(Source {
+        name: "quillmart",
+        text,
+        program: &program,
+        checked: &checked,
+        passes: Passes::ALL,
+    });
     let files = vec![("src/lib.rs".into(), library), ("src/main.rs".into(), include_str!("driver.rs").into())];
     let binaries = vec![("gateway-bench".into(), "src/main.rs".into())];
     let package =
