@@ -66,8 +66,8 @@ const MISCOMPILED: [(&str, &str, Mistake); 4] = [
         "merge_not_awaited",
         "poll",
         Mistake::Emitted(
-            "BALLOTS.merge(&cx, 0x2e0d8181, writes).await",
-            "drop(BALLOTS.merge(&cx, 0x2e0d8181, writes))",
+            "BALLOTS.merge(&cx, step::VOTE_MERGE_BALLOTS, writes).await",
+            "drop(BALLOTS.merge(&cx, step::VOTE_MERGE_BALLOTS, writes))",
         ),
     ),
 ];

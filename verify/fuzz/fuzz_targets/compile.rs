@@ -7,6 +7,8 @@
 #[path = "../../../crates/tools/cli/tests/hostile/typing.rs"]
 mod typing;
 
+use becalm_plan::explain::explain;
+use becalm_plan::{Passes, plan};
 use becalm_syntax::{Style, format, render};
 use libfuzzer_sys::{fuzz_mutator, fuzz_target, fuzzer_mutate};
 
@@ -17,7 +19,7 @@ fuzz_target!(|bytes: &[u8]| {
     }
     let planned = becalm_resolve::resolve(source)
         .inspect(typing::assert_well_typed)
-        .and_then(|program| Ok(becalm_plan::plan(&program, &becalm_check::check(&program)?, source)));
+        .and_then(|program| Ok(explain(&plan(&program, &becalm_check::check(&program)?, Passes::ALL), source)));
     if let Err(errors) = planned {
         assert!(!errors.is_empty());
         render(&errors, "fuzz.calm", source, Style::Plain);

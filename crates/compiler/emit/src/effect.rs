@@ -1,41 +1,33 @@
-//! The steps that read state, hold it, or call an external service.
+//! The operations that read state, hold it, hand the event to another role, or call an external service.
 
-use becalm_ir::{
-    Clause, Expr, Hold, Key, Lattice, Op, Outcome, PathPart, Service, ServiceId, StateId, StateKind, Step, VarId,
-};
+use becalm_ir::{Expr, Key, Lattice, Outcome, PathPart, RoleId, Service, ServiceId, StateId, StateKind, VarId};
+use becalm_plan::{Action, Hold, Operation, Place, Read, Verdict, Workflow};
 use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::Emitter;
-use crate::print;
-use crate::scope::Kind;
+use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
-    pub fn read(
-        &mut self,
-        step: &Step,
-        state: StateId,
-        key: &Key,
-        clauses: &[Clause],
-        name: VarId,
-        until: Option<&Expr>,
-    ) -> TokenStream {
-        let outcome = self.fetch(step, state, key, clauses);
-        let cases = vec![self.sealed(step, state, name), self.unavailable(step)];
+    pub fn read(&mut self, operation: &Operation, read: Read, name: VarId, until: Option<&Expr>) -> TokenStream {
+        let outcome = self.fetch(operation, read);
+        let cases = vec![self.sealed(operation, read.place.state, name), self.unavailable(operation)];
         let read = self.branch(outcome, quote!(Read::Value), Some(name), cases);
         let Some(threshold) = until else { return read };
-        let (threshold, name, number) = (self.owned(threshold), self.variable(name).tokens, self.number(step));
+        let (threshold, name, step) =
+            (self.owned(threshold), self.variable(name).tokens, self.constants.step(operation.step));
         quote! {
             let #name = loop {
                 // In a block of its own, so that a value that falls short is not kept through the wait.
                 { #read if #threshold { break #name; } }
-                flow::again(&cx, #number).await;
+                flow::again(&cx, #step).await;
             };
         }
     }
 
     /// An expression that gives a `Read`.
-    fn fetch(&mut self, step: &Step, state: StateId, key: &Key, clauses: &[Clause]) -> TokenStream {
+    fn fetch(&mut self, operation: &Operation, Read { place, may_give_up }: Read) -> TokenStream {
+        let Place { state, key, clauses } = place;
         let (method, keys) = if clauses.is_empty() {
             (quote!(read), self.sent(&key.value))
         } else {
@@ -44,21 +36,20 @@ impl Emitter<'_> {
         };
         let is_ordered = matches!(self.program.states[state].kind, StateKind::Ordered { .. });
         let fault = (is_ordered || !clauses.is_empty()).then(|| quote!(?));
-        let (state, number) = (&self.globals.states[state], self.number(step));
-        let may_give_up = step.arm(&Outcome::Unavailable).is_some();
-        quote!(#state.#method(&cx, #number, #keys, #may_give_up).await #fault)
+        let (state, step) = (&self.globals.states[state], self.constants.step(operation.step));
+        quote!(#state.#method(&cx, #step, #keys, #may_give_up).await #fault)
     }
 
-    fn unavailable(&mut self, step: &Step) -> Option<TokenStream> {
-        self.case(step, Outcome::Unavailable, quote!(Read::Unavailable), false)
+    fn unavailable(&mut self, operation: &Operation) -> Option<TokenStream> {
+        self.case(operation, Outcome::Unavailable, quote!(Read::Unavailable), false)
     }
 
-    fn sealed(&mut self, step: &Step, state: StateId, name: VarId) -> Option<TokenStream> {
-        let arm = step.arm(&Outcome::Sealed)?;
+    fn sealed(&mut self, operation: &Operation, state: StateId, name: VarId) -> Option<TokenStream> {
+        let arm = operation.arm(&Outcome::Sealed)?;
         let StateKind::Lattice { seal_note: Some(ty), .. } = &self.program.states[state].kind else { return None };
         self.block_scope(|this| {
             let (name, ty) = (this.bind(name, Kind::Place), this.types.rust(ty));
-            let note = arm.binds.map(|note| this.bind(note, Kind::Place));
+            let note = arm.source.binds.map(|note| this.bind(note, Kind::Place));
             let body = this.arm(arm);
             Some(match note {
                 Some(note) => {
@@ -69,23 +60,23 @@ impl Emitter<'_> {
         })
     }
 
-    pub fn close(&mut self, step: &Step) -> TokenStream {
-        let Op::Close { state, key, path, item, identity, manifest: Some(manifest), name } = &step.op else {
-            unreachable!("`check` asks for a manifest")
+    pub fn close(&mut self, operation: &Operation) -> TokenStream {
+        let Action::Close { read, path, item, identity, manifest, name } = operation.action else {
+            unreachable!("this is called for a `close`")
         };
-        let StateKind::Lattice { lattice, .. } = &self.program.states[*state].kind else {
+        let StateKind::Lattice { lattice, .. } = &self.program.states[read.place.state].kind else {
             unreachable!("only a set is closed")
         };
         let body = self.block_scope(|this| {
-            let (outcome, unavailable) = (this.fetch(step, *state, key, &[]), this.unavailable(step));
+            let (outcome, unavailable) = (this.fetch(operation, read), this.unavailable(operation));
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
             let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
             let each = this.block_scope(|this| {
-                let (item, identity) = (this.bind(*item, Kind::Reference), this.owned(identity));
+                let (item, identity) = (this.bind(item, Kind::Reference), this.owned(identity));
                 quote!(for #item in #set { turn()?; #identified.push((kept(#identity)?, #item.clone())); })
             });
             let manifest = this.borrowed(manifest);
-            let conflict = this.case(step, Outcome::Conflict, quote!(Closing::Conflict), false);
+            let conflict = this.case(operation, Outcome::Conflict, quote!(Closing::Conflict), false);
             let conflict = conflict.unwrap_or(quote!(Closing::Conflict => unreachable!(),));
             quote! {
                 let #so_far = match #outcome { Read::Value(it) => it, #unavailable _ => unreachable!() };
@@ -99,8 +90,8 @@ impl Emitter<'_> {
                 }
             }
         });
-        let (name, number) = (self.bind(*name, Kind::Place), self.number(step));
-        quote!(let #name = loop { { #body } flow::again(&cx, #number).await; };)
+        let (name, step) = (self.bind(name, Kind::Place), self.constants.step(operation.step));
+        quote!(let #name = loop { { #body } flow::again(&cx, #step).await; };)
     }
 
     /// An iterator over the set at the end of the path, if there is one, and the statements that must come before it.
@@ -124,63 +115,101 @@ impl Emitter<'_> {
         (quote!(#found.into_iter().flat_map(Set::iter)), keys)
     }
 
-    pub fn seal(&mut self, step: &Step, state: StateId, key: &Key, name: VarId) -> TokenStream {
-        let (key, number, state) = (self.sent(&key.value), self.number(step), &self.globals.states[state]);
-        let outcome = quote!(#state.seal(&cx, #number, #key).await);
+    pub fn seal(&mut self, operation: &Operation, Place { state, key, .. }: Place, name: VarId) -> TokenStream {
+        let (key, step, state) =
+            (self.sent(&key.value), self.constants.step(operation.step), &self.globals.states[state]);
+        let outcome = quote!(#state.seal(&cx, #step, #key).await);
         let cases = vec![
-            self.case(step, Outcome::Sealed, quote!(Sealing::Sealed), false),
-            self.case(step, Outcome::Busy, quote!(Sealing::Busy), false),
-            self.case(step, Outcome::Unavailable, quote!(Sealing::Unavailable), false),
+            self.case(operation, Outcome::Sealed, quote!(Sealing::Sealed), false),
+            self.case(operation, Outcome::Busy, quote!(Sealing::Busy), false),
+            self.case(operation, Outcome::Unavailable, quote!(Sealing::Unavailable), false),
         ];
-        self.scope.holds.push((name, step.id));
         self.branch(outcome, quote!(Sealing::Held), Some(name), cases)
     }
 
-    pub fn take(
-        &mut self,
-        step: &Step,
-        amount: &Expr,
-        state: StateId,
-        key: &Key,
-        clauses: &[Clause],
-        name: VarId,
-    ) -> TokenStream {
+    pub fn take(&mut self, operation: &Operation, place: Place, amount: &Expr, name: VarId) -> TokenStream {
+        let Place { state, key, clauses } = place;
         let (pairs, amounts) =
             (self.pairs("amounts", &key.value, amount, clauses, Self::sent_owned), self.temporary("amounts"));
-        let (number, state) = (self.number(step), &self.globals.states[state]);
-        let outcome = quote!(#state.take(&cx, #number, #amounts).await?);
+        let (step, state) = (self.constants.step(operation.step), &self.globals.states[state]);
+        let outcome = quote!(#state.take(&cx, #step, #amounts).await?);
         let cases = vec![
-            self.case(step, Outcome::Short, quote!(Taking::Short), true),
-            self.case(step, Outcome::Busy, quote!(Taking::Busy), false),
-            self.case(step, Outcome::Unavailable, quote!(Taking::Unavailable), false),
+            self.case(operation, Outcome::Short, quote!(Taking::Short), true),
+            self.case(operation, Outcome::Busy, quote!(Taking::Busy), false),
+            self.case(operation, Outcome::Unavailable, quote!(Taking::Unavailable), false),
         ];
-        self.scope.holds.push((name, step.id));
         let branch = self.branch(outcome, quote!(Taking::Held), Some(name), cases);
         quote!(let #amounts = #pairs; #branch)
     }
 
-    pub fn settle(&mut self, step: &Step, verdicts: Vec<(Hold, TokenStream)>) -> TokenStream {
-        let holds = verdicts.iter().map(|(hold, verdict)| {
-            let (_, taken) = self.scope.holds.iter().find(|it| it.0 == hold.name).expect("`check` found this hold");
-            let taken = print::id(*taken);
+    pub fn settle(&mut self, operation: &Operation, verdict: Verdict, holds: &[(Hold, Option<&Expr>)]) -> TokenStream {
+        let step = self.constants.step(operation.step);
+        let holds = holds.iter().map(|(hold, note)| {
+            let verdict = match (verdict, note.map(|note| self.sent(note))) {
+                (Verdict::Commit, Some(note)) => quote!(Verdict::Commit { payload: Value::to_bytes(#note) }),
+                (Verdict::Commit, None) => quote!(Verdict::Commit { payload: Bytes::default() }),
+                (Verdict::Release, _) => quote!(Verdict::Release),
+            };
+            let taken = self.constants.step(hold.taken);
             quote!((#taken, #verdict))
         });
-        let number = self.number(step);
-        quote!(flow::settle(&cx, #number, [#(#holds),*]).await;)
+        quote!(flow::settle(&cx, #step, [#(#holds),*]).await;)
     }
 
-    pub fn call_service(&mut self, step: &Step, service: ServiceId, args: &[Expr], name: VarId) -> TokenStream {
+    /// The gateway's expression for the answer of a role's workflow.
+    pub fn once(&mut self, role: RoleId, workflow: usize, key: &Key, identity: &[Expr]) -> TokenStream {
+        let Workflow { once, event, .. } = &self.plan.roles[role].workflows[workflow];
+        let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
+        let (key, event) = (self.sent(&key.value), self.event(event));
+        let (step, role, version) =
+            (self.constants.step(once), self.constants.role(role), self.constants.version(once));
+        quote!(flow::once(&cx, #step, #role, #version, #key, Encoder::default()#(.put(#identity))*, || Ok(#event)).await)
+    }
+
+    pub fn fold(
+        &mut self,
+        operation: &Operation,
+        place: Place,
+        event: &[Input],
+        before: VarId,
+        after: VarId,
+    ) -> TokenStream {
+        let (key, event) = (self.sent(&place.key.value), self.event(event));
+        let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
+        let (state, step) = (&self.globals.states[place.state], self.constants.step(operation.step));
+        quote!(let (#before, #after) = #state.fold(&cx, #step, #key, #event).await?;)
+    }
+
+    /// An expression that encodes these values for another machine.
+    fn event(&mut self, inputs: &[Input]) -> TokenStream {
+        let values = inputs.iter().map(|&input| match input {
+            Input::Variable(variable) => self.variable(variable).sent().borrowed(),
+            Input::Setting(_) => self.input(input).borrowed(),
+        });
+        quote!(Encoder::default()#(.put(#values))*)
+    }
+
+    pub fn call_service(
+        &mut self,
+        operation: &Operation,
+        service: ServiceId,
+        args: &[Expr],
+        prepaid: &[VarId],
+        name: VarId,
+    ) -> TokenStream {
+        let prepaid: Vec<_> = prepaid.iter().map(|&variable| self.variable(variable).borrowed()).collect();
         let Service { url, body, .. } = &self.program.services[service];
         let settings: Vec<_> = self.settings_of(&[url, body]).into_iter().map(|it| self.lend(it)).collect();
         let args: Vec<_> = settings.into_iter().chain(args.iter().map(|arg| self.owned(arg))).collect();
-        let (function, number) = (&self.globals.services[service], self.number(step));
-        let outcome = quote!(#function(&cx, #number, #(#args),*).await?);
+        let (function, step) = (&self.globals.services[service], self.constants.step(operation.step));
+        let outcome = quote!(#function(&cx, #step, #(#args),*).await?);
         let (answers, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));
         let (_, main) = &variants[0];
         let case = |(answer, variant): &(&becalm_ir::Answer, _)| {
-            self.case(step, Outcome::Answer(answer.name.clone()), quote!(#answers::#variant), true)
+            self.case(operation, Outcome::Answer(answer.name.clone()), quote!(#answers::#variant), true)
         };
         let cases = variants[1..].iter().map(case).collect();
-        self.branch(outcome, quote!(#answers::#main), Some(name), cases)
+        let call = self.branch(outcome, quote!(#answers::#main), Some(name), cases);
+        quote!(#(sent(#prepaid)?;)* #call)
     }
 }

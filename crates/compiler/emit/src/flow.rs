@@ -1,127 +1,99 @@
 //! Flows: the main line is straight code, and each arm is a block that returns.
 
-use becalm_ir::{Arm, End, Expr, Op, Outcome, Span, Step, VarId};
-use proc_macro2::{Literal, TokenStream};
+use becalm_ir::{End, Outcome, Span, VarId};
+use becalm_plan::{Action, Arm, Block, Operation, Pass};
+use proc_macro2::TokenStream;
 use quote::quote;
 
-use crate::print;
-use crate::scope::{Input, Kind};
-use crate::walk::Rest;
-use crate::{Emitter, Pass};
+use crate::Emitter;
+use crate::print::number;
+use crate::scope::Kind;
 
 impl Emitter<'_> {
     /// The body of an `async fn`.
-    pub fn flow(&mut self, rest: Rest) -> TokenStream {
-        let (statements, answer) = self.line(rest);
+    pub fn flow(&mut self, block: &Block) -> TokenStream {
+        let (statements, answer) = self.line(block);
         quote!(#statements #answer)
     }
 
-    /// The steps of one line, and then the expression for its answer.
-    fn line(&mut self, rest: Rest) -> (TokenStream, TokenStream) {
+    /// The statements of a block, and then the expression for its answer.
+    fn line(&mut self, block: &Block) -> (TokenStream, TokenStream) {
         let mut statements = TokenStream::new();
-        for (index, step) in rest.steps.iter().enumerate() {
-            statements.extend(self.comment(step.span));
-            if let Op::Once { identity, key, .. } = &step.op {
-                return (statements, self.once(step, identity, key, rest.after(index)));
-            }
-            if let Op::Call { .. } = step.op {
-                statements.extend(self.prepay(&becalm_ir::expressions_after(&rest.steps[index..], rest.end)));
-            }
-            statements.extend(self.schedule(step));
-            statements.extend(self.step(step));
+        let mut last = TokenStream::new();
+        for operation in &block.operations {
+            statements.extend([last, self.comment(operation.step.span), schedule(operation)]);
+            last = self.operation(operation);
         }
-        let (End::Reply { status, span, .. } | End::Error { status, span, .. }) = rest.end;
-        statements.extend(self.comment(*span));
-        let status = Literal::u16_unsuffixed(*status);
-        let answer = match rest.end {
-            End::Reply { body, .. } => {
-                let body = self.sent(body);
+        let Some(end) = block.answer else { return (statements, last) };
+        let (End::Reply { span, .. } | End::Error { span, .. }) = end;
+        statements.extend([last, self.comment(*span)]);
+        (statements, self.answer_of(end))
+    }
+
+    fn answer_of(&mut self, end: &End) -> TokenStream {
+        match end {
+            End::Reply { status, body, .. } => {
+                let (status, body) = (number(usize::from(*status)), self.sent(body));
                 quote!(flow::reply(#status, #body))
             }
-            End::Error { code, detail, .. } => {
-                let detail = self.sent(detail);
+            End::Error { status, code, detail, .. } => {
+                let (status, detail) = (number(usize::from(*status)), self.sent(detail));
                 quote!(flow::error(#status, #code, #detail))
             }
-        };
-        (statements, answer)
+        }
     }
 
-    /// Pays for the variables that these expressions will use. An event that is too large to finish then faults before
-    /// its call, while it can still be refused.
-    fn prepay(&self, later: &[&Expr]) -> TokenStream {
-        let payments = self.inputs(later).into_iter().filter_map(|input| match input {
-            Input::Variable(variable) => Some(self.variable(variable).borrowed()),
-            Input::Setting(_) => None,
-        });
-        quote!(#(sent(#payments)?;)*)
-    }
-
-    /// Tells the runtime what the passes have found that this step need not wait for.
-    fn schedule(&self, step: &Step) -> Option<TokenStream> {
-        let passes = &self.schedules[&step.id];
-        let fields = passes.iter().map(|pass| match pass {
-            Pass::FenceAtOnce => quote!(fence_at_once),
-            Pass::AnswerWithDecision => quote!(answer_with_decision),
-            Pass::SkipCommitWait => quote!(skip_commit_wait),
-        });
-        (!passes.is_empty()).then(|| quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });))
-    }
-
-    fn step(&mut self, step: &Step) -> TokenStream {
-        match &step.op {
-            Op::Let { name, value } => {
-                let (value, name) = (self.owned(value), self.bind(*name, Kind::Place));
+    /// Statements, or for a `Once` the expression for its workflow's answer.
+    fn operation(&mut self, operation: &Operation) -> TokenStream {
+        match operation.action {
+            Action::Let { name, value } => {
+                let (value, name) = (self.owned(value), self.bind(name, Kind::Place));
                 quote!(let #name = #value;)
             }
-            Op::Narrow { pattern, value } => {
-                let (matched, arm) = (self.owned(value), self.diverted(step));
+            Action::Narrow { pattern, value } => {
+                let (matched, arm) = (self.owned(value), self.diverted(operation));
                 let pattern = self.pattern(&value.ty, pattern, Kind::Place);
                 quote!(let #pattern = #matched else { #arm };)
             }
-            Op::If { condition } => {
-                let (condition, arm) = (self.owned(condition), self.diverted(step));
+            Action::If { condition } => {
+                let (condition, arm) = (self.owned(condition), self.diverted(operation));
                 quote!(if #condition { #arm })
             }
-            Op::Merge(merge) => self.merge(step, merge),
-            Op::Read { state, key, clauses, name, until } => {
-                self.read(step, *state, key, clauses, *name, until.as_ref())
+            Action::Merge(merge) => self.merge(operation, merge),
+            Action::Read { read, name, until } => self.read(operation, read, name, until),
+            Action::Close { .. } => self.close(operation),
+            Action::Once { role, workflow, key, identity } => self.once(role, workflow, key, identity),
+            Action::Seal { place, name } => self.seal(operation, place, name),
+            Action::Take { place, amount, name } => self.take(operation, place, amount, name),
+            Action::Fold { place, ref event, before, after } => self.fold(operation, place, event, before, after),
+            Action::Call { service, args, ref prepaid, name } => {
+                self.call_service(operation, service, args, prepaid, name)
             }
-            Op::Close { .. } => self.close(step),
-            Op::Seal { state, key, name } => self.seal(step, *state, key, *name),
-            Op::Take { amount, state, key, clauses, name } => self.take(step, amount, *state, key, clauses, *name),
-            Op::Fold { state, key, before, after, update } => self.fold(step, *state, key, *before, *after, update),
-            Op::Call { service, args, name } => self.call_service(step, *service, args, *name),
-            Op::Commit { holds } => {
-                let commit = |(hold, note): &(_, Option<_>)| {
-                    let note = note.as_ref().map(|note| self.sent(note));
-                    let note = note.map_or(quote!(Bytes::default()), |note| quote!(Value::to_bytes(#note)));
-                    (*hold, quote!(Verdict::Commit { payload: #note }))
-                };
-                let verdicts = holds.iter().map(commit).collect();
-                self.settle(step, verdicts)
-            }
-            Op::Release { holds } => {
-                self.settle(step, holds.iter().map(|hold| (*hold, quote!(Verdict::Release))).collect())
-            }
-            Op::Once { .. } => unreachable!("a `once` ends its line"),
+            Action::Settle { verdict, ref holds } => self.settle(operation, verdict, holds),
         }
     }
 
-    fn diverted(&mut self, step: &Step) -> TokenStream {
-        self.arm(step.arm(&Outcome::Diverted).expect("this step has its one arm"))
+    fn diverted(&mut self, operation: &Operation) -> TokenStream {
+        self.arm(operation.arm(&Outcome::Diverted).expect("this step has its one arm"))
     }
 
     /// The statements of an arm, with its name already bound.
     pub fn arm(&mut self, arm: &Arm) -> TokenStream {
-        let (statements, answer) = self.block_scope(|this| this.line(Rest::of(&arm.flow)));
+        let (statements, answer) = self.block_scope(|this| this.line(&arm.body));
         quote!(#statements return #answer;)
     }
 
     /// The arm of a `match` for this outcome, if the step has one. `carries` says whether the variant has a payload.
-    pub fn case(&mut self, step: &Step, outcome: Outcome, variant: TokenStream, carries: bool) -> Option<TokenStream> {
-        let arm = step.arm(&outcome)?;
+    pub fn case(
+        &mut self,
+        operation: &Operation,
+        outcome: Outcome,
+        variant: TokenStream,
+        carries: bool,
+    ) -> Option<TokenStream> {
+        let arm = operation.arm(&outcome)?;
         self.block_scope(|this| {
-            let name = arm.binds.map(|name| this.bind(name, Kind::Place));
+            let name = arm.source.binds.map(|name| this.bind(name, Kind::Place));
             let payload = carries.then(|| name.map_or(quote!((_)), |name| quote!((#name))));
             let body = this.arm(arm);
             Some(quote!(#variant #payload => { #body }))
@@ -148,8 +120,17 @@ impl Emitter<'_> {
     pub fn comment(&mut self, span: Span) -> TokenStream {
         self.printer.quote(self.source.text, span)
     }
+}
 
-    pub fn number(&self, step: &Step) -> Literal {
-        print::id(step.id)
+/// The statement that tells the runtime how the passes have rewritten an operation, if they have.
+fn schedule(Operation { rewrites, .. }: &Operation) -> TokenStream {
+    if rewrites.is_empty() {
+        return TokenStream::new();
     }
+    let fields = rewrites.iter().map(|pass| match pass {
+        Pass::FenceAtOnce => quote!(fence_at_once),
+        Pass::AnswerWithDecision => quote!(answer_with_decision),
+        Pass::SkipCommitWait => quote!(skip_commit_wait),
+    });
+    quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });)
 }

@@ -1,10 +1,11 @@
-//! Turns a checked program into Rust: one module that all roles share, and one for each role and for the gateway.
+//! Turns a checked program's plan into Rust: one module that all roles share, and one for each role and for the gateway.
 //!
-//! A flow becomes an `async fn` that waits only for operations of the runtime. It starts at the gateway. A `once`
-//! cuts it in two: the gateway sends the variables and settings that are still needed, and the role runs the rest
-//! as a workflow. The update of a `fold` and each `watch` likewise go to the role that keeps the state. The code is
-//! meant to be read, so it keeps the author's names and quotes the source. Nothing here does I/O.
+//! The plan says what runs where, what travels with it and what it waits for, and this crate only writes that down. Each
+//! handler and each workflow becomes an `async fn` that waits only for operations of the runtime, and each update and
+//! rule a plain function. The code is meant to be read, so it keeps the author's names, gives names to the runtime's
+//! numbers, and quotes the source. Nothing here does I/O.
 
+mod constants;
 mod effect;
 mod expr;
 mod fingerprint;
@@ -17,13 +18,10 @@ mod print;
 mod scope;
 mod shared;
 mod types;
-mod walk;
-
-use std::collections::BTreeMap;
 
 use becalm_check::Checked;
-use becalm_ir::{Program, RoleId, StepId};
-use becalm_plan::{Placement, Schedule};
+use becalm_ir::{Op, Program, RoleId};
+use becalm_plan::{Plan, Uses};
 use proc_macro2::{Ident, TokenStream};
 use quote::{format_ident, quote};
 
@@ -32,8 +30,8 @@ pub use fingerprint::Fingerprint;
 pub use openapi::openapi;
 pub use parts::parameters;
 
+use crate::constants::Constants;
 use crate::names::Globals;
-use crate::parts::Part;
 use crate::print::Printer;
 use crate::scope::Scope;
 use crate::types::Types;
@@ -50,6 +48,12 @@ pub struct Source<'a> {
     pub passes: Passes,
 }
 
+impl<'a> Source<'a> {
+    pub fn plan(self) -> Plan<'a> {
+        becalm_plan::plan(self.program, self.checked, self.passes)
+    }
+}
+
 /// The sources of a cargo package, which needs `becalm-data`, `becalm-node` and `becalm-server`.
 pub struct Package {
     /// Each file's path and text. The library, `src/lib.rs`, must be called `shared`.
@@ -62,7 +66,8 @@ pub struct Package {
 /// have the same fingerprint: a role to run their workflows, and the gateway to serve one of them if it is told to.
 /// The gateway's code is in the library, because a role's node runs it too if it is a front.
 pub fn package(source: Source, earlier: &[Source]) -> Package {
-    let mut emitter = Emitter::new(source);
+    let plan = source.plan();
+    let mut emitter = Emitter::new(source, &plan);
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
     let mut files =
@@ -100,7 +105,7 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
 /// The module has `GATEWAY: &Program`, and `ROLES: &[&Program]` in the program's order. It needs `becalm-data` and
 /// `becalm-node`.
 pub fn library(source: Source) -> String {
-    Emitter::new(source).library()
+    Emitter::new(source, &source.plan()).library()
 }
 
 /// Versions of a program that agree in this can run on each other's data.
@@ -111,10 +116,8 @@ pub fn fingerprint(program: &Program, checked: &Checked) -> Fingerprint {
 /// The version of each workflow, with the name of its request.
 pub fn workflow_versions(program: &Program) -> Vec<(&str, u64)> {
     let versions = fingerprint::versions(program);
-    let onces = program
-        .requests
-        .iter()
-        .flat_map(|it| walk::Rest::of(&it.flow).workflows().into_iter().map(move |(once, _)| (it, once)));
+    let steps = program.requests.iter().flat_map(|it| it.flow.all_steps().into_iter().map(move |step| (it, step)));
+    let onces = steps.filter(|(_, step)| matches!(step.op, Op::Once { .. }));
     onces.map(|(request, once)| (request.name.as_str(), versions[&once.id])).collect()
 }
 
@@ -133,48 +136,25 @@ struct Module {
 struct Emitter<'a> {
     source: Source<'a>,
     program: &'a Program,
+    plan: &'a Plan<'a>,
+    uses: Uses<'a>,
     globals: Globals,
+    constants: Constants,
     types: Types<'a>,
     printer: Printer,
-    /// The settings that each function of the program uses.
-    function_settings: Vec<walk::Settings>,
-    /// The version of the workflow that each step is part of.
-    versions: BTreeMap<StepId, u64>,
-    /// The name of the request being written.
-    request: String,
     /// The variables of the function being written.
     scope: Scope,
-    /// What the plan gives each role.
-    placement: Vec<Placement>,
-    schedules: BTreeMap<StepId, Schedule>,
-    /// The code written so far for each role.
-    parts: Vec<Part>,
     /// The modules that hold earlier versions.
     earlier: Vec<Ident>,
 }
 
 impl<'a> Emitter<'a> {
-    fn new(source: Source<'a>) -> Emitter<'a> {
-        let program = source.program;
+    fn new(source: Source<'a>, plan: &'a Plan<'a>) -> Emitter<'a> {
+        let program = plan.program;
         let mut types = Types::new(program);
-        let globals = Globals::new(program, &mut types.names);
-        let parts = program.roles.iter().map(|_| Part::default()).collect();
-        let (printer, scope) = (Printer::default(), Scope::default());
-        Emitter {
-            source,
-            program,
-            globals,
-            types,
-            printer,
-            function_settings: walk::settings_of_functions(program),
-            versions: fingerprint::versions(program),
-            request: String::new(),
-            scope,
-            placement: becalm_plan::placement(program),
-            schedules: becalm_plan::schedules(program, source.checked, source.passes),
-            parts,
-            earlier: Vec::new(),
-        }
+        let (globals, constants) = (Globals::new(program, &mut types.names), Constants::new(plan));
+        let (printer, scope, earlier) = Default::default();
+        Emitter { source, program, plan, uses: Uses::new(program), globals, constants, types, printer, scope, earlier }
     }
 
     fn library(mut self) -> String {
@@ -192,15 +172,9 @@ impl<'a> Emitter<'a> {
         })
     }
 
-    /// The role that the plan gives a workflow, a fold or a rule to.
-    fn host(&self, step: StepId) -> RoleId {
-        self.placement.iter().position(|role| role.runs(step)).expect("the plan places it")
-    }
-
     /// The roles and then the gateway; and what they share, which comes last because it declares what they used.
     fn modules(&mut self) -> (Vec<Module>, TokenStream) {
         let gateway = Module { name: "gateway".to_owned(), role: None, items: self.gateway() };
-        self.program.rules.iter().for_each(|rule| self.rule(rule));
         let roles = self.program.roles.len();
         let role = |role: RoleId| Module {
             name: self.globals.roles[role].to_string(),

@@ -1,16 +1,17 @@
 //! `merge`, in a flow and in a rule.
 
-use becalm_ir::{Lattice, Merge, Outcome, PathPart, Rule, StateKind, Step};
+use becalm_ir::{Lattice, Merge, Outcome, PathPart, Rule, StateKind};
+use becalm_plan::Operation;
 use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::Emitter;
 use crate::names::Case;
-use crate::print::{self, number};
+use crate::print::number;
 use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
-    pub fn merge(&mut self, step: &Step, merge: &Merge) -> TokenStream {
+    pub fn merge(&mut self, operation: &Operation, merge: &Merge) -> TokenStream {
         let writes = if merge.clauses.is_empty() {
             let write = self.write(merge);
             quote!([#write])
@@ -18,15 +19,15 @@ impl Emitter<'_> {
             self.gather("writes", &merge.clauses, &mut |this| this.write(merge))
         };
         let cases = vec![
-            self.case(step, Outcome::Sealed, quote!(Merged::Sealed), false),
-            self.case(step, Outcome::Full, quote!(Merged::Full), false),
+            self.case(operation, Outcome::Sealed, quote!(Merged::Sealed), false),
+            self.case(operation, Outcome::Full, quote!(Merged::Full), false),
         ];
-        let (state, number, name) = (
+        let (state, step, name) = (
             self.globals.states[merge.state].clone(),
-            self.number(step),
+            self.constants.step(operation.step),
             self.block_scope(|it| it.temporary("writes")),
         );
-        let branch = self.branch(quote!(#state.merge(&cx, #number, #name).await), quote!(Merged::Done), None, cases);
+        let branch = self.branch(quote!(#state.merge(&cx, #step, #name).await), quote!(Merged::Done), None, cases);
         quote!(let #name = #writes; #branch)
     }
 
@@ -66,8 +67,8 @@ impl Emitter<'_> {
         }
     }
 
-    /// Gives the rule to the role that keeps the state which it watches.
-    pub fn rule(&mut self, rule: &Rule) {
+    /// The rule's entry in its role's `PROGRAM`, and its function.
+    pub fn rule(&mut self, rule: &Rule) -> (TokenStream, TokenStream) {
         let (watched, target) =
             (self.globals.states[rule.state].clone(), self.globals.states[rule.merge.state].clone());
         let function = self.types.names.claim(&format!("{watched} to {target}"), Case::Snake);
@@ -90,10 +91,7 @@ impl Emitter<'_> {
                 }
             }
         });
-        let (heading, table) = (self.heading(rule.span), print::id(self.program.states[rule.state].table));
-        let host = self.host(rule.id);
-        let part = &mut self.parts[host];
-        part.items.extend([heading, item]);
-        part.rules.push(quote!((#table, #function)));
+        let (heading, table) = (self.heading(rule.span), self.constants.table(rule.state));
+        (quote!((#table, #function)), quote!(#heading #item))
     }
 }

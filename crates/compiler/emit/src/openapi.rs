@@ -7,7 +7,6 @@ use serde_json::{Map, Value, json};
 
 use crate::Source;
 use crate::parts::parameters;
-use crate::walk::Rest;
 
 const LOWER_BOUND: &str = "A lower bound: what had arrived so far. Nothing in it is taken back, but later a collection \
                            can have more items, a count or maximum can be higher, a minimum lower, and a flag true.";
@@ -85,8 +84,8 @@ fn responses(program: &Program, request: &Request) -> Value {
     let has_call = request.flow.all_steps().iter().any(|step| matches!(step.op, becalm_ir::Op::Call { .. }));
     codes.extend(has_call.then(|| (500, vec!["abandoned"])));
     let mut bodies: BTreeMap<u16, Vec<Value>> = BTreeMap::new();
-    for line in Rest::of(&request.flow).lines() {
-        match line.end {
+    for end in ends(&request.flow) {
+        match end {
             End::Reply { status, so_far, body, .. } => {
                 let mut schema = schemas.of(&body.ty.erased());
                 if so_far.is_some() {
@@ -187,4 +186,10 @@ fn text(TextRule { length: (min, max), alphabet }: &TextRule) -> Value {
         |&(first, last): &(u8, u8)| if first == last { spell(first) } else { spell(first) + "-" + &spell(last) };
     let pattern = format!("^[{}]*$", ranges.iter().map(range).collect::<String>());
     json!({ "type": "string", "minLength": min, "maxLength": max, "pattern": pattern })
+}
+
+/// The answer of the main line, and then those of its arms at any depth.
+fn ends(flow: &becalm_ir::Flow) -> Vec<&End> {
+    let arms = flow.steps.iter().flat_map(|step| &step.arms);
+    [&flow.end].into_iter().chain(arms.flat_map(|arm| ends(&arm.flow))).collect()
 }

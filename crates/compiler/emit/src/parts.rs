@@ -1,23 +1,14 @@
-//! Where the program is cut: what runs at the gateway, and what is sent on to a role.
+//! The functions that the plan gives the gateway and each role, and the `PROGRAM` in which the runtime finds them.
 
-use becalm_ir::{Expr, Key, Request, RoleId, Segment, Span, StateId, Step, VarId};
+use becalm_ir::{Request, RoleId, Segment, Span, VarId};
+use becalm_plan::{Action, Block, Handler, Update, Workflow, any_operation};
 use proc_macro2::{Ident, TokenStream};
 use quote::quote;
 
 use crate::Emitter;
 use crate::names::Case;
-use crate::print::{hexadecimal, number, option};
+use crate::print::option;
 use crate::scope::{Input, Kind};
-use crate::walk::Rest;
-
-/// A role's functions, and the entries for them in its `PROGRAM`.
-#[derive(Default)]
-pub struct Part {
-    pub items: TokenStream,
-    pub workflows: Vec<TokenStream>,
-    pub folds: Vec<TokenStream>,
-    pub rules: Vec<TokenStream>,
-}
 
 /// A request's parameters: those of its path in the path's order, and the others.
 pub fn parameters(request: &Request) -> (Vec<VarId>, Vec<VarId>) {
@@ -48,7 +39,7 @@ impl Emitter<'_> {
     }
 
     pub fn gateway(&mut self) -> TokenStream {
-        let (routes, flows): (Vec<_>, Vec<_>) = self.program.requests.iter().map(|it| self.request(it)).unzip();
+        let (routes, flows): (Vec<_>, Vec<_>) = self.plan.gateway.iter().map(|it| self.handler(it)).unzip();
         let (gap, versions) = (self.printer.gap(), &self.earlier);
         quote! {
             #gap
@@ -66,9 +57,12 @@ impl Emitter<'_> {
     }
 
     pub fn role(&mut self, role: RoleId) -> TokenStream {
+        let planned = &self.plan.roles[role];
+        let (workflows, flows): (Vec<_>, Vec<_>) = planned.workflows.iter().map(|it| self.workflow(it)).unzip();
+        let (folds, updates): (Vec<_>, Vec<_>) = planned.updates.iter().map(|it| self.update(it)).unzip();
+        let (rules, derivations): (Vec<_>, Vec<_>) = planned.rules.iter().map(|it| self.rule(it)).unzip();
         let (versions, module) = (&self.earlier, &self.globals.roles[role]);
-        let (Part { items, workflows, folds, rules }, role, gap) =
-            (&self.parts[role], number(role), self.printer.gap());
+        let (role, gap) = (self.constants.role(role), self.printer.gap());
         quote! {
             #gap
             pub static PROGRAM: Program = Program {
@@ -82,17 +76,16 @@ impl Emitter<'_> {
                     rules: &[#(#rules),*],
                 },
             };
-            #items
+            #(#flows)* #(#updates)* #(#derivations)*
         }
     }
 
     /// The request's route, and its flow.
-    fn request(&mut self, request: &Request) -> (TokenStream, TokenStream) {
+    fn handler(&mut self, Handler { request, body }: &Handler) -> (TokenStream, TokenStream) {
         let (in_path, others) = parameters(request);
         let params: Vec<_> = in_path.iter().chain(&others).copied().map(Input::Variable).collect();
-        self.request = request.name.clone();
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
-            this.flow_function(&request.name, request.span, &params, Rest::of(&request.flow))
+            this.flow_function(&request.name, request.span, &params, body)
         });
         let mut checked = |id: &VarId| {
             let (name, shape) = (&self.program.variables[*id].name, self.types.shape(&self.program.variables[*id].ty));
@@ -103,9 +96,9 @@ impl Emitter<'_> {
             Segment::Literal(literal) => quote!(Segment::Literal(#literal)),
             Segment::Param(id) => [quote!(Segment::Param), checked(id)].into_iter().collect(),
         });
-        let (method, bearer) = (request.method.name(), option(request.bearer.map(number)));
-        let (durable, args) =
-            (!Rest::of(&request.flow).workflows().is_empty(), params.iter().map(|_| quote!(input.given(&cx))));
+        let (method, bearer) = (request.method.name(), option(request.bearer.map(|id| self.constants.setting(id))));
+        let durable = any_operation(&body.operations, &|it| matches!(it.action, Action::Once { .. }));
+        let args = params.iter().map(|_| quote!(input.given(&cx)));
         let route = quote! {
             Route {
                 method: #method,
@@ -119,75 +112,47 @@ impl Emitter<'_> {
         (route, flow)
     }
 
-    fn flow_function(&mut self, name: &str, span: Span, params: &[Input], rest: Rest) -> (Ident, TokenStream) {
+    fn flow_function(&mut self, name: &str, span: Span, params: &[Input], body: &Block) -> (Ident, TokenStream) {
         let (function, heading) = (self.types.names.claim(name, Case::Snake), self.heading(span));
         let params: Vec<_> = params.iter().map(|input| self.parameter(*input)).collect();
-        let body = self.flow(rest);
+        let body = self.flow(body);
         let item = quote!(#heading async fn #function(cx: Cx, #(#params),*) -> Result<Reply, Fault> { #body });
         (function, item)
     }
 
-    /// Gives the rest of the flow to the role, and returns the gateway's expression for its answer.
-    pub fn once(&mut self, step: &Step, identity: &[Expr], key: &Key, rest: Rest) -> TokenStream {
-        let (role, version) = (self.host(step.id), hexadecimal(self.versions[&step.id]));
-        let (live, name) = (self.inputs(&rest.expressions(self.program)), format!("{} once", self.request));
-        let (function, item) = self.function_scope(None, |this| this.flow_function(&name, step.span, &live, rest));
-        let event = if live.is_empty() { quote!(_) } else { quote!(event) };
-        let (step_number, args) = (self.number(step), live.iter().map(|_| quote!(event.given(&cx))));
-        self.parts[role].items.extend(item);
-        self.parts[role].workflows.push(quote!((#step_number, #version, |cx, event| {
+    /// The workflow's entry in its role's `PROGRAM`, and its flow.
+    fn workflow(&mut self, Workflow { request, once, event, body }: &Workflow) -> (TokenStream, TokenStream) {
+        let name = format!("{} once", request.name);
+        let (function, item) = self.function_scope(None, |this| this.flow_function(&name, once.span, event, body));
+        let (step, version) = (self.constants.step(once), self.constants.version(once));
+        let args = event.iter().map(|_| quote!(event.given(&cx)));
+        let event = if event.is_empty() { quote!(_) } else { quote!(event) };
+        let entry = quote!((#step, #version, |cx, event| {
             flow::resume(event, |#event| #function(cx.clone(), #(#args),*))
-        })));
-        let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
-        let (key, event, role) = (self.sent(&key.value), self.event(&live), number(role));
-        quote!(flow::once(&cx, #step_number, #role, #version, #key, Encoder::default()#(.put(#identity))*, || Ok(#event)).await)
+        }));
+        (entry, item)
     }
 
-    /// Gives the update to the role that keeps the state, and returns the statement that asks for it.
-    pub fn fold(
-        &mut self,
-        step: &Step,
-        state: StateId,
-        key: &Key,
-        before: VarId,
-        after: VarId,
-        update: &Expr,
-    ) -> TokenStream {
-        let (free, name) = (self.inputs(&[update]), self.globals.states[state].clone());
-        let (function, heading) =
-            (self.types.names.claim(&format!("fold {name}"), Case::Snake), self.heading(step.span));
+    /// The update's entry in its role's `PROGRAM`, and its function.
+    fn update(&mut self, update: &Update) -> (TokenStream, TokenStream) {
+        let state = self.globals.states[update.state].clone();
+        let function = self.types.names.claim(&format!("fold {state}"), Case::Snake);
+        let heading = self.heading(update.fold.span);
         let item = self.function_scope(None, |this| {
-            let (params, before): (Vec<_>, _) =
-                (free.iter().map(|id| this.parameter(*id)).collect(), this.bind(before, Kind::Place));
+            let params: Vec<_> = update.event.iter().map(|input| this.parameter(*input)).collect();
+            let before = this.bind(update.before, Kind::Place);
             let (stored, event) = (this.temporary("stored"), this.temporary("event"));
-            let (statements, value) = this.statements(update);
+            let (statements, value) = this.statements(update.after);
             quote! {
                 #heading
                 fn #function(#stored: Option<&[u8]>, #event: &[u8]) -> Option<Bytes> {
                     let mut #event = Decoder::new(#event);
                     #(let #params = #event.take();)*
-                    #name.apply(#stored, |#before| { #statements Ok(#value) })
+                    #state.apply(#stored, |#before| { #statements Ok(#value) })
                 }
             }
         });
-        let (number, version) = (self.number(step), hexadecimal(self.versions[&step.id]));
-        let host = self.host(step.id);
-        let part = &mut self.parts[host];
-        part.items.extend(item);
-        part.folds.push(quote!((#number, #version, #function)));
-        let (key, event) = (self.sent(&key.value), self.event(&free));
-        let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
-        quote!(let (#before, #after) = #name.fold(&cx, #number, #key, #event).await?;)
-    }
-
-    fn event(&mut self, inputs: &[Input]) -> TokenStream {
-        let values: Vec<_> = inputs
-            .iter()
-            .map(|&input| match input {
-                Input::Variable(variable) => self.variable(variable).sent().borrowed(),
-                Input::Setting(_) => self.input(input).borrowed(),
-            })
-            .collect();
-        quote!(Encoder::default()#(.put(#values))*)
+        let (step, version) = (self.constants.step(update.fold), self.constants.version(update.once));
+        (quote!((#step, #version, #function)), item)
     }
 }

@@ -5,40 +5,20 @@
 //! Only a gateway's flow and a rule read the settings of their own node. Every other function is given the settings
 //! that it uses as parameters. So an event sees the same values wherever it goes, and whenever it is replayed.
 
-use std::collections::BTreeSet;
-
-use becalm_ir::{Expr, Program, SettingId, StepId, Type, VarId};
+use becalm_ir::{Expr, SettingId, Type, VarId};
+pub use becalm_plan::Input;
 use proc_macro2::{Ident, TokenStream};
 use quote::{ToTokens, quote};
 
+use crate::Emitter;
 use crate::names::Case;
-use crate::print::number;
 use crate::types::is_copy;
-use crate::{Emitter, walk};
 
 #[derive(Default)]
 pub struct Scope {
     bindings: Vec<Binding>,
     /// An expression for the node's own settings, if this function may read them.
     own_settings: Option<TokenStream>,
-    /// The step that took each hold.
-    pub holds: Vec<(VarId, StepId)>,
-}
-
-/// A value that has a name in the program.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Input {
-    Variable(VarId),
-    Setting(SettingId),
-}
-
-impl Input {
-    pub fn name_and_type(self, program: &Program) -> (&str, &Type) {
-        match self {
-            Input::Variable(id) => (&program.variables[id].name, &program.variables[id].ty),
-            Input::Setting(id) => (&program.settings[id].name, &program.settings[id].ty),
-        }
-    }
 }
 
 struct Binding {
@@ -168,7 +148,7 @@ impl Emitter<'_> {
 
     fn own_setting(&mut self, setting: SettingId) -> Code {
         let settings = self.scope.own_settings.clone().expect("a function is given each setting that it uses");
-        let (index, ty) = (number(setting), &self.program.settings[setting].ty);
+        let (index, ty) = (self.constants.setting(setting), &self.program.settings[setting].ty);
         let rust = self.types.rust(ty);
         Code::fresh(match ty {
             Type::Int(_) | Type::Bool => quote!(flow::setting::<#rust>(#settings, #index)),
@@ -176,20 +156,8 @@ impl Emitter<'_> {
         })
     }
 
-    /// What these expressions need from here: the variables that are in scope, and then the settings. Each kind is in
-    /// the order of its names, so that moving a `let` or a `setting` does not change an event.
-    pub fn inputs(&self, expressions: &[&Expr]) -> Vec<Input> {
-        let variables: BTreeSet<_> = expressions.iter().flat_map(|it| it.variables()).collect();
-        let settings: BTreeSet<_> =
-            expressions.iter().flat_map(|it| walk::settings(it, &self.function_settings)).collect();
-        let variables = variables.into_iter().map(Input::Variable).filter(|&it| self.binding(it).is_some());
-        let mut inputs: Vec<_> = variables.chain(settings.into_iter().map(Input::Setting)).collect();
-        inputs.sort_by_key(|it| (matches!(it, Input::Setting(_)), it.name_and_type(self.program).0));
-        inputs
-    }
-
     /// The settings that a function or a service with these expressions takes, before its own parameters.
     pub fn settings_of(&self, expressions: &[&Expr]) -> Vec<Input> {
-        self.inputs(expressions).into_iter().filter(|input| matches!(input, Input::Setting(_))).collect()
+        self.uses.inputs(expressions, &[])
     }
 }

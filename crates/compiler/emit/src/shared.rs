@@ -1,19 +1,21 @@
 //! What every role has: the schema, the states, the functions, the services and the types.
 
+use std::collections::BTreeSet;
+
 use becalm_ir::{Answer, Encoding, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
 use crate::names::{Case, Namespace, imports};
-use crate::print::{self, hexadecimal, number, option};
+use crate::print::{hexadecimal, number, option};
 use crate::scope::{Input, Kind};
 use crate::types::Named;
-use crate::{Emitter, fingerprint, walk};
+use crate::{Emitter, fingerprint};
 
 impl<'a> Emitter<'a> {
     pub fn shared(&mut self) -> TokenStream {
         let mut items = TokenStream::from_iter([self.preamble("What is shared by the roles"), imports()]);
-        items.extend([self.printer.gap(), self.schema()]);
+        items.extend([self.constants.declarations(&mut self.printer), self.printer.gap(), self.schema()]);
         items.extend((0..self.program.states.len()).map(|state| self.state(state)));
         items.extend((0..self.program.functions.len()).map(|function| self.function(function)));
         items.extend((0..self.program.services.len()).flat_map(|it| [self.service(it), self.answers(it)]));
@@ -26,15 +28,15 @@ impl<'a> Emitter<'a> {
         let fingerprint =
             fingerprint::of(program, self.source.checked).into_iter().map(|(name, digest)| (name, hexadecimal(digest)));
         let fingerprint = fingerprint.map(|(name, digest)| quote!((#name, #digest)));
-        let (version, of_rules) = (hexadecimal(crate::version(self.source)), walk::settings_of_rules(program));
+        let (version, of_rules) = (hexadecimal(crate::version(self.source)), self.uses.settings_of_rules());
         let settings: Vec<_> = (0..program.settings.len()).map(|id| self.declared_setting(id, &of_rules)).collect();
         let roles = program.roles.iter().enumerate().map(|(id, role)| {
-            let (name, coordinated, replicas) = (&role.name, self.placement[id].consensus, number(role.replicas));
+            let (name, coordinated, replicas) = (&role.name, self.plan.needs_consensus(id), number(role.replicas));
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
         });
-        let tables = program.states.iter().enumerate().map(|(index, state)| {
-            let sealed_at = option(self.source.checked.sealed_at.get(&index).copied().map(number));
-            let (id, name, role) = (print::id(state.table), &state.name, number(state.role));
+        let tables = self.plan.tables.iter().enumerate().map(|(id, &becalm_plan::Table { state, sealed_at })| {
+            let (id, name, role) = (self.constants.table(id), &state.name, self.constants.role(state.role));
+            let sealed_at = option(sealed_at.map(|role| self.constants.role(role)));
             let kind = match &state.kind {
                 StateKind::Lattice { limit, .. } => {
                     let limit = option(limit.as_ref().map(|limit| number(limit.facts)));
@@ -57,7 +59,7 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    fn declared_setting(&mut self, id: SettingId, of_rules: &walk::Settings) -> TokenStream {
+    fn declared_setting(&mut self, id: SettingId, of_rules: &BTreeSet<SettingId>) -> TokenStream {
         let Setting { name, ty, default, .. } = &self.program.settings[id];
         let shape = if *ty == Type::Secret { quote!(Shape::SECRET) } else { self.types.shape(ty) };
         let default = option(default.as_ref());
@@ -78,7 +80,7 @@ impl<'a> Emitter<'a> {
 
     fn state(&mut self, id: StateId) -> TokenStream {
         let (state, name) = (&self.program.states[id], self.globals.states[id].clone());
-        let table = print::id(state.table);
+        let table = self.constants.table(id);
         let (heading, key) = (self.heading(state.span), self.types.rust(&self.program.roles[state.role].key));
         match &state.kind {
             StateKind::Lattice { lattice, .. } => {
@@ -136,7 +138,8 @@ impl<'a> Emitter<'a> {
             let (url, fields) = (this.sent_owned(&service.url), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
-            let bearer = option(service.bearer.map(number).map(|index| quote!(&cx.settings()[#index])));
+            let bearer =
+                option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
             let send = match service.encoding {
                 Encoding::Json => quote!(send_json(cx, #step, &#body)),
                 Encoding::Form => {

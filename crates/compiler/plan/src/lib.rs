@@ -1,166 +1,107 @@
-//! The plan: where each part of a checked program runs, what crosses the network, what is coordinated and why, and
-//! what is stored for how long.
+//! The plan: a checked program, lowered to what each role does.
 //!
-//! It is plain data. [`placement`] is the part that the emitter follows. The rest is for people: `becalm explain`
-//! shows it as text, JSON or a page, and tests snapshot it, so that a new point of coordination shows up in review.
+//! It is plain data. A flow becomes a tree of [`Operation`]s, which is cut at each `once`: the gateway runs the top, and
+//! a role runs each part below as a [`Workflow`]. An operation says what it journals, which [`Message`]s it sends, and
+//! when it sends and awaits each. Expressions stay in the IR, to which the plan points.
+//!
+//! [`plan`] lowers the program to a plan that waits for everything, and then runs the optimiser's [`Passes`], which
+//! remove waits. `becalm-emit` writes Rust from the result, and [`explain`] describes the same result for people.
 
-mod diagram;
-mod flows;
+pub mod explain;
+mod inputs;
+mod latency;
+mod lower;
 mod mechanism;
-mod page;
+mod operation;
 mod passes;
-mod placement;
-mod source;
-mod storage;
-mod text;
 
 use becalm_check::Checked;
-use becalm_ir::{Program, StepId};
-use serde::Serialize;
+use becalm_ir::{Expr, Program, Request, RoleId, Rule, State, StateId, StateKind, Step, VarId};
 
-pub use diagram::diagram;
+pub use inputs::{Input, Uses};
+pub use latency::{Latency, Path};
 pub use mechanism::Mechanism;
-pub use page::page;
-pub use passes::{Pass, Passes, Schedule, schedules};
-pub use placement::{Placement, placement};
+pub use operation::*;
+pub use passes::{Pass, Passes};
 
 /// The role that serves HTTP. It has no state, and runs every flow up to its `once`.
 pub const GATEWAY: &str = "Gateway";
 
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Plan {
-    pub roles: Vec<Role>,
-    pub services: Vec<String>,
-    pub flows: Vec<Flow>,
-    pub edges: Vec<Edge>,
-    pub key_by_key: Vec<KeyByKey>,
-    pub coordination: Vec<Coordination>,
-    pub races: Vec<Race>,
-    pub lower_bounds: Vec<LowerBound>,
-    pub storage: Vec<Storage>,
+pub struct Plan<'a> {
+    pub program: &'a Program,
+    pub checked: &'a Checked,
+    /// Each state, by its `StateId`.
+    pub tables: Vec<Table<'a>>,
+    /// What the gateway does with each request, in the program's order.
+    pub gateway: Vec<Handler<'a>>,
+    /// What each role holds and runs, by its `RoleId`.
+    pub roles: Vec<Role<'a>>,
 }
 
-#[derive(Clone, Debug, Serialize)]
-pub struct Role {
-    pub name: String,
-    pub key: String,
-    pub replicas: usize,
-    /// What it holds and runs, in words.
-    pub duties: Vec<String>,
-    #[serde(flatten)]
-    pub placement: Placement,
+pub struct Table<'a> {
+    pub state: &'a State,
+    /// The role that decides the state's seals, if each is decided by the group of the very key that is sealed.
+    pub sealed_at: Option<RoleId>,
 }
 
-/// A request with all that follows from it, or a `watch` rule.
-#[derive(Clone, Debug, Serialize)]
-pub struct Flow {
-    pub name: String,
-    /// The route of a request, or what a rule feeds.
-    pub detail: String,
-    pub line: usize,
-    pub coordinated: bool,
-    pub streams: Vec<Stream>,
+/// The part of a request's flow that comes before any `once`.
+pub struct Handler<'a> {
+    pub request: &'a Request,
+    pub body: Block<'a>,
 }
 
-/// The events that come out of one step, with their type in words.
-#[derive(Clone, Debug, Serialize)]
-pub struct Stream {
-    /// None for the source of a flow.
-    pub step: Option<StepId>,
-    pub line: usize,
-    /// The name given by `stream name = …`, if any.
-    pub name: Option<String>,
-    /// The arms that lead here, outermost first. Empty on the main line.
-    pub arms: Vec<String>,
-    pub operator: String,
-    /// The value that the step adds, and how it can change.
-    pub value: Option<String>,
-    pub role: String,
-    pub key: Option<String>,
-    pub order: String,
-    pub duplication: String,
-    pub boundedness: String,
-    pub durable: bool,
-    pub determinism: &'static str,
+/// One role's share of the program. Each list is in the order of the source.
+#[derive(Default)]
+pub struct Role<'a> {
+    pub states: Vec<StateId>,
+    pub workflows: Vec<Workflow<'a>>,
+    pub updates: Vec<Update<'a>>,
+    /// The rules that watch the role's states.
+    pub rules: Vec<&'a Rule>,
 }
 
-/// Messages from one role to another, or to an external service. Every edge loses order and can repeat a message.
-#[derive(Clone, Debug, Serialize)]
-pub struct Edge {
-    pub flow: String,
-    /// More than one where several arms do the same thing.
-    pub lines: Vec<usize>,
-    pub from: String,
-    pub to: String,
-    pub operator: String,
-    pub mechanism: Mechanism,
-    pub coordinated: bool,
+/// All that follows one `once`. The leader of a consensus group runs it, and journals it so that another can take over.
+pub struct Workflow<'a> {
+    pub request: &'a Request,
+    pub once: &'a Step,
+    /// The values that the gateway sends to start it.
+    pub event: Vec<Input>,
+    pub body: Block<'a>,
 }
 
-/// A step that can touch several keys, and so is not atomic.
-#[derive(Clone, Debug, Serialize)]
-pub struct KeyByKey {
-    pub line: usize,
-    pub operator: String,
-    /// What others can see of that.
-    pub consequence: &'static str,
+/// The update of a `fold`. It runs beside the state, wherever the workflow that asks for it runs.
+pub struct Update<'a> {
+    pub fold: &'a Step,
+    /// The `once` of that workflow, whose version is also the update's.
+    pub once: &'a Step,
+    pub state: StateId,
+    /// The values that the workflow sends for it.
+    pub event: Vec<Input>,
+    pub before: VarId,
+    pub after: &'a Expr,
 }
 
-/// A place where machines must agree before an event can go on.
-#[derive(Clone, Debug, Serialize)]
-pub struct Coordination {
-    pub flow: String,
-    pub line: usize,
-    pub operator: String,
-    pub role: String,
-    /// Only events with the same value of this expression compete.
-    pub key: String,
-    /// The role's name for its key.
-    pub per: String,
-    pub mechanism: Mechanism,
-    pub how: &'static str,
-    pub reason: String,
-    /// If the key is a constant, the author's reason for that.
-    pub global: Option<String>,
-}
-
-/// Something that depends on order, and is marked so, but for which nothing has to be agreed.
-#[derive(Clone, Debug, Serialize)]
-pub struct Race {
-    pub line: usize,
-    pub operator: String,
-    pub reason: String,
-}
-
-/// A `reply so far`: the same request can be told more later.
-#[derive(Clone, Debug, Serialize)]
-pub struct LowerBound {
-    pub flow: String,
-    pub line: usize,
-}
-
-/// One kind of thing that a role stores.
-#[derive(Clone, Debug, Serialize)]
-pub struct Storage {
-    pub role: String,
-    pub what: String,
-    #[serde(flatten)]
-    pub lifetime: Lifetime,
-}
-
-#[derive(Clone, Debug, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Lifetime {
-    FreedBy(&'static str),
-    StaysBecause(&'static str),
-}
-
-/// Plans a program. `source` is its text, from which the plan quotes lines and keys.
-pub fn plan(program: &Program, checked: &Checked, source: &str) -> Plan {
-    let source = source::Source::new(source);
-    let mut plan = flows::plan(program, checked, &source);
-    plan.services = program.services.iter().map(|service| service.name.clone()).collect();
-    plan.roles = placement::roles(program, &source);
-    plan.storage = storage::plan(program, &plan.roles);
+/// Lowers a checked program, and optimises the result.
+pub fn plan<'a>(program: &'a Program, checked: &'a Checked, passes: Passes) -> Plan<'a> {
+    let mut plan = lower::lower(program, checked);
+    passes.run(&mut plan);
     plan
+}
+
+impl Plan<'_> {
+    /// Whether the role's shards run consensus groups. A role that only holds lattices has none.
+    pub fn needs_consensus(&self, role: RoleId) -> bool {
+        let Role { states, workflows, .. } = &self.roles[role];
+        !workflows.is_empty() || states.iter().any(|&state| !self.tables[state].is_lattice())
+    }
+}
+
+impl Table<'_> {
+    pub fn is_lattice(&self) -> bool {
+        matches!(self.state.kind, StateKind::Lattice { .. })
+    }
+
+    pub fn is_counter(&self) -> bool {
+        matches!(self.state.kind, StateKind::Bounded)
+    }
 }

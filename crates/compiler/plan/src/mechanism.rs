@@ -1,7 +1,9 @@
-//! The runtime's protocols, and the choice of the cheapest one that is sound for a step.
+//! The runtime's protocols, as far as the compiler knows them: what each is called, and what it costs.
 
-use becalm_ir::{Op, Program, StateId, StateKind, Step};
 use serde::Serialize;
+
+use crate::Latency;
+use crate::latency::COMMIT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -13,6 +15,7 @@ pub enum Mechanism {
     Forward,
     Once,
     Seal,
+    SealDecision,
     Take,
     Fold,
     Settle,
@@ -22,24 +25,26 @@ pub enum Mechanism {
 }
 
 impl Mechanism {
-    /// None for a step that needs no other machine.
-    pub(crate) fn of(step: &Step, program: &Program) -> Option<Mechanism> {
-        let is_lattice = |state: StateId| matches!(program.states[state].kind, StateKind::Lattice { .. });
-        Some(match &step.op {
-            Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => return None,
-            Op::Merge(merge) if is_lattice(merge.state) => Mechanism::MajorityMerge,
-            Op::Merge(_) => Mechanism::Increment,
-            Op::Read { until: Some(_), .. } | Op::Close { .. } => Mechanism::Wait,
-            Op::Read { state, .. } if !is_lattice(*state) => Mechanism::LeaderRead,
-            Op::Read { .. } if step.ordered.is_some() => Mechanism::RacyRead,
-            Op::Read { .. } => Mechanism::MajorityRead,
-            Op::Once { .. } => Mechanism::Once,
-            Op::Seal { .. } => Mechanism::Seal,
-            Op::Take { .. } => Mechanism::Take,
-            Op::Fold { .. } => Mechanism::Fold,
-            Op::Call { .. } => Mechanism::Call,
-            Op::Commit { .. } | Op::Release { .. } => Mechanism::Settle,
-        })
+    /// The time from sending a request to having its reply.
+    pub fn round_trip(self) -> Latency {
+        use Mechanism::*;
+        let there_and_back = Latency { hops: 2, syncs: 0 };
+        match self {
+            MajorityRead | RacyRead | Wait | Once => there_and_back,
+            // Each replica syncs before it replies.
+            MajorityMerge | Forward | Seal | SealDecision => Latency { syncs: 1, ..there_and_back },
+            // The leader asks its followers whether it still leads.
+            LeaderRead => there_and_back + there_and_back,
+            Take | Fold | Settle | Increment => there_and_back + COMMIT,
+            // The service is not part of the cluster.
+            Call => Latency::default(),
+        }
+    }
+
+    /// Whether it changes anything, so that a new leader must know that it may have been sent.
+    pub fn has_effect(self) -> bool {
+        use Mechanism::*;
+        !matches!(self, MajorityRead | RacyRead | Wait | LeaderRead)
     }
 
     /// Whether it needs a consensus group, and so a leader.
@@ -74,9 +79,13 @@ impl Mechanism {
             Mechanism::Seal => {
                 ("seal", "a fence on a majority of the key's replicas, and one agreement in the event's group")
             }
+            Mechanism::SealDecision => (
+                "seal decision",
+                "the logged end of a seal, sent until a majority of the key's replicas has it on disk",
+            ),
             Mechanism::Take => ("take", "the leader of the counter's shard decides, many takes to one log entry"),
             Mechanism::Fold => ("fold", "applied in the order of the log of the key's shard"),
-            Mechanism::Settle => ("settle", "the logged end of a hold, sent until it is acknowledged"),
+            Mechanism::Settle => ("settle", "the logged end of a take, sent until the counter's leader has logged it"),
             Mechanism::Increment => ("increment", "goes through the log of the counter's shard, in any order"),
             Mechanism::LeaderRead => ("leader read", "answered by the leader of the key's shard"),
             Mechanism::Call => ("call", "a durable intent, then retries under one key derived from the event"),

@@ -1,10 +1,11 @@
 //! The plan of each example, so that a new point of coordination shows up in review.
 
-use becalm_plan::{Mechanism, Plan, page};
+use becalm_plan::explain::{Explanation, diagram, explain, page};
+use becalm_plan::{Mechanism, Passes, plan};
 
-fn plan_of(source: &str) -> Plan {
+fn plan_of(source: &str) -> Explanation {
     let program = becalm_resolve::resolve(source).expect("resolves");
-    becalm_plan::plan(&program, &becalm_check::check(&program).expect("checks"), source)
+    explain(&plan(&program, &becalm_check::check(&program).expect("checks"), Passes::ALL), source)
 }
 
 fn example(name: &str) -> String {
@@ -66,7 +67,7 @@ fn the_page_escapes_the_program_and_links_only_to_its_lines() {
 
 #[test]
 fn the_picture_in_the_docs_is_current() {
-    let picture = becalm_plan::diagram(&plan_of(&example("quillmart")));
+    let picture = diagram(&plan_of(&example("quillmart")));
     let stale = "redo it: becalm explain examples/quillmart --svg > docs/quillmart.svg";
     assert!(picture == include_str!("../../../../docs/quillmart.svg"), "{stale}");
 }

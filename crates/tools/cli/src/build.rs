@@ -1,7 +1,7 @@
 //! `becalm build`: compiles a program to one binary for each role, and one for the gateway.
 
 use crate::load::{Loaded, load};
-use crate::versions;
+use crate::{optimise, versions};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -15,6 +15,8 @@ pub struct Args {
     /// An earlier version to carry, such as the one that is running. The last three built in DIR are kept anyway
     #[arg(long, value_name = "PATH")]
     keep: Vec<PathBuf>,
+    #[command(flatten)]
+    pub optimise: optimise::Args,
 }
 
 impl Args {
@@ -31,7 +33,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let dir = args.dir(&loaded);
     let earlier = args.earlier(&loaded)?;
-    let binaries = becalm_launch::build(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &dir)?;
+    let source = |loaded| args.optimise.apply(loaded);
+    let binaries = becalm_launch::build(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
     eprintln!("This is {}", versions::describe(&loaded));
     earlier.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));

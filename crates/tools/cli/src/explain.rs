@@ -1,7 +1,9 @@
-//! `becalm explain`: shows where a program runs, what crosses the network, and what is coordinated and why.
+//! `becalm explain`: shows where a program runs, what is coordinated and why, and how long each request waits.
 
 use crate::load::load;
+use crate::optimise;
 use crate::terminal::printable;
+use becalm_plan::explain::{diagram, explain, page};
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 
@@ -18,18 +20,20 @@ pub struct Args {
     /// Print only the drawing
     #[arg(long, group = "format")]
     svg: bool,
+    #[command(flatten)]
+    optimise: optimise::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let source = &loaded.source;
-    let plan = becalm_plan::plan(&loaded.program, &loaded.checked, &source.text);
+    let plan = explain(&args.optimise.apply(&loaded).plan(), &source.text);
     let output = match args {
         Args { json: true, .. } => serde_json::to_string_pretty(&plan)? + "\n",
         Args { html: true, .. } => {
-            becalm_plan::page(&plan, &source.path.file_name().unwrap_or_default().to_string_lossy(), &source.text)
+            page(&plan, &source.path.file_name().unwrap_or_default().to_string_lossy(), &source.text)
         }
-        Args { svg: true, .. } => becalm_plan::diagram(&plan),
+        Args { svg: true, .. } => diagram(&plan),
         _ => plan.to_string(),
     };
     match std::io::stdout().write_all(printable(&output).as_bytes()) {

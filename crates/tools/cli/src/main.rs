@@ -13,6 +13,7 @@ mod fuzz;
 mod init;
 mod load;
 mod new;
+mod optimise;
 mod prepare;
 mod resolve;
 mod run;

@@ -1,6 +1,7 @@
 //! `becalm sim`: builds a program's simulator, and becomes it.
 
-use crate::load::{Loaded, load};
+use crate::load::load;
+use crate::optimise;
 use anyhow::Context;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -13,6 +14,8 @@ pub struct Args {
     /// An edited version of the program, which every seed rolls out node by node
     #[arg(long, value_name = "PATH")]
     edit: Option<PathBuf>,
+    #[command(flatten)]
+    optimise: optimise::Args,
     /// --seeds N runs that many, and --seed S shows one. `becalm sim PATH -- --help` lists the rest
     #[arg(trailing_var_arg = true, allow_hyphen_values = true, value_name = "OPTIONS")]
     rest: Vec<String>,
@@ -22,7 +25,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let edited = args.edit.as_deref().map(load).transpose()?;
     edited.iter().try_for_each(|edited| crate::versions::allow_edit(&loaded, edited))?;
-    let simulated = becalm_launch::Simulated { source: loaded.to_emit(), edit: edited.as_ref().map(Loaded::to_emit) };
+    let source = |loaded| args.optimise.apply(loaded);
+    let simulated = becalm_launch::Simulated { source: source(&loaded), edit: edited.as_ref().map(source) };
     let edit = args.edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);
     let simulator = becalm_launch::build_simulator(simulated, &loaded.source.path.with_file_name(".becalm"))?;
     Err(Command::new(simulator).arg(&args.path).args(edit).args(&args.rest).exec())

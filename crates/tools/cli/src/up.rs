@@ -1,6 +1,6 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
-use crate::load::{Loaded, load};
+use crate::load::load;
 use crate::{build, settings, shape};
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
@@ -34,7 +34,8 @@ pub fn run(Args { build, listen, settings, nodes, shape, memory }: Args) -> Resu
     let options =
         becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, groups, fronts, memory };
     let earlier = build.earlier(&loaded)?;
-    becalm_launch::up(loaded.to_emit(), &Vec::from_iter(earlier.iter().map(Loaded::to_emit)), &options)
+    let source = |loaded| build.optimise.apply(loaded);
+    becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)
 }
 
 pub fn count(text: &str) -> Result<(String, usize)> {

@@ -31,7 +31,13 @@ fn objection(text: &str) -> Option<String> {
 fn workflows(text: &str) -> Vec<(String, String)> {
     let code: String = with_source(text, Passes::ALL, becalm_emit::library).split_whitespace().collect();
     let arguments = code.split("flow::once(").skip(1).map(|call| Vec::from_iter(call.split(',').take(4)));
-    arguments.map(|arguments| (arguments[1].to_owned(), arguments[3].to_owned())).collect()
+    let value = |constant: &str| {
+        let (module, name) = constant.split_once("::").unwrap();
+        let after = |text: &'_ str, start: &str| text.split_once(start).unwrap().1.to_owned();
+        let declaration = after(&after(&code, &format!("pubmod{module}{{")), &format!("pubconst{name}:"));
+        after(declaration.split_once(';').unwrap().0, "=")
+    };
+    arguments.map(|arguments| (value(arguments[1]), value(arguments[3]))).collect()
 }
 
 /// Checks that the edit is accepted and moves no step, and says which workflows it gives a new version.

@@ -17,7 +17,7 @@ mod up;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use becalm_emit::Source;
+use becalm_emit::{Pass, Source};
 
 pub use cache::{Cache, Package};
 pub use files::private_folder;
@@ -30,7 +30,10 @@ pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathB
     let becalm_emit::Package { files, mains } = becalm_emit::package(source, earlier);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains).collect();
-    let package = Package { name: source.name, uses: &["data", "node", "server"], files, binaries, optimised: true };
+    // Each set of passes has a package of its own in the cache, so that going back and forth compiles nothing.
+    let off = Pass::ALL.into_iter().filter(|&pass| !source.passes.contains(pass));
+    let name = &off.fold(source.name.to_owned(), |name, pass| format!("{name}-no-{}", pass.name()));
+    let package = Package { name, uses: &["data", "node", "server"], files, binaries, optimised: true };
     let cache = Cache::open()?;
     becalm_cluster::own_folder(dir)?;
     cache.write(&package, &dir.join("rust"))?;

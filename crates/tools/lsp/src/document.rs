@@ -2,7 +2,8 @@
 
 use crate::lines::Lines;
 use becalm_ir::{End, Flow, Span, Step};
-use becalm_plan::{Plan, Stream};
+use becalm_plan::Passes;
+use becalm_plan::explain::{Explanation, Stream, explain};
 use becalm_resolve::{Analysis, describe};
 use lsp_types::{
     Diagnostic, DiagnosticRelatedInformation, DiagnosticSeverity, Hover, HoverContents, InlayHint, Location,
@@ -14,16 +15,16 @@ pub struct Document {
     /// The analysis of the text, which includes the checker's errors.
     analysis: Analysis,
     /// Empty while there are errors.
-    plan: Plan,
+    plan: Explanation,
 }
 
 impl Document {
     pub fn new(text: String) -> Document {
         let mut analysis = becalm_resolve::analyse(&text);
-        let mut plan = Plan::default();
+        let mut plan = Explanation::default();
         if analysis.diagnostics.is_empty() {
             match becalm_check::check(&analysis.program) {
-                Ok(checked) => plan = becalm_plan::plan(&analysis.program, &checked, &text),
+                Ok(checked) => plan = explain(&becalm_plan::plan(&analysis.program, &checked, Passes::ALL), &text),
                 Err(errors) => analysis.diagnostics = errors,
             }
         }

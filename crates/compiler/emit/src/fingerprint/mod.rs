@@ -25,9 +25,8 @@ use becalm_ir::{
     Answer, Enum, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service, Setting, SettingId, State,
     StateId, StateKind, StepId, TextRule, Type, VarId, Variable,
 };
+use becalm_plan::Uses;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::walk::{self, Rest};
 
 /// Each declaration that may not be edited, as a message names it, with its digest. Their order is covered too,
 /// though the runtime knows only roles by their positions.
@@ -43,14 +42,11 @@ pub fn of(program: &Program, checked: &Checked) -> Fingerprint {
     all
 }
 
-/// The version of each workflow, under its `once` and under every step that follows.
+/// The version of each workflow, by its `once`.
 pub fn versions(program: &Program) -> BTreeMap<StepId, u64> {
     let mut digester = Digester::new(program, Cover::Everything);
     digester.declarations();
-    let workflows = program.requests.iter().flat_map(|request| Rest::of(&request.flow).workflows());
-    let steps =
-        workflows.flat_map(|(once, rest)| [once].into_iter().chain(rest.all_steps()).map(|it| (it.id, once.id)));
-    steps.map(|(step, once)| (step, digester.workflows[&once])).collect()
+    digester.workflows
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,7 +102,7 @@ impl<'a> Digester<'a> {
         for (rule, number) in rules.iter().zip(1..) {
             all.push((format!("rule {number} (on `{}`)", states[rule.state].name), self.rule(rule)));
         }
-        let of_rules = walk::settings_of_rules(program).into_iter().map(|id| &settings[id]);
+        let of_rules = Uses::new(program).settings_of_rules().into_iter().map(|id| &settings[id]);
         let of_rules: BTreeMap<_, _> = of_rules.map(|it| named("setting", &it.name, self.setting(it))).collect();
         all.extend(of_rules);
         all

@@ -1,9 +1,14 @@
-//! The optimiser. Each pass finds operations at which a workflow may wait for less, and says so in their [`Schedule`].
+//! The optimiser. Each pass removes one kind of wait from workflows, and its file says why that keeps the meaning.
+//!
+//! A pass changes only when things are written and awaited. It never changes what the journal says or in which order,
+//! so a build with any set of passes can finish a workflow that a build with another set began. The passes do not depend
+//! on each other, and each looks at every operation: those on the way to a rejection, as well as those of the main line.
 
-use std::collections::BTreeMap;
+mod answer_with_decision;
+mod fence_at_once;
+mod skip_commit_wait;
 
-use becalm_check::Checked;
-use becalm_ir::{Flow, Op, Program, StateKind, Step, StepId};
+use crate::{Block, Operation, Plan, Table};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pass {
@@ -12,12 +17,61 @@ pub enum Pass {
     SkipCommitWait,
 }
 
+impl Pass {
+    pub const ALL: [Pass; 3] = [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait];
+
+    /// The name that `--no-optimise` takes.
+    pub fn name(self) -> &'static str {
+        match self {
+            Pass::FenceAtOnce => "fence-at-once",
+            Pass::AnswerWithDecision => "answer-with-decision",
+            Pass::SkipCommitWait => "skip-commit-wait",
+        }
+    }
+
+    /// What the pass does to an operation, for `explain`.
+    pub fn effect(self) -> &'static str {
+        match self {
+            Pass::FenceAtOnce => "the fence is sent while its intent is being committed",
+            Pass::AnswerWithDecision => "the answer is stored with the decision, and needs no commit of its own",
+            Pass::SkipCommitWait => "the flow goes on without waiting for counters to hear of the commit",
+        }
+    }
+
+    fn run(self, plan: &mut Plan) {
+        match self {
+            Pass::FenceAtOnce => self.rewrite_workflows(plan, fence_at_once::rewrite),
+            Pass::AnswerWithDecision => self.rewrite_workflows(plan, answer_with_decision::rewrite),
+            Pass::SkipCommitWait => self.rewrite_workflows(plan, skip_commit_wait::rewrite),
+        }
+    }
+
+    fn rewrite_workflows(self, plan: &mut Plan, rewrite: Rewrite) {
+        let workflows = plan.roles.iter_mut().flat_map(|role| &mut role.workflows);
+        workflows.for_each(|workflow| self.rewrite_block(&mut workflow.body, &plan.tables, rewrite));
+    }
+
+    fn rewrite_block(self, block: &mut Block, tables: &[Table], rewrite: Rewrite) {
+        let mut rest = &mut block.operations[..];
+        while let [operation, later @ ..] = rest {
+            if rewrite(operation, later, tables) {
+                operation.rewrites.push(self);
+            }
+            operation.arms.iter_mut().for_each(|arm| self.rewrite_block(&mut arm.body, tables, rewrite));
+            rest = later;
+        }
+    }
+}
+
+/// Rewrites an operation if a pass's condition holds, and says whether it did. `later` is the rest of its block.
+type Rewrite = fn(operation: &mut Operation, later: &[Operation], tables: &[Table]) -> bool;
+
 /// A set of passes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Passes(u8);
 
 impl Passes {
-    pub const ALL: Passes = Passes(u8::MAX);
+    pub const ALL: Passes = Passes((1 << Pass::ALL.len()) - 1);
     pub const NONE: Passes = Passes(0);
 
     pub fn without(self, pass: Pass) -> Passes {
@@ -25,41 +79,10 @@ impl Passes {
     }
 
     pub fn contains(self, pass: Pass) -> bool {
-        self.0 & 1 << pass as u8 != 0
+        self.0 & (1 << pass as u8) != 0
     }
-}
 
-/// The passes that have rewritten one operation.
-pub type Schedule = Vec<Pass>;
-
-pub fn schedules(program: &Program, checked: &Checked, passes: Passes) -> BTreeMap<StepId, Schedule> {
-    let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
-    let lines = steps.flat_map(|step| &step.arms).map(|arm| &arm.flow);
-    let mut schedules = BTreeMap::new();
-    for Flow { steps, .. } in lines.chain(program.requests.iter().map(|request| &request.flow)) {
-        for (index, step) in steps.iter().enumerate() {
-            let in_arms = steps[index + 1..].iter().flat_map(|step| &step.arms).flat_map(|arm| arm.flow.all_steps());
-            let later: Vec<_> = in_arms.chain(&steps[index + 1..]).collect();
-            let applies = |pass: &Pass| passes.contains(*pass) && applies(*pass, step, &later, program, checked);
-            let all = [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait];
-            schedules.insert(step.id, all.into_iter().filter(applies).collect());
-        }
-    }
-    schedules
-}
-
-fn applies(pass: Pass, step: &Step, later: &[&Step], program: &Program, checked: &Checked) -> bool {
-    let is_pure = |step: &&Step| matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. });
-    let sees_counter = |step: &&Step| match step.op {
-        Op::Take { state, .. } | Op::Read { state, .. } => matches!(program.states[state].kind, StateKind::Bounded),
-        _ => false,
-    };
-    match (pass, &step.op) {
-        (Pass::FenceAtOnce, Op::Seal { state, .. }) => checked.sealed_at.contains_key(state),
-        (Pass::AnswerWithDecision, Op::Commit { .. } | Op::Release { .. }) => later.iter().all(is_pure),
-        (Pass::SkipCommitWait, Op::Commit { holds }) => {
-            holds.iter().any(|(_, note)| note.is_none()) && !later.iter().any(sees_counter)
-        }
-        _ => false,
+    pub(crate) fn run(self, plan: &mut Plan) {
+        Pass::ALL.into_iter().filter(|&pass| self.contains(pass)).for_each(|pass| pass.run(plan));
     }
 }

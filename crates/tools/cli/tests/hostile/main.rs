@@ -2,6 +2,8 @@
 
 mod typing;
 
+use becalm_plan::explain::explain;
+use becalm_plan::{Passes, plan};
 use becalm_syntax::{Style, format, render};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -17,7 +19,7 @@ fn compile(source: &str) -> Option<String> {
     }
     let planned = becalm_resolve::resolve(source)
         .inspect(typing::assert_well_typed)
-        .and_then(|program| Ok(becalm_plan::plan(&program, &becalm_check::check(&program)?, source)));
+        .and_then(|program| Ok(explain(&plan(&program, &becalm_check::check(&program)?, Passes::ALL), source)));
     let errors = planned.err()?;
     render(&errors, "hostile.calm", source, Style::Plain);
     Some(errors[0].title.clone())

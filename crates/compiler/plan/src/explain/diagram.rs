@@ -1,7 +1,8 @@
 //! The plan as a picture: a column for each role, a band for each flow, and an arrow for each edge.
 
-use crate::page::escape;
-use crate::{Edge, Flow, GATEWAY, Mechanism, Plan};
+use super::page::escape;
+use super::{Coordination, Edge, Explanation, Flow};
+use crate::{GATEWAY, Mechanism};
 
 /// All in pixels.
 const NAMES_WIDTH: usize = 250;
@@ -21,7 +22,7 @@ const KINDS: [(&str, &str); 3] = [
 ];
 
 /// A whole SVG document. Arrows link to `#L<line>`.
-pub fn diagram(plan: &Plan) -> String {
+pub fn diagram(plan: &Explanation) -> String {
     let roles = plan.roles.iter().map(|role| (&*role.name, format!("by {}, {} replicas", role.key, role.replicas)));
     let services = plan.services.iter().map(|name| (&**name, "external service".to_owned()));
     let columns: Vec<_> = std::iter::once((GATEWAY, "no state".to_owned())).chain(roles).chain(services).collect();
@@ -42,7 +43,7 @@ pub fn diagram(plan: &Plan) -> String {
 }
 
 struct Picture<'a> {
-    plan: &'a Plan,
+    plan: &'a Explanation,
     columns: Vec<(&'a str, String)>,
     width: usize,
     /// Where the next band begins.
@@ -93,7 +94,7 @@ impl Picture<'_> {
     fn edge(&self, edge: &Edge, y: usize) -> String {
         let (from, to, line) = (self.x(&edge.from), self.x(&edge.to), edge.lines[0]);
         let (kind, _) = KINDS[usize::from(edge.coordinated) + usize::from(edge.mechanism == Mechanism::Call)];
-        let is_here = |point: &&crate::Coordination| point.line == line && point.operator == edge.operator;
+        let is_here = |point: &&Coordination| point.line == line && point.operator == edge.operator;
         let point = self.plan.coordination.iter().find(is_here);
         let note = point.map_or(edge.mechanism.name().to_owned(), |point| point.scope());
         let reason = point.map(|point| format!("\n{}", point.reason)).unwrap_or_default();

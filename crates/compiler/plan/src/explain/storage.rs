@@ -2,27 +2,32 @@
 //!
 //! Age alone never frees a deduplication record: a message that was delayed for any time must still be recognised.
 
-use becalm_ir::{Lattice, Program, State, StateKind};
+use becalm_ir::{Lattice, State, StateKind};
 
-use crate::Lifetime::{self, FreedBy, StaysBecause};
-use crate::{Role, Storage};
+use super::Lifetime::{self, FreedBy, StaysBecause};
+use super::Storage;
+use crate::Plan;
 
 const WATERMARK: Lifetime =
     FreedBy("a watermark for each sender, with exceptions, below which a late copy is known to be one and turned away");
 
-pub fn plan(program: &Program, roles: &[Role]) -> Vec<Storage> {
+pub fn describe(plan: &Plan) -> Vec<Storage> {
     let mut storage = Vec::new();
-    for role in roles {
-        let mut kinds: Vec<_> = role.placement.states.iter().flat_map(|&id| of_state(&program.states[id])).collect();
-        if !role.placement.workflows.is_empty() {
+    for (declared, role) in plan.program.roles.iter().zip(&plan.roles) {
+        let mut kinds: Vec<_> = role.states.iter().flat_map(|&id| of_state(plan.tables[id].state)).collect();
+        if !role.workflows.is_empty() {
             kinds.push(("the log of each running event".to_owned(), FreedBy("the event's end")));
             let why = "a retry can come at any time, and must not run again; it is on disk, not in memory";
             kinds.push(("the answer of each event".to_owned(), StaysBecause(why)));
         }
-        if !role.placement.rules.is_empty() {
+        if !role.rules.is_empty() {
             kinds.push(("what its rules have yet to forward".to_owned(), FreedBy("a durable majority at the target")));
         }
-        storage.extend(kinds.into_iter().map(|(what, lifetime)| Storage { role: role.name.clone(), what, lifetime }));
+        storage.extend(kinds.into_iter().map(|(what, lifetime)| Storage {
+            role: declared.name.clone(),
+            what,
+            lifetime,
+        }));
     }
     storage
 }

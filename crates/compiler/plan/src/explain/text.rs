@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Coordination, Flow, GATEWAY, Lifetime, Plan, Stream};
+use super::{Coordination, Explanation, Flow, Lifetime, Path, Stream};
+use crate::GATEWAY;
 
-impl Display for Plan {
+impl Display for Explanation {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         writeln!(f, "{}", self.summary())?;
         if !self.coordination.is_empty() {
@@ -18,6 +19,7 @@ impl Display for Plan {
         section(f, "Replies that are only lower bounds", lower_bounds)?;
         self.write_roles(f)?;
         self.write_network(f)?;
+        self.write_waits(f)?;
         let steps = self.key_by_key.iter().map(|it| [line(it.line), it.operator.clone(), it.consequence.to_owned()]);
         section(f, "Not atomic: one key at a time", steps)?;
         self.flows.iter().try_for_each(|flow| streams(f, flow))?;
@@ -38,9 +40,9 @@ impl Display for Lifetime {
     }
 }
 
-impl Plan {
+impl Explanation {
     /// Three lines: the flows that are not coordinated, those that are, and whether anything is global.
-    pub(crate) fn summary(&self) -> String {
+    pub(super) fn summary(&self) -> String {
         let list = |items: Vec<String>| if items.is_empty() { "nothing".to_owned() } else { items.join(", ") };
         let flows = |coordinated: bool| {
             list(self.flows.iter().filter(|flow| flow.coordinated == coordinated).map(|f| f.name.clone()).collect())
@@ -73,11 +75,33 @@ impl Plan {
         let mechanisms: BTreeSet<_> = self.edges.iter().map(|edge| edge.mechanism).collect();
         section(f, "Mechanisms", mechanisms.iter().map(|used| [used.name().to_owned(), used.how().to_owned()]))
     }
+
+    fn write_waits(&self, f: &mut Formatter) -> fmt::Result {
+        let rewrites =
+            self.rewrites.iter().map(|it| [it.flow.clone(), it.operator.clone(), it.pass.to_owned(), lines(&it.lines)]);
+        section(f, "Rewritten by the optimiser", rewrites)?;
+        let passes: BTreeSet<_> = self.rewrites.iter().map(|it| [it.pass, it.effect].map(str::to_owned)).collect();
+        section(f, "Passes", passes.into_iter())?;
+        let count = |number: u32, noun: &str| format!("{number:2} {noun}{}", if number == 1 { "" } else { "s" });
+        let paths = self.paths.iter().map(|path| {
+            let (hops, syncs) = (count(path.latency.hops, "hop"), count(path.latency.syncs, "sync"));
+            [path.flow.clone(), hops, syncs, format!("to {}", line(path.line)), path.way()]
+        });
+        section(f, "Hops and syncs in sequence", paths)
+    }
+}
+
+impl Path {
+    /// Such as "line 12 else busy".
+    pub(super) fn way(&self) -> String {
+        let arms = if self.arms.is_empty() { "the main line".to_owned() } else { self.arms.join(", ") };
+        if self.times_out { format!("{arms}, after a timeout") } else { arms }
+    }
 }
 
 impl Coordination {
     /// Such as "a seal per room".
-    pub(crate) fn scope(&self) -> String {
+    pub(super) fn scope(&self) -> String {
         let mechanism = self.mechanism.name();
         match self.global {
             Some(_) => format!("{mechanism}, GLOBAL"),

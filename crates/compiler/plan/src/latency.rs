@@ -1,0 +1,137 @@
+//! How many hops and syncs a request waits for in sequence, worked out from the plan's commits, messages and waits.
+//!
+//! The count runs from a gateway's receiving the request to its answering, and leaves out the hops of the client and
+//! of external services. It is for a healthy cluster without coordinators or hubs, whose replicas agree, and for the
+//! first copy of a request, which finds the data that it waits for. Every message that may write is counted with a sync.
+
+use std::ops::Add;
+
+use becalm_ir::{End, Outcome, Step};
+use serde::Serialize;
+
+use crate::{Action, Awaited, Block, Commit, Handler, Message, Operation, Plan, Sent};
+
+/// The most hops on any chain of events that each wait for the one before, and the most syncs on any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Latency {
+    pub hops: u32,
+    pub syncs: u32,
+}
+
+/// A leader sends an entry to its followers, which sync it while the leader does, and acknowledge it.
+pub(crate) const COMMIT: Latency = Latency { hops: 2, syncs: 1 };
+
+/// One way through a request's flow.
+#[derive(Clone)]
+pub struct Path<'a> {
+    /// The steps that the path leaves by an arm, each with that arm's outcome. Empty for the main line.
+    pub turns: Vec<(&'a Step, &'a Outcome)>,
+    pub answer: &'a End,
+    pub latency: Latency,
+}
+
+impl<'a> Plan<'a> {
+    /// Every way through a request, in the order of the source. So the main line is the last.
+    pub fn paths(&self, handler: &Handler<'a>) -> Vec<Path<'a>> {
+        let mut paths = Vec::new();
+        self.follow(&handler.body, Timeline::default(), &[], &mut paths);
+        paths
+    }
+
+    fn follow(
+        &self,
+        block: &Block<'a>,
+        mut time: Timeline,
+        turns: &[(&'a Step, &'a Outcome)],
+        paths: &mut Vec<Path<'a>>,
+    ) {
+        for operation in &block.operations {
+            let before = time.clone();
+            time.perform(operation);
+            for arm in &operation.arms {
+                let mut time = if arm.is_local { before.clone() } else { time.clone() };
+                time.unsent.extend(arm.undo);
+                self.follow(&arm.body, time, &[turns, &[(operation.step, &arm.source.outcome)]].concat(), paths);
+            }
+            if let Action::Once { role, workflow, .. } = operation.action {
+                let time = Timeline { answer_needs_commit: true, ..time.clone() };
+                self.follow(&self.roles[role].workflows[workflow].body, time, turns, paths);
+            }
+        }
+        paths.extend(block.answer.map(|answer| Path { turns: turns.to_vec(), answer, latency: time.answer() }));
+    }
+}
+
+/// Where one path has got to. Times count from the request's arrival. Both hops of a `once` are counted at its start,
+/// which makes no difference to the sum.
+#[derive(Clone, Default)]
+struct Timeline {
+    now: Latency,
+    /// The messages that wait for the next commit.
+    unsent: Vec<Message>,
+    /// When the last reply will come that is awaited before the answer.
+    outstanding: Latency,
+    answer_needs_commit: bool,
+}
+
+impl Timeline {
+    fn perform(&mut self, operation: &Operation) {
+        let (at_once, after_commit): (Vec<_>, _) = operation.messages.iter().partition(|it| it.sent == Sent::AtOnce);
+        // A read needs no commit, but it waits for one that some earlier message needs.
+        if operation.commit == Commit::Nothing && !at_once.is_empty() && !self.unsent.is_empty() {
+            self.commit();
+        }
+        let start = self.now;
+        if operation.commit != Commit::Nothing {
+            self.unsent.extend::<Vec<Message>>(after_commit);
+            self.commit();
+        }
+        at_once.into_iter().for_each(|message| self.send(message, start));
+        if let Action::Settle { .. } = operation.action {
+            self.wait_until(self.outstanding);
+        }
+        self.answer_needs_commit &= operation.commit != Commit::IntentAndAnswer;
+    }
+
+    fn answer(mut self) -> Latency {
+        if self.unsent.iter().any(|message| message.awaited == Awaited::BeforeAnswer) {
+            self.commit();
+        }
+        self.wait_until(self.outstanding);
+        if self.answer_needs_commit { self.now + COMMIT } else { self.now }
+    }
+
+    /// Waits for a commit, and sends what was waiting for it.
+    fn commit(&mut self) {
+        let committed = self.now + COMMIT;
+        self.now = committed;
+        std::mem::take(&mut self.unsent).into_iter().for_each(|message| self.send(message, committed));
+    }
+
+    fn send(&mut self, message: Message, at: Latency) {
+        let replied = at + message.mechanism.round_trip();
+        match message.awaited {
+            Awaited::BeforeNextStep => self.wait_until(replied),
+            Awaited::BeforeAnswer => self.outstanding = self.outstanding.later(replied),
+            Awaited::Never => {}
+        }
+    }
+
+    fn wait_until(&mut self, time: Latency) {
+        self.now = self.now.later(time);
+    }
+}
+
+impl Latency {
+    fn later(self, other: Latency) -> Latency {
+        Latency { hops: self.hops.max(other.hops), syncs: self.syncs.max(other.syncs) }
+    }
+}
+
+impl Add for Latency {
+    type Output = Latency;
+
+    fn add(self, other: Latency) -> Latency {
+        Latency { hops: self.hops + other.hops, syncs: self.syncs + other.syncs }
+    }
+}

@@ -1,0 +1,87 @@
+//! Where each pass applies and where it must not, and what that does to a request's hops and syncs.
+
+use becalm_plan::explain::{Explanation, explain};
+use becalm_plan::{Pass, Passes, plan};
+
+fn explained(source: &str, passes: Passes) -> Explanation {
+    let program = becalm_resolve::resolve(source).unwrap_or_else(|errors| panic!("{errors:?}"));
+    let checked = becalm_check::check(&program).unwrap_or_else(|errors| panic!("{errors:?}"));
+    explain(&plan(&program, &checked, passes), source)
+}
+
+/// The hops and syncs of the last path whose arms end with these words.
+fn latency(explanation: &Explanation, arms: &str) -> (u32, u32) {
+    let path =
+        explanation.paths.iter().rfind(|path| path.arms.join(", ").ends_with(arms)).expect("there is such a path");
+    (path.latency.hops, path.latency.syncs)
+}
+
+/// A program in which `steps` follow a `once` with this key.
+fn workflow(key: &str, steps: &str) -> String {
+    format!(
+        r#"role Desk by id: Text, replicas 3
+        state units at Desk: Bounded
+        state votes at Desk: Set<Text> sealed with {{}}
+        state seen at Desk: Set<Text>
+        request act(id: Text, n: Int) = POST "/acts/{{id}}"
+        act |> once id at {key} ordered "the first counts" |> {steps}"#
+    )
+}
+
+fn passes_on(source: &str, operator: &str) -> Vec<&'static str> {
+    let rewrites = explained(source, Passes::ALL).rewrites.into_iter();
+    rewrites.filter(|rewrite| rewrite.operator.starts_with(operator)).map(|rewrite| rewrite.pass).collect()
+}
+
+const TAKE: &str = r#"take 1 from units[id] as held ordered "the last unit" else short, busy, unavailable => reply 0"#;
+
+#[test]
+fn a_fence_goes_at_once_only_if_the_sealed_key_leads_to_the_deciding_group() {
+    let steps = r#"seal votes[id] as all ordered "a late vote" else sealed, busy, unavailable => reply 0
+        |> commit all with {} |> reply 1"#;
+    assert_eq!(passes_on(&workflow("Desk[id]", steps), "seal"), ["fence-at-once"]);
+    assert!(passes_on(&workflow(r#"Desk["all"] global "polls are few""#, steps), "seal").is_empty());
+}
+
+#[test]
+fn what_follows_a_settlement_on_any_path_decides_its_rewrites() {
+    let [answer, skip] = [Pass::AnswerWithDecision, Pass::SkipCommitWait].map(Pass::name);
+    let read = r#"read units[id] as left ordered "it varies" |> reply left"#;
+    let take_again = format!("{} |> release more |> reply 1", TAKE.replace("held", "more"));
+    for (verb, rest, expected) in [
+        ("commit", "reply 1", vec![answer, skip]),
+        ("commit", "let m = n + 1 |> if m > 2 => reply 2 |> reply 1", vec![answer, skip]),
+        ("commit", "merge id into seen[id] |> reply 1", vec![skip]),
+        ("commit", "if n > 2 => merge id into seen[id] |> reply 2 |> reply 1", vec![skip]),
+        ("commit", read, vec![]),
+        ("commit", &format!("if n > 2 => {read} |> reply 1"), vec![]),
+        ("commit", &take_again, vec![]),
+        ("release", "reply 1", vec![answer]),
+        ("release", "merge id into seen[id] |> reply 1", vec![]),
+    ] {
+        let source = workflow("Desk[id]", &format!("{TAKE} |> {verb} held |> {rest}"));
+        assert_eq!(passes_on(&source, &format!("{verb} held")), expected, "{verb}, {rest}");
+    }
+}
+
+/// The take's release waits for a commit, and the answer for the release and then for a commit of its own.
+#[test]
+fn a_failed_take_is_undone_before_the_answer_is_stored() {
+    let source = workflow("Desk[id]", &format!("{TAKE} |> commit held |> reply 1"));
+    assert_eq!(latency(&explained(&source, Passes::ALL), "else short"), (1 + 2 + 4 + 2 + 4 + 2 + 1, 5));
+}
+
+#[test]
+fn each_pass_shortens_a_checkout() {
+    let quillmart = include_str!("../../../../examples/quillmart/quillmart.calm");
+    for (passes, confirmed, declined) in [
+        (Passes::ALL, (18, 6), (20, 6)),
+        (Passes::ALL.without(Pass::FenceAtOnce), (20, 7), (22, 7)),
+        (Passes::ALL.without(Pass::AnswerWithDecision), (20, 7), (22, 7)),
+        (Passes::ALL.without(Pass::SkipCommitWait), (20, 6), (20, 6)),
+        (Passes::NONE, (24, 8), (24, 8)),
+    ] {
+        let explanation = explained(quillmart, passes);
+        assert_eq!([latency(&explanation, ""), latency(&explanation, "declined")], [confirmed, declined], "{passes:?}");
+    }
+}
