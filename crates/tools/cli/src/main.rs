@@ -39,7 +39,7 @@ enum Command {
     New(new::Args),
     /// Find the errors in a program
     Check(check::Args),
-    /// Show each stream's type, each network edge and each point of coordination
+    /// Show each stream's type, each network edge, each point of coordination, and each request's hops and syncs
     Explain(explain::Args),
     /// Serve a program from one process, with the reference interpreter
     Run(run::Args),
