@@ -76,17 +76,16 @@ struct Timeline {
 
 impl Timeline {
     fn perform(&mut self, operation: &Operation) {
-        let (at_once, after_commit): (Vec<_>, _) = operation.messages.iter().partition(|it| it.sent == Sent::AtOnce);
-        // A read needs no commit, but it waits for one that some earlier message needs.
-        if operation.commit == Commit::Nothing && !at_once.is_empty() && !self.unsent.is_empty() {
-            self.commit();
-        }
+        // No message overtakes one that is waiting for a commit.
+        let is_held_back = !operation.messages.is_empty() && !self.unsent.is_empty();
         let start = self.now;
-        if operation.commit != Commit::Nothing {
-            self.unsent.extend::<Vec<Message>>(after_commit);
+        if operation.commit != Commit::Nothing || is_held_back {
             self.commit();
         }
-        at_once.into_iter().for_each(|message| self.send(message, start));
+        let committed = self.now;
+        for &message in &operation.messages {
+            self.send(message, if message.sent == Sent::AtOnce && !is_held_back { start } else { committed });
+        }
         if let Action::Settle { .. } = operation.action {
             self.wait_until(self.outstanding);
         }

@@ -22,6 +22,11 @@ impl Args {
         let is_off = |pass: &Pass| self.no_optimise.iter().any(|name| name == ALL || name == pass.name());
         Source { passes: Pass::ALL.into_iter().filter(is_off).fold(Passes::ALL, Passes::without), ..loaded.to_emit() }
     }
+
+    /// The option as a command line has it, after a space; or nothing if it was not given.
+    pub fn spelled(&self) -> String {
+        self.no_optimise.iter().map(|name| format!(" --no-optimise={name}")).collect()
+    }
 }
 
 fn names() -> PossibleValuesParser {

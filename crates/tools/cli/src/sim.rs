@@ -29,6 +29,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let simulated = becalm_launch::Simulated { source: source(&loaded), edit: edited.as_ref().map(source) };
     let edit = args.edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);
     let simulator = becalm_launch::build_simulator(simulated, &loaded.source.path.with_file_name(".becalm"))?;
-    Err(Command::new(simulator).arg(&args.path).args(edit).args(&args.rest).exec())
-        .context("cannot start the simulator")
+    // The simulator only quotes its first argument, in the command that replays a failure.
+    let program = format!("{}{}", args.path.display(), args.optimise.spelled());
+    Err(Command::new(simulator).arg(program).args(edit).args(&args.rest).exec()).context("cannot start the simulator")
 }

@@ -100,6 +100,20 @@ fn explain_lets_no_control_character_through() {
 }
 
 #[test]
+fn no_optimise_turns_off_every_pass_or_those_that_it_names() {
+    let quillmart = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/quillmart");
+    let passes = |options: &str| {
+        let plan = becalm(&quillmart, &format!("explain {options}.")).unwrap();
+        ["fence-at-once", "answer-with-decision", "skip-commit-wait"].map(|pass| plan.contains(pass))
+    };
+    assert_eq!(passes(""), [true; 3]);
+    assert_eq!(passes("--no-optimise "), [false; 3]);
+    assert_eq!(passes("--no-optimise=fence-at-once,skip-commit-wait "), [false, true, false]);
+    assert_eq!(passes("--no-optimise=fence-at-once --no-optimise=answer-with-decision "), [false, false, true]);
+    assert!(becalm(&quillmart, "explain . --no-optimise=fence").unwrap_err().contains("fence-at-once"));
+}
+
+#[test]
 fn an_error_quotes_no_control_character() {
     let home = tempfile::tempdir().unwrap();
     fs::write(home.path().join("a.calm"), "type A = B // \u{1b}[2J \u{9b}2J").unwrap();
