@@ -1,6 +1,6 @@
 //! Names for the numbers by which the runtime knows roles, tables, settings, steps and versions.
 //!
-//! Each kind has a module of constants, so emitted code says `step::CHECKOUT_SEAL_CONTENTS` and `role::STOCK`.
+//! Each kind has a module of constants, so emitted code says `step::DRAW_SEAL_ENTRANTS` and `role::RAFFLE`.
 
 use std::collections::BTreeMap;
 
