@@ -10,17 +10,14 @@ use becalm_syntax::Diagnostic;
 use crate::growth::{Monotonicity, Shape};
 use crate::holds::HoldState;
 use crate::misuse::{Need, Origin, OriginKind};
-use crate::order::Workflow;
 use crate::retry::{Branch, Fork};
 use crate::values::{Inputs, RacyRead};
-use crate::{Bound, Checker, Determinism, Order, StreamType};
+use crate::{Checker, StreamType};
 
 /// What is known at one point of one path.
 #[derive(Clone)]
 pub struct Path {
     pub stream: StreamType,
-    pub request: Span,
-    pub workflow: Option<Workflow>,
     pub holds: Vec<HoldState>,
     /// The racy reads that decided that the event comes this way, each with the test that looked at it.
     pub control: BTreeMap<RacyRead, Span>,
@@ -30,15 +27,27 @@ pub struct Path {
     pub refused: Option<Span>,
 }
 
+impl Path {
+    /// Adds what is known once the step has had its main outcome.
+    fn go_on_from(&mut self, step: &Step) {
+        if let Op::Seal { state, key, name } | Op::Close { state, key, name, .. } = &step.op {
+            self.stream.close(*name, *state, key.value.span);
+        }
+        match &step.op {
+            Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } => self.refused = None,
+            Op::Seal { name, .. } | Op::Take { name, .. } => self.holds.push(HoldState::new(step, *name)),
+            _ => {}
+        }
+    }
+}
+
 impl<'a> Checker<'a> {
     pub(crate) fn request(&mut self, request: &'a Request) {
         for &param in &request.params {
             self.values.bind(param, Shape::FIXED, &Inputs::EVENT);
         }
         let path = Path {
-            stream: StreamType::of_request(self.program, request),
-            request: request.span,
-            workflow: None,
+            stream: StreamType::of_request(request),
             holds: Vec::new(),
             control: BTreeMap::new(),
             forks: Vec::new(),
@@ -49,7 +58,7 @@ impl<'a> Checker<'a> {
 
     fn flow(&mut self, flow: &'a Flow, mut path: Path) {
         for step in &flow.steps {
-            self.mark(step);
+            self.mark(step, &path.stream);
             self.may_wait(step, &path);
             let inputs = self.step(step, &mut path);
             self.values.end_step();
@@ -63,7 +72,7 @@ impl<'a> Checker<'a> {
                 self.arm(step, arm, &inputs, path);
             }
             path.forks.extend(fork(Branch::Main));
-            self.main_line(step, &mut path);
+            path.go_on_from(step);
             self.streams.insert(step.id, path.stream.clone());
         }
         self.end(&flow.end, &path);
@@ -91,7 +100,8 @@ impl<'a> Checker<'a> {
             }
             Op::Close { state, key, path: parts, item, identity, manifest, name } => {
                 self.state_key(*state, key);
-                let inputs = self.close(step, key, parts, identity, manifest.as_ref());
+                self.manifest(step, manifest.as_ref(), &path.stream);
+                let inputs = self.close(key, parts, identity, manifest.as_ref());
                 self.results([*item, *name], inputs)
             }
             Op::Once { identity, role, key } => {
@@ -99,8 +109,8 @@ impl<'a> Checker<'a> {
                 Inputs::default()
             }
             Op::Seal { state, key, name } => {
-                self.coordinated(step, key, path);
-                self.seal(step, *state, key, path);
+                self.coordinated(step, key, &path.stream);
+                self.seal(step, *state, key, &path.stream);
                 let inputs = self.values.inputs([&key.value]);
                 self.racy_read(RacyRead { span: step.span, state: *state, name: *name }, &inputs);
                 inputs
@@ -108,19 +118,19 @@ impl<'a> Checker<'a> {
             Op::Take { amount, key, clauses, name, .. } => {
                 self.require_fixed_clauses(clauses, Need::Amount);
                 self.require_fixed(amount, Need::Amount);
-                self.coordinated(step, key, path);
+                self.coordinated(step, key, &path.stream);
                 let inputs = self.values.inputs(clauses.iter().map(Clause::input).chain([amount, &key.value]));
                 self.results([*name], inputs)
             }
             Op::Fold { key, before, after, update, .. } => {
-                self.coordinated(step, key, path);
+                self.coordinated(step, key, &path.stream);
                 self.require_fixed(update, Need::Update);
                 // Each event finds what the one before it left, so even `before + 1` differs from event to event.
                 let inputs = Inputs { event: true, ..self.values.inputs([&key.value, update]) };
                 self.results([*before, *after], inputs)
             }
             Op::Call { args, name, .. } => {
-                self.after_once(step, path);
+                self.after_once(step, &path.stream);
                 args.iter().for_each(|arg| self.require_fixed(arg, Need::Argument));
                 let inputs = Inputs { event: true, ..self.values.inputs(args) };
                 self.results([*name], inputs)
@@ -205,25 +215,23 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn close(
-        &mut self,
-        step: &Step,
-        key: &Key,
-        parts: &[PathPart],
-        identity: &Expr,
-        manifest: Option<&Expr>,
-    ) -> Inputs {
+    fn close(&mut self, key: &Key, parts: &[PathPart], identity: &Expr, manifest: Option<&Expr>) -> Inputs {
         entry_keys(parts).for_each(|key| self.require_fixed(key, Need::Key));
         self.require_fixed(identity, Need::Identity);
-        match manifest {
-            Some(manifest) => self.require_fixed(manifest, Need::Manifest),
-            None => self.errors.push(
-                Diagnostic::new("an end marker can overtake its data", step.span, "nothing says what to wait for")
-                    .explain("This event may arrive before facts that were sent earlier, and would close without them.")
-                    .hint("have the producers list what they sent, and add `expecting` with that set of identities"),
-            ),
-        }
+        manifest.iter().for_each(|manifest| self.require_fixed(manifest, Need::Manifest));
         self.values.inputs(entry_keys(parts).chain([&key.value, identity]).chain(manifest))
+    }
+
+    /// No stream is ordered with the merges of another, so only a manifest can say that those have all arrived.
+    fn manifest(&mut self, step: &Step, manifest: Option<&Expr>, stream: &StreamType) {
+        if manifest.is_none() {
+            let error =
+                Diagnostic::new("an end marker can overtake its data", step.span, "nothing says what to wait for")
+                    .also(stream.source, "these events are in no order with the merges")
+                    .explain("This event may arrive before facts that were sent earlier, and would close without them.")
+                    .hint("have the producers list what they sent, and add `expecting` with that set of identities");
+            self.errors.push(error);
+        }
     }
 
     /// Notes what decides the way out of a step. Says whether a retry could take another way, unlogged.
@@ -235,14 +243,8 @@ impl<'a> Checker<'a> {
             }
         }
         let is_local = matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. });
-        if !is_local {
-            path.stream.order = Order::Unordered;
-        }
-        if let Op::Close { .. } = step.op {
-            path.stream.weaken(Determinism::Racy);
-        }
         let can_differ = !is_local || !inputs.racy_reads.is_empty() || inputs.setting.is_some();
-        path.workflow.is_none() && !step.arms.is_empty() && can_differ
+        path.stream.may_repeat() && !step.arms.is_empty() && can_differ
     }
 
     fn arm(&mut self, step: &Step, arm: &'a Arm, inputs: &Inputs, mut path: Path) {
@@ -250,36 +252,16 @@ impl<'a> Checker<'a> {
             self.values.bind(name, Shape::FIXED, inputs);
         }
         match (&step.op, &arm.outcome) {
-            (Op::Merge(_), _) => {
-                path.refused = Some(step.span);
-                path.stream.weaken(Determinism::Racy);
-            }
+            (Op::Merge(_), _) => path.refused = Some(step.span),
             // Here, and only here, what was read is final.
             (Op::Read { state, key, name, .. }, Outcome::Sealed) => {
                 let open = self.values.replace(*name, Shape::FIXED, inputs);
-                path.stream.bound = Bound::Closed { state: *state, key: key.value.span };
+                path.stream.close(*name, *state, key.value.span);
                 self.flow(&arm.flow, path);
                 return self.values.restore(open);
             }
             _ => {}
         }
         self.flow(&arm.flow, path);
-    }
-
-    /// What the step's main outcome adds to what is known.
-    fn main_line(&mut self, step: &Step, path: &mut Path) {
-        if let Op::Once { key, .. } | Op::Seal { key, .. } | Op::Take { key, .. } | Op::Fold { key, .. } = &step.op {
-            path.stream.order = Order::ByKey(key.value.span);
-        }
-        if let Op::Seal { state, key, .. } | Op::Close { state, key, .. } = &step.op {
-            path.stream.bound = Bound::Closed { state: *state, key: key.value.span };
-        }
-        match &step.op {
-            Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } => (path.stream.durable, path.refused) = (true, None),
-            Op::Read { .. } if step.ordered.is_some() => path.stream.weaken(Determinism::Racy),
-            Op::Read { .. } => path.stream.weaken(Determinism::LowerBound),
-            Op::Seal { name, .. } | Op::Take { name, .. } => path.holds.push(HoldState::new(step, *name)),
-            _ => {}
-        }
     }
 }

@@ -6,7 +6,7 @@ use becalm_syntax::Diagnostic;
 use crate::flow::Path;
 use crate::misuse::Need;
 use crate::values::Number;
-use crate::{Bound, Checker};
+use crate::{Bound, Checker, Location, StreamType};
 
 #[derive(Clone)]
 pub struct HoldState {
@@ -47,23 +47,23 @@ impl HoldState {
 }
 
 impl Checker<'_> {
-    pub(crate) fn seal(&mut self, step: &Step, state: StateId, key: &Key, path: &Path) {
+    pub(crate) fn seal(&mut self, step: &Step, state: StateId, key: &Key, stream: &StreamType) {
         const TWO_DECIDERS: &str = "Two groups could each seal the same key, with different contents.";
-        let Some(workflow) = &path.workflow else { return };
-        let by_own_key = self.values.number(&key.value) == workflow.key_number;
-        let constant = workflow.key_is_constant.then_some(workflow.key_number);
+        let Location::Role { role, key: home } = stream.location else { return };
+        let by_own_key = self.values.number(&key.value) == home.number;
+        let constant = home.is_constant.then_some(home.number);
         if !by_own_key && constant.is_none() {
             let error = Diagnostic::new("sealing by one key and deciding by another", key.value.span, "this is sealed")
-                .also(workflow.key, "but the event runs in the group of this key")
+                .also(home.span, "but the event runs in the group of this key")
                 .explain(TWO_DECIDERS)
                 .hint("give `once` the key that is sealed, and put the other among its identity");
             return self.errors.push(error);
         }
-        let here = Lock { first: step.span, role: workflow.role, by_own_key, constant };
+        let here = Lock { first: step.span, role, by_own_key, constant };
         let lock = self.locks.entry(state).or_insert(here);
         let by_own_key = lock.by_own_key && by_own_key;
         let constant = constant.filter(|_| lock.constant == constant);
-        if lock.role == workflow.role && (by_own_key || constant.is_some()) {
+        if lock.role == role && (by_own_key || constant.is_some()) {
             *lock = Lock { by_own_key, constant, ..*lock };
             return;
         }
@@ -137,7 +137,7 @@ impl Checker<'_> {
             Fate::Held => {
                 state.fate = fate;
                 if state.is_seal && matches!(fate, Fate::Released(_)) {
-                    path.stream.bound = Bound::Unbounded;
+                    path.stream.bounds.insert(hold.name, Bound::Reopened(hold.span));
                 }
                 return;
             }

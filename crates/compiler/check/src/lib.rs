@@ -5,13 +5,14 @@
 //! these with what each step needs; `docs/language.md` has them as a table.
 
 mod answer;
+mod coordination;
 mod finiteness;
 mod flow;
 mod growth;
 mod holds;
+mod marks;
 mod merge;
 mod misuse;
-mod order;
 mod retry;
 mod rules;
 mod size;
@@ -24,7 +25,7 @@ use becalm_ir::{Program, RoleId, StateId, StepId, VarId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use growth::{Loss, Monotonicity, Shape};
-pub use stream::{Bound, Determinism, Duplication, Location, Order, StreamType};
+pub use stream::{Bound, Duplication, Location, Order, StreamKey, StreamType};
 
 /// What was inferred about a program that passed.
 #[derive(Clone, Debug)]

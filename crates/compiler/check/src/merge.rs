@@ -3,12 +3,11 @@
 use becalm_ir::{BinaryOp, Clause, Expr, ExprKind, Lattice, Merge, Program, Span, StateKind, Step, entry_keys};
 use becalm_syntax::Diagnostic;
 
-use crate::Checker;
 use crate::flow::Path;
 use crate::growth::Monotonicity;
-use crate::holds::Fate;
 use crate::misuse::Need;
 use crate::values::{Inputs, RacyRead};
+use crate::{Bound, Checker, StreamType};
 
 /// The lattice at the end of a merge's path. Adding to a `Bounded` is like adding to a counter.
 pub fn target<'a>(program: &'a Program, merge: &Merge) -> &'a Lattice {
@@ -23,12 +22,9 @@ pub fn address(merge: &Merge) -> impl Iterator<Item = &Expr> {
 
 impl<'a> Checker<'a> {
     pub(crate) fn merge_step(&mut self, step: &Step, merge: &'a Merge, path: &Path) -> Inputs {
-        let duplicates = match &path.workflow {
-            Some(workflow) => (workflow.span, "duplicates are removed here, but that holds only until the next hop"),
-            None => (path.request, "a client may send this any number of times"),
-        };
-        self.monotone(merge, step.span, duplicates);
-        if path.workflow.is_none() && *target(self.program, merge) == Lattice::Counter {
+        let stream = &path.stream;
+        self.monotone(merge, step.span, stream.duplicates());
+        if stream.may_repeat() && *target(self.program, merge) == Lattice::Counter {
             self.same_increment_on_retry(merge);
             self.no_other_increment_on_retry(step, merge, path);
         }
@@ -37,15 +33,12 @@ impl<'a> Checker<'a> {
 
         let by_data = inputs.racy_reads.iter().map(|racy_read| (*racy_read, None));
         let by_control = path.control.iter().map(|(racy_read, test)| (*racy_read, Some(*test)));
-        // A seal's contents are a racy read only once it has been released: until then nothing can contradict them.
-        let is_stale = |racy_read: &RacyRead| {
-            path.holds.iter().all(|hold| hold.name != racy_read.name || matches!(hold.fate, Fate::Released(_)))
-        };
-        let stale: Vec<_> = by_control.chain(by_data).filter(|(racy_read, _)| is_stale(racy_read)).collect();
+        // Nothing can contradict what a seal gave for as long as its key is closed.
+        let stale: Vec<_> = by_control.chain(by_data).filter(|(read, _)| !stream.is_closed(read.name)).collect();
         let changed = self.feeds.reached_from(merge.state);
         if let Some(&(racy_read, test)) = stale.iter().find(|(read, _)| changed.contains(&read.state)) {
-            self.check_then_act(step, merge, racy_read, test);
-        } else if let (Some(&(racy_read, test)), None) = (stale.first(), &path.workflow) {
+            self.errors.push(routed_by(self.check_then_act(step, merge, racy_read, stream), test));
+        } else if let Some(&(racy_read, test)) = stale.first().filter(|_| stream.may_repeat()) {
             let error = Diagnostic::new("what is merged can differ on a retry", step.span, "each try merges its own")
                 .also(racy_read.span, "a retry reads this again, and may see another value")
                 .explain("One request could leave several different facts, or one that its answer does not tell of.")
@@ -55,7 +48,7 @@ impl<'a> Checker<'a> {
         inputs
     }
 
-    fn check_then_act(&mut self, step: &Step, merge: &Merge, racy_read: RacyRead, test: Option<Span>) {
+    fn check_then_act(&self, step: &Step, merge: &Merge, racy_read: RacyRead, stream: &StreamType) -> Diagnostic {
         let (title, hint) = if *target(self.program, merge) == Lattice::Counter {
             ("check-then-subtract on a merged counter", "make the state `Bounded` and `take` from it, or use `fold`")
         } else {
@@ -67,11 +60,14 @@ impl<'a> Checker<'a> {
         } else {
             format!("rules carry this back into `{read}`")
         };
-        let error = Diagnostic::new(title, step.span, label)
-            .also(racy_read.span, "this value is out of date as soon as it is read")
+        let (stale_from, why) = match stream.bounds.get(&racy_read.name) {
+            Some(&Bound::Reopened(release)) => (release, "from here on, more can arrive than the seal gave"),
+            _ => (racy_read.span, "this value is out of date as soon as it is read"),
+        };
+        Diagnostic::new(title, step.span, label)
+            .also(stale_from, why)
             .explain("Two events can both read before either merges, and both go ahead.")
-            .hint(hint);
-        self.errors.push(routed_by(error, test));
+            .hint(hint)
     }
 
     /// The facts derived from a smaller input must be contained in those derived from a larger one.

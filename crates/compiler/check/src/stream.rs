@@ -1,81 +1,109 @@
 //! The type of a stream: what is known of its events, apart from their values.
 //!
-//! Keys and identities are given as the spans of the expressions that compute them.
+//! Each property is here because a rule reads it, and keeps the place where it became so, for that rule's error.
 
-use becalm_ir::{Program, Request, RoleId, Span, StateId};
+use std::collections::BTreeMap;
+
+use becalm_ir::{Request, RoleId, Span, StateId, VarId};
+
+use crate::values::Number;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamType {
+    /// The request that the events come from. Disorder and duplicates begin there.
+    pub source: Span,
     pub location: Location,
     pub order: Order,
     pub duplication: Duplication,
-    pub bound: Bound,
-    /// Whether the event has left something on a majority of disks.
-    pub durable: bool,
-    pub determinism: Determinism,
+    /// The boundedness of each key whose final contents the events have been given, by the name of those contents.
+    /// Every other key is unbounded.
+    pub bounds: BTreeMap<VarId, Bound>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Where the events are. It decides which keys they may seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Location {
     /// Whichever gateway took the request.
     Gateway,
     /// The consensus group that owns this key of the role.
-    Role { role: RoleId, key: Span },
+    Role { role: RoleId, key: StreamKey },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Whether arrival can change the order of the events. It decides whether a fold needs a mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
     Unordered,
-    /// The events with one value of this key have just been put in an agreed order. The next hop loses it.
-    ByKey(Span),
+    /// There is at most one event for each value of this key, and so only one order, which no hop can lose.
+    ByKey(StreamKey),
 }
 
-/// Whether a stream can repeat an event, with the fields that identify one event.
+/// Whether an event can come again. It decides what needs a `once`, whether that needs a mark, and what must be the
+/// same on a retry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Duplication {
-    AtLeastOnce(Vec<Span>),
-    ExactlyOnce(Vec<Span>),
+    /// Events that agree in all these parameters are copies of one.
+    AtLeastOnce(Vec<VarId>),
+    /// Since this `once`, no two events agree in all these expressions.
+    ExactlyOnce { once: Span, fields: Vec<Span> },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Whether contents that the events carry are still all that their key has. It decides what may be merged because of
+/// them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bound {
-    Unbounded,
-    /// The event carries all that will ever count under this key of the state.
-    Closed {
-        state: StateId,
-        key: Span,
-    },
+    /// They are all that will ever count under this key of the state.
+    Closed { state: StateId, key: Span },
+    /// The seal was released here, so more can arrive.
+    Reopened(Span),
 }
 
-/// What a repeat of the event would see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Determinism {
-    /// The same path and the same values.
-    Deterministic,
-    /// The same path, with values that may have grown.
-    LowerBound,
-    /// Whatever a marked race gives that time.
-    Racy,
-    /// The outcomes that were logged the first time.
-    Logged,
+/// An expression by whose value a stream is partitioned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamKey {
+    pub span: Span,
+    pub(crate) number: Number,
+    pub(crate) is_constant: bool,
 }
 
 impl StreamType {
     /// Clients retry, and nothing says in what order their requests arrive or that they will ever stop.
-    pub fn of_request(program: &Program, request: &Request) -> Self {
-        let fields = request.params.iter().map(|&param| program.variables[param].span).collect();
+    pub fn of_request(request: &Request) -> Self {
         StreamType {
+            source: request.span,
             location: Location::Gateway,
             order: Order::Unordered,
-            duplication: Duplication::AtLeastOnce(fields),
-            bound: Bound::Unbounded,
-            durable: false,
-            determinism: Determinism::Deterministic,
+            duplication: Duplication::AtLeastOnce(request.params.clone()),
+            bounds: BTreeMap::new(),
         }
     }
 
-    /// After `once` nothing weakens a stream, since every outcome is logged.
-    pub(crate) fn weaken(&mut self, to: Determinism) {
-        self.determinism = self.determinism.max(to);
+    /// The state and the key of all that is closed.
+    pub fn closed(&self) -> impl Iterator<Item = (StateId, Span)> {
+        self.bounds.values().filter_map(|bound| match *bound {
+            Bound::Closed { state, key } => Some((state, key)),
+            Bound::Reopened(_) => None,
+        })
+    }
+
+    pub(crate) fn close(&mut self, contents: VarId, state: StateId, key: Span) {
+        self.bounds.insert(contents, Bound::Closed { state, key });
+    }
+
+    pub(crate) fn is_closed(&self, contents: VarId) -> bool {
+        matches!(self.bounds.get(&contents), Some(Bound::Closed { .. }))
+    }
+
+    pub(crate) fn may_repeat(&self) -> bool {
+        matches!(self.duplication, Duplication::AtLeastOnce(_))
+    }
+
+    /// Where the duplicates come from that the next role will see, with a label for that place.
+    pub(crate) fn duplicates(&self) -> (Span, &'static str) {
+        match self.duplication {
+            Duplication::AtLeastOnce(_) => (self.source, "a client may send this any number of times"),
+            Duplication::ExactlyOnce { once, .. } => {
+                (once, "duplicates are removed here, but that holds only until the next hop")
+            }
+        }
     }
 }

@@ -36,7 +36,7 @@ pub struct Step {
     pub op: Op,
     /// `ordered "reason"`.
     pub ordered: Option<Mark>,
-    /// `resolve` makes sure that exactly the outcomes that can happen have an arm.
+    /// `resolve` makes sure that every outcome that can happen has an arm.
     pub arms: Vec<Arm>,
     /// The name given by `stream name = …`. Only the last step of that pipeline has it.
     pub stream: Option<String>,
@@ -98,7 +98,8 @@ pub enum Op {
     /// `close state[key].path by item => identity expecting manifest as name`, on a set that cannot be sealed.
     ///
     /// Waits until the set has an element for each identity in the manifest (a set), and gives those elements.
-    /// Arm: `conflict`, if it then has two for one of them. A missing manifest is for `check` to report.
+    /// Arm: `conflict`, if it then has two for one of them. It is optional if the identity has all of the element. A
+    /// missing manifest is for `check` to report.
     Close {
         state: StateId,
         key: Key,

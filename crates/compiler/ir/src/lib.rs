@@ -5,6 +5,7 @@
 
 mod expr;
 mod flow;
+mod injective;
 mod types;
 mod walk;
 

@@ -257,7 +257,8 @@ impl Generator {
         let (key, manifest, arm) = (self.key(path, id), self.expr(&set(&ty), 0), self.arm(path, "conflict", None));
         let name = self.bind(&set(&element));
         let place = format!("{}[{key}]{within}", state.name);
-        Some(format!("close {place} by {item} => {identity} expecting {manifest} as {name} {MARK}{arm}"))
+        let step = format!("close {place} by {item} => {identity} expecting {manifest} as {name}");
+        Some(if identity == item { step } else { format!("{step} {MARK}{arm}") })
     }
 
     /// Shows the newest variables, so that a wrong value reaches a client.

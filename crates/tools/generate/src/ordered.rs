@@ -16,7 +16,10 @@ impl Generator {
         let mut identity: Vec<_> = path.params[self.roles.len()..].iter().map(|(name, _)| name.clone()).collect();
         identity.extend(self.dice.percent(50).then(|| self.dice.pick(&path.params).0));
         let role = self.roles[once_place.role].clone();
-        format!("once {} at {}{} {MARK}", identity.join(", "), role.name, self.place(path, once_place))
+        let place = self.place(path, once_place);
+        let step = format!("once {} at {}{place}", identity.join(", "), role.name);
+        let is_named = |(name, _): &(String, Type)| identity.contains(name) || place == format!("[{name}]");
+        if path.params.iter().all(is_named) { step } else { format!("{step} {MARK}") }
     }
 
     /// `[key]`, which is the request's key for the role or else the role's constant.

@@ -153,8 +153,7 @@ fn code(text: &str) -> String {
 }
 
 fn stream_type(stream: &Stream) -> String {
-    let Stream { role, order, duplication, boundedness, determinism, .. } = stream;
+    let Stream { role, order, duplication, boundedness, .. } = stream;
     let key = stream.key.as_ref().map(|key| format!("[{key}]")).unwrap_or_default();
-    let durability = if stream.durable { "durable" } else { "not yet durable" };
-    format!("A stream at `{role}{key}`:\n- {order}\n- {duplication}\n- {boundedness}\n- {durability}\n- {determinism}")
+    format!("A stream at `{role}{key}`:\n- {order}\n- {duplication}\n- {boundedness}")
 }

@@ -4,6 +4,7 @@ mod accepted;
 mod examples;
 mod rejected_coordination;
 mod rejected_growth;
+mod stream_types;
 
 use becalm_check::Checked;
 use becalm_ir::Program;

@@ -1,6 +1,6 @@
 //! Follows each request and rule through the plan, and lists its streams, edges, points of coordination and waits.
 
-use becalm_check::{Bound, Checked, Determinism, Duplication, Location, Monotonicity, Order, StreamType};
+use becalm_check::{Checked, Duplication, Location, Monotonicity, Order, StreamType};
 use becalm_ir::{self as ir, End, Key, Op, Outcome, Program, Segment, Span, StateId, StateKind, Step, VarId};
 
 use super::source::Source;
@@ -38,7 +38,7 @@ impl<'a> Describer<'a> {
         };
         let path: String = request.path.iter().map(segment).collect();
         let method = request.method.name();
-        let ty = StreamType::of_request(self.program, request);
+        let ty = StreamType::of_request(request);
         let mut flow = Flow {
             name: request.name.clone(),
             detail: format!("{method} {}", if path.is_empty() { "/" } else { &path }),
@@ -117,7 +117,11 @@ impl<'a> Describer<'a> {
             return self.race(step.span, operator, &step.ordered);
         }
         let role = &self.program.roles[role];
-        let unmarked = "adding needs no order, but the one who decides the takes must see it";
+        let unmarked = match mechanism {
+            Mechanism::Once => "nothing races, but copies of one request must take effect once",
+            Mechanism::Fold => "nothing races, since each key is folded at most once",
+            _ => "adding needs no order, but the one who decides the takes must see it",
+        };
         self.found.coordination.push(Coordination {
             flow: flow.to_owned(),
             line,
@@ -198,8 +202,6 @@ impl<'a> Describer<'a> {
             order: "unordered".to_owned(),
             duplication: "at least once".to_owned(),
             boundedness: "unbounded".to_owned(),
-            durable: true,
-            determinism: "lower bound",
         };
         let (to, mechanism) = (self.role_of(rule.merge.state).to_owned(), Mechanism::Forward);
         self.edge(Edge {
@@ -218,7 +220,7 @@ impl<'a> Describer<'a> {
 
     fn stream(&self, operator: String, span: Span, ty: &StreamType) -> Stream {
         let quote = |span: &Span| self.source.quote(*span);
-        let by = |fields: &[Span]| fields.iter().map(quote).collect::<Vec<_>>().join(", ");
+        let closed = |(state, key): (StateId, Span)| format!("{}[{}]", self.program.states[state].name, quote(&key));
         Stream {
             step: None,
             line: self.source.line(span),
@@ -229,26 +231,23 @@ impl<'a> Describer<'a> {
             role: self.role_at(&ty.location),
             key: match &ty.location {
                 Location::Gateway => None,
-                Location::Role { key, .. } => Some(quote(key)),
+                Location::Role { key, .. } => Some(quote(&key.span)),
             },
             order: match &ty.order {
                 Order::Unordered => "unordered".to_owned(),
-                Order::ByKey(key) => format!("ordered by {}", quote(key)),
+                Order::ByKey(key) => format!("ordered by {}", quote(&key.span)),
             },
             duplication: match &ty.duplication {
-                Duplication::AtLeastOnce(fields) => format!("at least once ({})", by(fields)),
-                Duplication::ExactlyOnce(fields) => format!("exactly once ({})", by(fields)),
+                Duplication::AtLeastOnce(params) => {
+                    format!("at least once ({})", listed(params.iter().map(|&param| self.name(param).to_owned())))
+                }
+                Duplication::ExactlyOnce { fields, .. } => {
+                    format!("exactly once ({})", listed(fields.iter().map(quote)))
+                }
             },
-            boundedness: match &ty.bound {
-                Bound::Unbounded => "unbounded".to_owned(),
-                Bound::Closed { state, key } => format!("closed {}[{}]", self.program.states[*state].name, quote(key)),
-            },
-            durable: ty.durable,
-            determinism: match ty.determinism {
-                Determinism::Deterministic => "deterministic",
-                Determinism::LowerBound => "lower bound",
-                Determinism::Racy => "racy",
-                Determinism::Logged => "logged",
+            boundedness: match ty.closed().next() {
+                None => "unbounded".to_owned(),
+                Some(_) => format!("closed {}", listed(ty.closed().map(closed))),
             },
         }
     }
@@ -304,6 +303,10 @@ impl<'a> Describer<'a> {
     fn name(&self, variable: VarId) -> &str {
         &self.program.variables[variable].name
     }
+}
+
+fn listed(items: impl Iterator<Item = String>) -> String {
+    items.collect::<Vec<_>>().join(", ")
 }
 
 /// An arm as the source writes it, such as "else busy".

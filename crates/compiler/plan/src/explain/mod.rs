@@ -80,8 +80,6 @@ pub struct Stream {
     pub order: String,
     pub duplication: String,
     pub boundedness: String,
-    pub durable: bool,
-    pub determinism: &'static str,
 }
 
 /// Messages from one role to another, or to an external service. Every edge loses order and can repeat a message.

@@ -123,7 +123,6 @@ fn streams(f: &mut Formatter, flow: &Flow) -> fmt::Result {
         let arm = stream.arms.last().map(|arm| format!("{}{arm} => ", "  ".repeat(stream.arms.len())));
         let name = stream.name.as_ref().map(|name| format!(" (stream {name})"));
         let location = stream.key.as_ref().map_or(stream.role.clone(), |key| format!("{}[{key}]", stream.role));
-        let durability = if stream.durable { "durable" } else { "volatile" };
         [
             stream.line.to_string(),
             format!("{}{}{}", arm.unwrap_or_default(), stream.operator, name.unwrap_or_default()),
@@ -131,7 +130,6 @@ fn streams(f: &mut Formatter, flow: &Flow) -> fmt::Result {
             stream.order.clone(),
             stream.duplication.clone(),
             stream.boundedness.clone(),
-            format!("{durability}, {}", stream.determinism),
             stream.value.clone().unwrap_or_default(),
         ]
     };

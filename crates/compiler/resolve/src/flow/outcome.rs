@@ -138,7 +138,13 @@ impl Resolver {
                     self.seal_note(*state).map(|note| Possible { sees: Some(*name), ..sealed().carrying(note) });
                 sealed.into_iter().chain(after_once.then_some(Possible { required: false, ..unavailable })).collect()
             }
-            Op::Close { .. } => vec![Possible::new(Outcome::Conflict, "two different elements have one identity")],
+            Op::Close { item, identity, .. } => {
+                let required = !self.program.is_injective([identity], *item);
+                vec![Possible {
+                    required,
+                    ..Possible::new(Outcome::Conflict, "two different elements have one identity")
+                }]
+            }
             Op::Seal { .. } => vec![sealed(), busy, unavailable],
             Op::Take { key, .. } => {
                 let short = Possible::new(Outcome::Short, "there would be too few even if every hold were released");
