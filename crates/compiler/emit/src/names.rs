@@ -17,7 +17,7 @@ const FROM_NODE: &str = "Bytes Cx Derived Facts Flow Part Program Reply Role Sch
     StepId Table TableKind Verdict";
 /// What emitted code takes from Rust's prelude, or declares whatever the program.
 const ALSO_USED: &str = "Clone Debug Default Eq Err From None Ok Option Ord PartialEq PartialOrd Result Some Vec \
-    PROGRAM ROUTES SCHEMA compare cx is_in kept main response sent settings turn";
+    PROGRAM ROUTE ROUTES SCHEMA compare cx is_in kept main response sent settings turn";
 
 /// Brings in every name that emitted code uses unqualified.
 pub fn imports() -> TokenStream {

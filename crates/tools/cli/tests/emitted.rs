@@ -53,12 +53,18 @@ deep |> once key at Desk[key] ordered "first"
     )
 }
 
+/// Its state would be `ROUTE` in Rust, which is also what a gateway calls its router.
+const STATE_NAMED_ROUTE: &str = r#"role Desk by key: Text, replicas 3
+state route at Desk: Flag
+request raise(key: Text) = POST "/"
+raise |> merge true into route[key] |> reply {}"#;
+
 /// `BECALM_PROGRAMS=5000` tries more.
 #[test]
 fn awkward_and_random_programs_compile_without_a_warning() {
     let count = std::env::var("BECALM_PROGRAMS").map_or(25, |count| count.parse().unwrap());
     let awkward = [include_str!("emitted/awkward.calm"), "", "request ping() = GET \"/\"\nping |> reply {}"];
-    let programs = awkward.map(str::to_owned).into_iter().chain([widest(), deepest()]);
+    let programs = awkward.map(str::to_owned).into_iter().chain([widest(), deepest(), STATE_NAMED_ROUTE.to_owned()]);
     let programs = programs.chain((0..count).map(becalm_generate::generate));
     let (mut files, mut main) = (Vec::new(), "#![deny(warnings)]\nfn main() {}\n".to_owned());
     for (index, text) in programs.enumerate() {
