@@ -13,7 +13,6 @@ Runs one node of a Becalm cluster.
   --data DIR       where the node keeps its data (not for gateways or hubs)
   --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
   --memory SIZE    the memory budget, such as 512MiB
-  --cores LIST     the cores to keep to when busy, such as 4,5,6
 
 A node does not start without DIR and its anchor, and makes neither: `becalm prepare` does.
 Logs go to standard error, as JSON if BECALM_LOG=json.";
@@ -25,7 +24,6 @@ pub struct Args {
     pub data: Option<PathBuf>,
     pub anchor: Option<PathBuf>,
     pub memory: Option<Size>,
-    pub cores: Vec<usize>,
 }
 
 impl Args {
@@ -39,9 +37,7 @@ impl Args {
                 Long("data") => args.data = Some(parser.value()?.into()),
                 Long("anchor") => args.anchor = Some(parser.value()?.into()),
                 Long("memory") => args.memory = Some(parser.value()?.parse()?),
-                Long("cores") => {
-                    args.cores = parser.value()?.parse_with(|list| list.split(',').map(str::parse).collect())?
-                }
+
                 Long("help") | Short('h') => {
                     println!("{USAGE}");
                     std::process::exit(0);

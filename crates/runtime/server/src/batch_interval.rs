@@ -1,7 +1,12 @@
 //! The batch interval: the least time from the start of one iteration of the node's loop to the start of the next.
 //!
 //! Wake-ups, system calls and syncs cost far more than the messages that cause them. So a busy node sleeps out the
-//! rest of a short period and then takes all that has come, and a quiet one answers at once.
+//! rest of a short period and then takes all that has come, and a quiet one answers at once. So does a follower that
+//! hears only from its leader, which has done the batching for it.
+//!
+//! A workflow comes back to its leader at every step, and would wait out the interval each time. So a leader shortens
+//! its interval as far as leaves it idle half of the time. Waiting for a core counts as being busy, so on a machine with
+//! none to spare the interval grows again.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 
@@ -10,37 +15,99 @@ const WINDOW: Micros = 20 * MILLISECOND;
 /// zero. From there it grows in proportion, and is longest at `BUSY`.
 const QUIET: u64 = 500;
 const BUSY: u64 = 1500;
+/// Each packet or request counts for this many bytes beyond its length, so that many small ones also make the node busy.
+const OVERHEAD: usize = 100;
+
+/// What one iteration has taken in.
+#[derive(Clone, Copy, Default)]
+pub struct Intake {
+    pub bytes: usize,
+    /// The same, but with no packet counting for more than [`QUIET`], since one packet cannot be batched with itself.
+    to_batch: u64,
+}
+
+impl Intake {
+    pub fn packet(&mut self, length: usize) {
+        self.bytes += length + OVERHEAD;
+        self.to_batch += QUIET.min((length + OVERHEAD) as u64);
+    }
+
+    /// Adds requests or packets whose lengths hardly matter.
+    pub fn small(&mut self, count: usize) {
+        self.bytes += count * OVERHEAD;
+        self.to_batch += (count * OVERHEAD) as u64;
+    }
+}
 
 pub struct BatchInterval {
     longest: Micros,
-    window_began: Time,
-    bytes: u64,
     period: Micros,
+    window: Window,
+}
+
+#[derive(Default)]
+struct Window {
+    began: Time,
+    bytes: u64,
+    iterations: u64,
+    busy: Micros,
 }
 
 impl BatchInterval {
     pub fn new(longest_ms: Option<u8>) -> BatchInterval {
-        BatchInterval {
-            longest: Micros::from(longest_ms.unwrap_or(1)) * MILLISECOND,
-            window_began: Time::MIN,
-            bytes: 0,
-            period: 0,
-        }
+        let longest = Micros::from(longest_ms.unwrap_or(1)) * MILLISECOND;
+        BatchInterval { longest, period: 0, window: Window::default() }
     }
 
     pub fn current(&self) -> Micros {
         self.period
     }
 
-    /// Records that an iteration took in `bytes`, and returns the least time from its start to that of the next.
-    pub fn period(&mut self, now: Time, bytes: usize) -> Micros {
-        self.bytes += bytes as u64;
-        let elapsed = now - self.window_began;
-        if elapsed >= WINDOW {
-            let rate = (self.bytes * self.longest / elapsed).clamp(QUIET, BUSY);
-            (self.window_began, self.bytes) = (now, 0);
+    /// The least time between two Raft entries. It is longer than the sync interval, so an entry is synced at once.
+    pub fn between_proposals(&self) -> Micros {
+        3 * self.period
+    }
+
+    /// Records an iteration that `began` and is over `now`, and returns the earliest start of the next.
+    pub fn next_iteration(&mut self, began: Time, now: Time, intake: Intake, leads: bool) -> Time {
+        self.window.bytes += intake.to_batch;
+        self.window.iterations += 1;
+        self.window.busy += now - began;
+        if now >= self.window.began + WINDOW {
+            let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
+            let rate = (window.bytes * self.longest / (now - window.began)).clamp(QUIET, BUSY);
             self.period = self.longest * (rate - QUIET) / (BUSY - QUIET);
+            if leads {
+                self.period = (2 * window.busy / window.iterations).clamp(self.period / 3, self.period);
+            }
         }
-        self.period
+        began + self.period
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The interval after 100 ms in which an iteration began every millisecond, took in these packets, and took `busy`.
+    fn interval(packets: &[usize], busy: Micros, leads: bool) -> Micros {
+        let (mut batch_interval, mut intake) = (BatchInterval::new(None), Intake::default());
+        packets.iter().for_each(|&length| intake.packet(length));
+        for began in (0..100).map(|number| Time(number * MILLISECOND)) {
+            batch_interval.next_iteration(began, began + busy, intake, leads);
+        }
+        batch_interval.current()
+    }
+
+    #[test]
+    fn only_a_node_that_has_several_packets_to_take_together_waits() {
+        assert_eq!(interval(&[100_000], 100, false), 0);
+        assert_eq!(interval(&[1000; 4], 100, false), MILLISECOND);
+        assert_eq!(interval(&[10; 20], 100, false), MILLISECOND);
+    }
+
+    #[test]
+    fn a_leader_waits_less_until_it_is_half_busy() {
+        assert_eq!([10, 250, 900].map(|busy| interval(&[1000; 4], busy, true)), [333, 500, 1000]);
     }
 }

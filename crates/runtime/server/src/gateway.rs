@@ -7,9 +7,6 @@ use crate::http::{Limits, Response, Server};
 use crate::net::Source;
 use crate::setup::NodeSetup;
 
-/// A request counts for this many bytes in judging whether the node is busy, as it costs about as much as that many
-/// bytes of packets.
-const REQUEST_BYTES: usize = 100;
 const OVERLOADED: &str = "The service is overloaded. Nothing was stored; try again shortly.";
 
 pub struct Gateway {
@@ -33,7 +30,7 @@ impl Gateway {
         Ok(Some(Gateway { server: Server::listen(address, limits, registry, Source::Gateway)?, shed: 0, openapi }))
     }
 
-    /// Hands the node the requests that have come, and returns how many bytes they count for.
+    /// Hands the node the requests that have come, and returns their number.
     pub fn receive(&mut self, now: Time, registry: &Registry, node: &mut Node) -> usize {
         let (mut requests, retry_within) = (0, self.server.retry_within(now));
         self.server.receive(now, registry, &mut |caller, request| {
@@ -54,7 +51,7 @@ impl Gateway {
                 }
             }
         });
-        requests * REQUEST_BYTES
+        requests
     }
 
     pub fn respond(&mut self, now: Time, id: RequestId, reply: &Reply) {

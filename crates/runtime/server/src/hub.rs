@@ -9,16 +9,13 @@ use anyhow::Result;
 use mio::{Events, Poll};
 
 use crate::admin::Admin;
-use crate::batch_interval::BatchInterval;
+use crate::batch_interval::{BatchInterval, Intake};
 use crate::clock::Clock;
 use crate::net::Source;
 use crate::os;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
 use becalm_node::Time;
-
-/// What a forwarded packet counts for, in judging whether the hub is busy.
-const PACKET_BYTES: usize = 100;
 
 pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     os::raise_file_limit();
@@ -35,8 +32,9 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         admin.serve(began, poll.registry(), None, &peers, 0, None);
 
         let mut now = clock.now();
-        let earliest =
-            began + batch_interval.period(now, (peers.counts().packets_forwarded - before) as usize * PACKET_BYTES);
+        let mut intake = Intake::default();
+        intake.small((peers.counts().packets_forwarded - before) as usize);
+        let earliest = batch_interval.next_iteration(began, now, intake, false);
         let due = peers.next_iteration().min(admin.server.next_iteration());
         if now < earliest && due > Time::MIN {
             std::thread::sleep(Duration::from_micros(earliest - now));

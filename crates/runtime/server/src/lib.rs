@@ -7,7 +7,7 @@
 //! There is no orderly shutdown. A node must survive being killed at any moment, so that is also how it stops.
 
 mod admin;
-mod affinity;
+
 mod allocator;
 mod args;
 mod batch_interval;

@@ -27,10 +27,11 @@ impl SyncInterval {
         if self.batches.is_empty() { Time::MAX } else { self.earliest }
     }
 
-    /// Returns the batches to sync now, oldest first. The next sync is then due in two and a half batch intervals.
+    /// Returns the batches to sync now, oldest first. Syncs are due two batch intervals apart. One that comes late
+    /// does not put off the next, so that a follower keeps step with a leader whose entries arrive unevenly.
     pub fn take_due(&mut self, now: Time, batch_interval: Micros) -> Option<Vec<(Anchor, Vec<u8>)>> {
         (now >= self.next_iteration() || self.bytes >= ENOUGH).then(|| {
-            (self.earliest, self.bytes) = (now + batch_interval * 5 / 2, 0);
+            (self.earliest, self.bytes) = ((self.earliest.min(now) + batch_interval).max(now) + batch_interval, 0);
             std::mem::take(&mut self.batches)
         })
     }
@@ -56,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_busy_node_shares_a_sync_between_iterations_and_wakes_for_the_last() {
-        assert_eq!(syncs(1000, 10), (vec![vec![1], vec![2, 3, 4]], Time(6500)));
+        assert_eq!(syncs(1000, 10), (vec![vec![1], vec![2], vec![3, 4], vec![5, 6]], Time::MAX));
     }
 
     #[test]

@@ -66,6 +66,11 @@ pub struct Process {
 }
 
 impl Process {
+    /// The process's id, unless it has been found dead, when the id may have passed to another.
+    pub fn pid(&self) -> Option<u32> {
+        self.ended.is_none().then(|| self.child.id())
+    }
+
     /// Whether it was found to have stopped with an error, and not because somebody stopped it.
     pub fn has_failed(&self) -> bool {
         self.ended.and_then(|status| status.code()).is_some_and(|code| code != 0)

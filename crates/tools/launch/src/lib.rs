@@ -3,6 +3,7 @@
 //! Everything about one cluster is in one folder, which `docs/up.md` describes.
 
 mod cache;
+mod cores;
 mod demo;
 mod files;
 mod group;

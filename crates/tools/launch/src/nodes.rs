@@ -10,8 +10,8 @@ use becalm_cluster::{Cluster, Node, Storage};
 use becalm_ir::Program;
 use serde::Serialize;
 
+use crate::files;
 use crate::group::{Group, Process};
-use crate::{files, machine};
 
 pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const LISTING_FILE: &str = "cluster.json";
@@ -49,7 +49,7 @@ pub fn start(
         let mut argv = vec![binaries[role].clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
         argv.extend(["--name".into(), PathBuf::from(&node.name)]);
         argv.extend(storage.iter().flat_map(Storage::options));
-        argv.extend(machine::cores_of(cluster, node).into_iter().flat_map(|list| ["--cores".into(), list.into()]));
+
         // The shell holds the node back until it is listed, and then becomes it.
         let mut gate = Command::new("/bin/sh");
         gate.args(["-c", r#"read _ && exec "$@" </dev/null"#, "sh"]).args(&argv).stdin(Stdio::piped());

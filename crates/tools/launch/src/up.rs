@@ -14,6 +14,7 @@ use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::Init;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::cores::{Cores, Tenant};
 use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::layout::{self, Addresses, Sizes};
@@ -85,7 +86,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
-        while running.pause() {}
+        running.serve();
     }
     Ok(())
 }
@@ -140,6 +141,19 @@ impl Running {
             eprintln!("{obituary}");
         }
         !self.stop.load(Ordering::Relaxed)
+    }
+
+    /// Looks after the nodes until a signal says to stop.
+    fn serve(&mut self) {
+        let gateways = |nodes: &[Node]| nodes.iter().filter(|node| node.http.is_some()).count();
+        let mut cores = Cores::new(gateways(&self.cluster.nodes));
+        let nodes = self.cluster.nodes.iter().enumerate();
+        let places: Vec<_> = nodes.map(|(at, node)| node.http.map(|_| gateways(&self.cluster.nodes[..at]))).collect();
+        while self.pause() {
+            let tenant = |(process, &gateway): (&Process, _)| Some(Tenant { pid: process.pid()?, gateway });
+            let tenants: Vec<_> = self.nodes.iter().zip(&places).filter_map(tenant).collect();
+            cores.iter_mut().for_each(|cores| cores.rebalance(&tenants));
+        }
     }
 
     /// Calls `is_done` until it says yes. False if a signal came first.

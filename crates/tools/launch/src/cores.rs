@@ -1,0 +1,143 @@
+//! Shares this machine's cores out among the nodes. It has an effect only on Linux.
+//!
+//! Most of what a request costs a gateway is cache misses, and a thread that shares its core, or moves, finds nothing in
+//! the cache. So while the gateways are busy, each has a core to itself and the other nodes' threads keep to the rest.
+//! While they are not, the work is further in, and every node may use every core.
+
+use std::time::{Duration, Instant};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The gateways get their cores when they want the first of these shares of them, and keep them down to the second.
+const BUSY: f64 = 0.55;
+const CALM: f64 = 0.45;
+
+/// A node that is running.
+pub struct Tenant {
+    pub pid: u32,
+    /// The node's place among those that serve HTTP, if it is one of them.
+    pub gateway: Option<usize>,
+}
+
+pub struct Cores {
+    all: Vec<usize>,
+    gateways: usize,
+    is_divided: bool,
+    looked_at: Instant,
+    /// For how long each gateway had run or been ready to, at the last look.
+    demands: Vec<Duration>,
+}
+
+impl Cores {
+    /// `None` if the cores are not ours to hand out, or if a core for each gateway would leave less than a third.
+    pub fn new(gateways: usize) -> Option<Cores> {
+        let all = system::own_cores();
+        // Under a quota the cores are shared with strangers.
+        std::thread::available_parallelism().ok().filter(|usable| usable.get() == all.len())?;
+        let demands = vec![Duration::ZERO; gateways];
+        leaves_enough(all.len(), gateways).then(|| Cores {
+            all,
+            gateways,
+            is_divided: false,
+            looked_at: Instant::now(),
+            demands,
+        })
+    }
+
+    pub fn rebalance(&mut self, tenants: &[Tenant]) {
+        let elapsed = self.looked_at.elapsed();
+        if elapsed < LOOK_EVERY {
+            return;
+        }
+        self.looked_at += elapsed;
+        let mut wanted = Duration::ZERO;
+        for (at, demand) in tenants.iter().filter_map(|it| Some((it.gateway?, system::demand(it.pid)?))) {
+            wanted += demand.saturating_sub(std::mem::replace(&mut self.demands[at], demand));
+        }
+        let was_divided = self.is_divided;
+        self.is_divided = should_divide(was_divided, wanted.div_duration_f64(elapsed) / self.gateways as f64);
+        // This is repeated, because a thread that a node starts meanwhile inherits the cores of the one that starts it.
+        if self.is_divided || was_divided {
+            tenants.iter().for_each(|tenant| system::confine(tenant.pid, self.cores_of(tenant), &self.all));
+        }
+    }
+
+    fn cores_of(&self, tenant: &Tenant) -> &[usize] {
+        match tenant.gateway {
+            _ if !self.is_divided => &self.all,
+            Some(at) => &self.all[at..=at],
+            None => &self.all[self.gateways..],
+        }
+    }
+}
+
+fn leaves_enough(cores: usize, gateways: usize) -> bool {
+    gateways > 0 && 3 * cores.saturating_sub(gateways) >= cores
+}
+
+fn should_divide(is_divided: bool, utilisation: f64) -> bool {
+    utilisation > if is_divided { CALM } else { BUSY }
+}
+
+#[cfg(target_os = "linux")]
+mod system {
+    use std::time::Duration;
+
+    use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+
+    pub fn own_cores() -> Vec<usize> {
+        sched_getaffinity(None)
+            .map_or(Vec::new(), |set| (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect())
+    }
+
+    /// For how long a process's main thread has run, or waited for a core.
+    pub fn demand(pid: u32) -> Option<Duration> {
+        let text = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+        text.split(' ').take(2).map(|nanoseconds| nanoseconds.parse().ok().map(Duration::from_nanos)).sum()
+    }
+
+    /// Confines a process's main thread to `main`, and its other threads, which fill the gaps, to `others`.
+    pub fn confine(pid: u32, main: &[usize], others: &[usize]) {
+        let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        for thread in threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
+            let mut set = CpuSet::new();
+            let cores = if thread.as_raw_pid() as u32 == pid { main } else { others };
+            cores.iter().for_each(|&core| set.set(core));
+            // This fails only if the thread has ended.
+            _ = sched_setaffinity(Some(thread), &set);
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    pub fn own_cores() -> Vec<usize> {
+        Vec::new()
+    }
+
+    pub fn demand(_: u32) -> Option<std::time::Duration> {
+        None
+    }
+
+    pub fn confine(_: u32, _: &[usize], _: &[usize]) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gateways_get_a_core_each_only_if_enough_is_left() {
+        assert_eq!([2, 3, 9].map(|gateways| leaves_enough(4, gateways)), [true, false, false]);
+        let (all, looked_at) = (vec![4, 5, 6, 7], Instant::now());
+        let cores = Cores { all, gateways: 2, is_divided: true, looked_at, demands: Vec::new() };
+        assert_eq!(cores.cores_of(&Tenant { pid: 1, gateway: Some(1) }), [5]);
+        assert_eq!(cores.cores_of(&Tenant { pid: 1, gateway: None }), [6, 7]);
+        assert_eq!(Cores { is_divided: false, ..cores }.cores_of(&Tenant { pid: 1, gateway: Some(1) }), [4, 5, 6, 7]);
+    }
+
+    #[test]
+    fn a_load_between_the_two_limits_changes_nothing() {
+        assert_eq!([0.4, 0.5, 0.6].map(|utilisation| should_divide(false, utilisation)), [false, false, true]);
+        assert_eq!([0.4, 0.5, 0.6].map(|utilisation| should_divide(true, utilisation)), [false, true, true]);
+    }
+}
