@@ -6,7 +6,7 @@ each new one cost 123 ms and sent 3.3 MB.
 
 ## The rule
 A rule's *inputs* are the fields of the watched value that it uses. A rule *distributes* over an input if all that it does with it is to
-visit its facts one at a time. The compiler decides both (`plan/src/passes/deltas.rs`). A replica notes which facts of a key are new
+visit its facts one at a time. The compiler decides both (`plan/src/passes/rules_on_deltas.rs`). A replica notes which facts of a key are new
 since its rules last ran, and for each input that has any:
 
 - If the rule distributes over that input, it runs on the input's new facts and on all of its other inputs. For a join of two fields that

@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 12] = [
+const PROGRAMS: [(&str, &str); 13] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -20,6 +20,7 @@ const PROGRAMS: [(&str, &str); 12] = [
     ("corners", "corners.calm"),
     ("late_faults", "late_faults.calm"),
     ("several_keys", "several_keys.calm"),
+    ("rules", "rules.calm"),
     ("shop", "shop.calm"),
 ];
 
@@ -58,9 +59,10 @@ enum Mistake {
 }
 
 /// The name of each miscompilation, and of the program that it is of.
-const MISCOMPILED: [(&str, &str, Mistake); 4] = [
+const MISCOMPILED: [(&str, &str, Mistake); 5] = [
     ("routed_by_the_wrong_key", "chat", Mistake::Planned(route_by_identity)),
     ("rule_left_out", "reach", Mistake::Planned(|program| drop(program.rules.pop()))),
+    ("self_join_on_deltas", "rules", Mistake::Emitted("rule_input(&[0], false)", "rule_input(&[0], true)")),
     ("commit_as_release", "seats", Mistake::Planned(commit_as_release)),
     (
         "merge_not_awaited",

@@ -131,6 +131,7 @@ fn schedule(Operation { rewrites, .. }: &Operation) -> TokenStream {
         Pass::FenceAtOnce => quote!(fence_at_once),
         Pass::AnswerWithDecision => quote!(answer_with_decision),
         Pass::SkipCommitWait => quote!(skip_commit_wait),
+        Pass::RulesOnDeltas => unreachable!("this pass rewrites no operation"),
     });
     quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });)
 }

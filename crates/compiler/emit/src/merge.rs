@@ -1,7 +1,7 @@
 //! `merge`, in a flow and in a rule.
 
-use becalm_ir::{Lattice, Merge, Outcome, PathPart, Rule, StateKind};
-use becalm_plan::Operation;
+use becalm_ir::{Lattice, Merge, Outcome, PathPart, StateKind};
+use becalm_plan::{Operation, RuleInput, Watch};
 use proc_macro2::TokenStream;
 use quote::quote;
 
@@ -68,7 +68,7 @@ impl Emitter<'_> {
     }
 
     /// The rule's entry in its role's `PROGRAM`, and its function.
-    pub fn rule(&mut self, rule: &Rule) -> (TokenStream, TokenStream) {
+    pub fn rule(&mut self, Watch { rule, inputs }: &Watch) -> (TokenStream, TokenStream) {
         let (watched, target) =
             (self.globals.states[rule.state].clone(), self.globals.states[rule.merge.state].clone());
         let function = self.types.names.claim(&format!("{watched} to {target}"), Case::Snake);
@@ -92,6 +92,12 @@ impl Emitter<'_> {
             }
         });
         let (heading, table) = (self.heading(rule.span), self.constants.table(rule.state));
-        (quote!((#table, #function)), quote!(#heading #item))
+        let inputs = inputs.iter().map(|RuleInput { fields, distributes }| {
+            let fields = fields.iter().copied().map(number);
+            quote!(becalm_data::lattice::rule_input(&[#(#fields),*], #distributes))
+        });
+        let entry =
+            quote!(becalm_node::Rule { table: #table, inputs: || Vec::from([#(#inputs),*]), derive: #function });
+        (entry, quote!(#heading #item))
     }
 }

@@ -57,7 +57,20 @@ pub struct Role<'a> {
     pub workflows: Vec<Workflow<'a>>,
     pub updates: Vec<Update<'a>>,
     /// The rules that watch the role's states.
-    pub rules: Vec<&'a Rule>,
+    pub rules: Vec<Watch<'a>>,
+}
+
+/// A rule, with the parts of the watched value that it runs on. None of those lies inside another.
+pub struct Watch<'a> {
+    pub rule: &'a Rule,
+    pub inputs: Vec<RuleInput>,
+}
+
+pub struct RuleInput {
+    /// The indexes of the record fields that lead to the part. There are none for the whole value.
+    pub fields: Vec<usize>,
+    /// Whether the rule distributes over the part's facts, and so need only run on those that are new.
+    pub distributes: bool,
 }
 
 /// All that follows one `once`. The leader of a consensus group runs it, and journals it so that another can take over.

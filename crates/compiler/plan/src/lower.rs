@@ -5,7 +5,7 @@ use becalm_check::Checked;
 use becalm_ir::{self as ir, End, Expr, Key, Op, Outcome, Pattern, Program, Request, RoleId, StateId, Step, VarId};
 
 use crate::operation::*;
-use crate::{Handler, Input, Mechanism, Plan, Role, Table, Update, Uses, Workflow};
+use crate::{Handler, Input, Mechanism, Plan, Role, RuleInput, Table, Update, Uses, Watch, Workflow};
 
 pub fn lower<'a>(program: &'a Program, checked: &'a Checked) -> Plan<'a> {
     let mut roles: Vec<_> = program.roles.iter().map(|_| Role::default()).collect();
@@ -15,7 +15,8 @@ pub fn lower<'a>(program: &'a Program, checked: &'a Checked) -> Plan<'a> {
         tables.push(Table { state, sealed_at: checked.sealed_at.get(&id).copied() });
     }
     for rule in &program.rules {
-        roles[program.states[rule.state].role].rules.push(rule);
+        let whole_value = RuleInput { fields: Vec::new(), distributes: false };
+        roles[program.states[rule.state].role].rules.push(Watch { rule, inputs: vec![whole_value] });
     }
     let mut lowering =
         Lowering { plan: Plan { program, checked, tables, gateway: Vec::new(), roles }, uses: Uses::new(program) };

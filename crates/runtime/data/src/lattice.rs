@@ -15,9 +15,9 @@
 //! (`resolve` keeps them apart). Facts are kept in the order of their
 //! paths, which is the order of the values, so reading them back is one pass with no sorting.
 
-use becalm_node::{Bytes, Fact, Facts};
+use becalm_node::{Bytes, Fact, Facts, RuleInput};
 
-use crate::{Decoder, Fault, Map, Set, Value, int};
+use crate::{Decoder, Encoder, Fault, Map, Set, Value, int};
 
 /// A place under one key, on the way to a fact.
 ///
@@ -88,6 +88,11 @@ impl FactPath {
         self.bytes.truncate(self.key_length);
         Write { key: Bytes(self.bytes), facts }
     }
+}
+
+/// The part of a watched value that the record fields with these indexes lead to.
+pub fn rule_input(fields: &[i64], distributes: bool) -> RuleInput {
+    RuleInput { prefix: fields.iter().fold(Encoder::default(), Encoder::put).finish(), distributes }
 }
 
 /// One entry for each key that has a fact.

@@ -47,13 +47,14 @@ impl Facts {
         Facts::of_sorted(facts)
     }
 
-    fn of_sorted<'a>(sorted: impl IntoIterator<Item = Fact<'a>>) -> Facts {
+    pub(crate) fn of_sorted<'a>(sorted: impl IntoIterator<Item = Fact<'a>>) -> Facts {
         let mut facts = Facts::default();
         sorted.into_iter().for_each(|fact| facts.push(fact));
         facts
     }
 
-    fn push(&mut self, fact: Fact) {
+    /// Appends a fact, whose path must come after all that are here.
+    pub(crate) fn push(&mut self, fact: Fact) {
         put_fact(&mut self.0, fact);
     }
 
@@ -122,6 +123,16 @@ impl<'a> FactsRef<'a> {
             let from = rest;
             take_fact(&mut rest).map(|_| FactsRef(&from[..from.len() - rest.len()]))
         })
+    }
+
+    /// The facts whose paths begin with `prefix`.
+    pub(crate) fn under(self, prefix: &[u8]) -> FactsRef<'a> {
+        let skip = |facts: FactsRef, is_skipped: &dyn Fn(&[u8]) -> bool| -> usize {
+            let skipped = facts.singly().take_while(|fact| fact.iter().all(|(path, _)| is_skipped(path)));
+            skipped.map(|fact| fact.0.len()).sum()
+        };
+        let rest = FactsRef(&self.0[skip(self, &|path| path < prefix)..]);
+        FactsRef(&rest.0[..skip(rest, &|path| path.starts_with(prefix))])
     }
 
     pub fn covers(self, other: FactsRef) -> bool {

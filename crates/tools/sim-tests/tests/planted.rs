@@ -18,13 +18,13 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     let late_faults = programs::late_faults();
     for &bug in Bug::ALL {
         let under_test = match bug {
-            Bug::RuleBacklogNotDurable => &reach,
+            Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
             Bug::ErrorAnsweredAfterCall | Bug::ErrorReleasesAfterCall => &late_faults,
-            // Too few seeds show it, so the runtime's own tests script it.
-            Bug::StaleSnapshotChunk => continue,
+            // Too few seeds show these, so the runtime's own tests script them.
+            Bug::StaleSnapshotChunk | Bug::JoinedFactsNotSaved => continue,
             Bug::MergeSkipsAKey
             | Bug::MergeSplitsAKey
             | Bug::FullBeatsSealed
@@ -49,6 +49,7 @@ fn every_mistake_planted_in_the_compiler_is_caught() {
         (programs::commit_as_release(), "the same operations as the reference"),
         (programs::merge_not_awaited(), "the same answer as the reference"),
         (programs::rule_left_out(), "rules reach their fixed point"),
+        (programs::self_join_on_deltas(), "rules reach their fixed point"),
     ];
     for (under_test, promise) in cases {
         assert_eq!(

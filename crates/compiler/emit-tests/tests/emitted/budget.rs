@@ -5,7 +5,7 @@ use std::rc::Rc;
 use becalm_data::{FactPath, Text, budget};
 use becalm_emit_tests::costs::{GATEWAY, ROLES};
 use becalm_interpret::{EVENT_BUDGET, HttpRequest, derive};
-use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
+use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request, Rule};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -109,7 +109,7 @@ fn a_wait_costs_the_same_however_often_it_reads() {
 
 #[test]
 fn a_rule_stops_at_the_same_size_in_both_forms() {
-    let Part::Role { rules: [(table, rule)], .. } = ROLES[0].part else { panic!() };
+    let Part::Role { rules: [Rule { table, derive: rule, .. }], .. } = ROLES[0].part else { panic!() };
     let with_numbers = |count| {
         let mut twins = twins!(costs);
         // The rule divides by each of them, and so drops the facts for zero.

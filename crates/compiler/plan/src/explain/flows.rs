@@ -3,9 +3,10 @@
 use becalm_check::{Checked, Duplication, Location, Monotonicity, Order, StreamType};
 use becalm_ir::{self as ir, End, Key, Op, Outcome, Program, Segment, Span, StateId, StateKind, Step, VarId};
 
+use super::rules::describe_inputs;
 use super::source::Source;
 use super::{Coordination, Edge, Explanation, Flow, KeyByKey, LowerBound, Path, Race, Rewrite, Stream};
-use crate::{Action, Block, Destination, GATEWAY, Handler, Mechanism, Message, Operation, Plan, Verdict};
+use crate::{Action, Block, Destination, GATEWAY, Handler, Mechanism, Message, Operation, Pass, Plan, Verdict, Watch};
 
 pub fn describe(plan: &Plan, source: &Source) -> Explanation {
     let Plan { program, checked, .. } = plan;
@@ -17,7 +18,9 @@ pub fn describe(plan: &Plan, source: &Source) -> Explanation {
         }
     }
     plan.gateway.iter().for_each(|handler| describer.request(handler));
-    program.rules.iter().for_each(|rule| describer.rule(rule));
+    let mut watches = Vec::from_iter(plan.roles.iter().flat_map(|role| &role.rules));
+    watches.sort_by_key(|watch| watch.rule.span);
+    watches.into_iter().for_each(|watch| describer.rule(watch));
     describer.found
 }
 
@@ -185,10 +188,16 @@ impl<'a> Describer<'a> {
         self.found.races.extend(mark.as_ref().map(|mark| Race { line, operator, reason: mark.reason.clone() }));
     }
 
-    fn rule(&mut self, rule: &ir::Rule) {
+    fn rule(&mut self, watch: &Watch) {
+        let rule = watch.rule;
         let (line, watched) = (self.source.line(rule.span), &self.program.states[rule.state].name);
         let name = format!("watch {watched} (line {line})");
         let operator = format!("merge {}", self.place(rule.merge.state, &rule.merge.key));
+        if watch.inputs.iter().any(|input| input.distributes) {
+            let (pass, effect) = (Pass::RulesOnDeltas.name(), Pass::RulesOnDeltas.effect());
+            let (flow, operator) = (name.clone(), operator.clone());
+            self.found.rewrites.push(Rewrite { flow, lines: vec![line], operator, pass, effect });
+        }
         let role = self.role_of(rule.state).to_owned();
         let stream = Stream {
             step: Some(rule.id),
@@ -214,7 +223,8 @@ impl<'a> Describer<'a> {
             coordinated: false,
         });
         let recursive = if self.checked.recursive_rules.contains(&rule.id) { ", recursively" } else { "" };
-        let detail = format!("feeds {}{recursive}", self.program.states[rule.merge.state].name);
+        let inputs = describe_inputs(self.program, watch);
+        let detail = format!("feeds {}{recursive}; runs {inputs}", self.program.states[rule.merge.state].name);
         self.found.flows.push(Flow { name, detail, line, coordinated: false, streams: vec![stream] });
     }
 

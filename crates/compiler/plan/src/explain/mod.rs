@@ -8,6 +8,7 @@ mod diagram;
 mod flows;
 mod page;
 mod roles;
+mod rules;
 mod source;
 mod storage;
 mod text;

@@ -15,7 +15,7 @@ pub fn describe(plan: &Plan, source: &Source) -> Vec<Role> {
         states: role.states.clone(),
         workflows: role.workflows.iter().map(|workflow| workflow.once.id).collect(),
         folds: role.updates.iter().map(|update| update.fold.id).collect(),
-        rules: role.rules.iter().map(|rule| rule.id).collect(),
+        rules: role.rules.iter().map(|watch| watch.rule.id).collect(),
         consensus: plan.needs_consensus(id),
     };
     plan.program.roles.iter().zip(&plan.roles).enumerate().map(describe).collect()
@@ -34,6 +34,6 @@ fn duties(plan: &Plan, role: &crate::Role, source: &Source) -> Vec<String> {
     let workflows =
         role.workflows.iter().map(|it| format!("runs {} from line {} on", it.request.name, source.line(it.once.span)));
     let folds = role.updates.iter().map(|it| format!("applies the fold on line {}", source.line(it.fold.span)));
-    let rules = role.rules.iter().map(|rule| format!("runs the rule on line {}", source.line(rule.span)));
+    let rules = role.rules.iter().map(|it| format!("runs the rule on line {}", source.line(it.rule.span)));
     states.chain(workflows).chain(folds).chain(rules).collect()
 }

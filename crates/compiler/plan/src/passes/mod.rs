@@ -1,11 +1,13 @@
-//! The optimiser. Each pass removes one kind of wait from workflows, and its file says why that keeps the meaning.
+//! The optimiser. Each pass removes one kind of wait from workflows, or repeated work from rules, and its file says why
+//! that keeps the meaning. The passes do not depend on each other.
 //!
-//! A pass changes only when things are written and awaited. It never changes what the journal says or in which order,
-//! so a build with any set of passes can finish a workflow that a build with another set began. The passes do not depend
-//! on each other, and each looks at every operation: those on the way to a rejection, as well as those of the main line.
+//! A pass on workflows changes only when things are written and awaited. It never changes what the journal says or in
+//! which order, so a build with any set of passes can finish a workflow that a build with another set began. Each
+//! looks at every operation: those on the way to a rejection, as well as those of the main line.
 
 mod answer_with_decision;
 mod fence_at_once;
+mod rules_on_deltas;
 mod skip_commit_wait;
 
 use crate::{Block, Operation, Plan, Table};
@@ -15,10 +17,11 @@ pub enum Pass {
     FenceAtOnce,
     AnswerWithDecision,
     SkipCommitWait,
+    RulesOnDeltas,
 }
 
 impl Pass {
-    pub const ALL: [Pass; 3] = [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait];
+    pub const ALL: [Pass; 4] = [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait, Pass::RulesOnDeltas];
 
     /// The name that `--no-optimise` takes.
     pub fn name(self) -> &'static str {
@@ -26,15 +29,17 @@ impl Pass {
             Pass::FenceAtOnce => "fence-at-once",
             Pass::AnswerWithDecision => "answer-with-decision",
             Pass::SkipCommitWait => "skip-commit-wait",
+            Pass::RulesOnDeltas => "rules-on-deltas",
         }
     }
 
-    /// What the pass does to an operation, for `explain`.
+    /// What the pass does to an operation or a rule, for `explain`.
     pub fn effect(self) -> &'static str {
         match self {
             Pass::FenceAtOnce => "the fence is sent while its intent is being committed",
             Pass::AnswerWithDecision => "the answer is stored with the decision, and needs no commit of its own",
             Pass::SkipCommitWait => "the flow goes on without waiting for counters to hear of the commit",
+            Pass::RulesOnDeltas => "the rule runs on the new facts of a field, and not on all of them",
         }
     }
 
@@ -43,6 +48,7 @@ impl Pass {
             Pass::FenceAtOnce => self.rewrite_workflows(plan, fence_at_once::rewrite),
             Pass::AnswerWithDecision => self.rewrite_workflows(plan, answer_with_decision::rewrite),
             Pass::SkipCommitWait => self.rewrite_workflows(plan, skip_commit_wait::rewrite),
+            Pass::RulesOnDeltas => rules_on_deltas::run(plan),
         }
     }
 

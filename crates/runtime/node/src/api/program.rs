@@ -135,9 +135,27 @@ pub enum Part {
         workflows: &'static [(StepId, Version, WorkflowFn)],
         /// The update of each `fold` on this role's state, by its step and the version of its workflow.
         folds: &'static [(StepId, Version, FoldFn)],
-        /// Each `watch` on this role's state, by the table that it watches.
-        rules: &'static [(TableId, RuleFn)],
+        /// Each `watch` on this role's state.
+        rules: &'static [Rule],
     },
+}
+
+/// One `watch` of the program.
+pub struct Rule {
+    /// The table that the rule watches.
+    pub table: TableId,
+    /// Gives the parts of the watched value that the rule uses. None of them lies inside another.
+    pub inputs: fn() -> Vec<RuleInput>,
+    pub derive: RuleFn,
+}
+
+/// A part of a watched value: the facts whose paths begin with `prefix`.
+#[derive(PartialEq)]
+pub struct RuleInput {
+    pub prefix: Bytes,
+    /// Whether what the rule derives from these facts is the merge of what it derives from each alone, whatever its
+    /// other inputs are. It then need only run on those that are new.
+    pub distributes: bool,
 }
 
 /// An event on its way through the program. It waits for nothing but [`Cx::perform`], and given the same outcomes
@@ -153,8 +171,8 @@ pub type WorkflowFn = fn(Cx, &[u8]) -> Flow;
 /// Computes a fold's next value from the value so far (`None` at first) and the `event` of
 /// [`Op::Fold`](crate::Op::Fold). Returns `None` for a runtime error.
 pub type FoldFn = fn(Option<&[u8]>, &[u8]) -> Option<Bytes>;
-/// Derives everything that follows from one key's facts. More facts never give less, unless the rule goes over its
-/// budget, which gives `None`.
+/// Derives everything that follows from some of one key's facts, as one write for each key of its target. More facts
+/// never give less, unless the rule goes over its budget, which gives `None`.
 pub type RuleFn = fn(&Settings, &[u8], &Facts) -> Option<Vec<Derived>>;
 
 pub struct Routed {

@@ -61,7 +61,8 @@ impl CatchUp {
 impl Replica {
     /// The entries of the first buckets that differ, and the bucket after them. They are given even while this replica
     /// is catching up itself, or a new cluster could never start.
-    pub fn pull(&self, env: &mut Env, disk: &Disk, first: u32, theirs: &[u64]) -> (u32, Entries) {
+    pub fn pull(&mut self, env: &mut Env, disk: &mut Disk, first: u32, theirs: &[u64]) -> (u32, Entries) {
+        self.large.write_back_all(&mut disk.cache);
         let Some(mine) = self.digests.get(first as usize..first as usize + theirs.len()) else {
             return (first, Entries::new());
         };

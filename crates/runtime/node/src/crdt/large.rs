@@ -1,68 +1,209 @@
-//! Merging one fact into a large stored value, at a cost that hardly depends on its size.
+//! Merging into a large stored value, at a cost that hardly depends on its size.
 //!
 //! The stored value stays one buffer, which reads send as it is. Beside it is an index of where its facts begin, and
-//! its digest is a sum over its facts. So a merge is a binary search, a move of the bytes behind, and a hash of the new
-//! fact.
+//! its digest is a sum over its facts. So a merge is a binary search, and a hash of the new facts. Those wait in a small
+//! write buffer, since putting them in their place moves the bytes behind. **Whatever takes a whole value from the cache
+//! must first have its buffer written back.**
 
 use std::ops::Range;
 
 use super::stored_value::StoredValue;
+use crate::env::{Env, HashMap};
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::Cache;
 use crate::storage::key::Keys;
-use crate::{Fact, FactsRef};
+use crate::{Facts, FactsRef};
 
-/// Where each fact of one stored value begins, and then where the last ends.
-pub struct Index(Vec<u32>);
+/// The large stored values that have been merged into since the last checkpoint, and so are in the cache.
+pub struct LargeValues(HashMap<Vec<u8>, LargeValue>);
 
-/// What a merge has to do.
-#[derive(Debug, PartialEq)]
-pub enum Insertion {
-    Covered,
-    /// The fact takes the place of these facts: none, or one with its path.
-    Instead(Range<usize>),
+pub struct LargeValue {
+    index: Index,
+    /// The facts that are logged and digested, but not yet in the cached bytes.
+    buffered: Facts,
+    /// The number of facts in the value, and its length in bytes, counting those that are buffered.
+    pub facts: usize,
+    pub length: usize,
 }
 
-impl Index {
-    pub fn of(stored: &[u8]) -> Index {
-        let facts = StoredValue::decode(stored).facts;
-        let mut end = stored.len() - facts.bytes().len();
-        let first = end as u32;
-        let ends = facts.singly().map(|fact| {
-            end += fact.bytes().len();
-            end as u32
-        });
-        Index(std::iter::once(first).chain(ends).collect())
+/// What a merge would change.
+pub struct Change {
+    /// The incoming facts that the value does not cover.
+    pub new: Facts,
+    /// The facts that those take the place of.
+    pub replaced: Facts,
+}
+
+impl LargeValues {
+    pub fn new(env: &Env) -> LargeValues {
+        LargeValues(env.new_map())
     }
 
-    pub fn facts(&self) -> usize {
+    pub fn indexed(&mut self, key: &[u8], stored: &[u8]) -> &mut LargeValue {
+        self.0.entry_ref(key).or_insert_with(|| LargeValue::of(stored))
+    }
+
+    /// A key's facts whose paths begin with `prefix`. The key's value need not be large.
+    pub fn facts_under(&self, cache: &mut Cache, key: &[u8], prefix: &[u8]) -> Facts {
+        let stored = cache.get(key);
+        match self.0.get(key) {
+            Some(large) => large.facts_under(stored, prefix),
+            None => StoredValue::decode(stored).facts.under(prefix).to_facts(),
+        }
+    }
+
+    pub fn write_back(&mut self, cache: &mut Cache, key: &[u8]) {
+        self.0.get_mut(key).into_iter().for_each(|large| large.write_back(cache, key));
+    }
+
+    pub fn write_back_all(&mut self, cache: &mut Cache) {
+        self.0.iter_mut().for_each(|(key, large)| large.write_back(cache, key));
+    }
+
+    /// Leaves a key's value to the cache alone, so that it can be changed there.
+    pub fn release(&mut self, cache: &mut Cache, key: &[u8]) {
+        self.0.remove(key).into_iter().for_each(|mut large| large.write_back(cache, key));
+    }
+
+    pub fn release_all(&mut self, cache: &mut Cache) {
+        if !planted(Bug::CheckpointLacksBufferedFacts) {
+            self.write_back_all(cache);
+            self.0.clear();
+        }
+    }
+}
+
+impl LargeValue {
+    fn of(stored: &[u8]) -> LargeValue {
+        let facts = StoredValue::decode(stored).facts;
+        let index = Index(starts(facts, stored.len() - facts.bytes().len()).chain([stored.len() as u32]).collect());
+        LargeValue { facts: index.facts(), length: stored.len(), index, buffered: Facts::default() }
+    }
+
+    fn facts_under(&self, stored: &[u8], prefix: &[u8]) -> Facts {
+        self.index.under(stored, prefix).union(self.buffered.view().under(prefix))
+    }
+
+    pub fn change(&self, stored: &[u8], incoming: FactsRef) -> Change {
+        let (mut buffered, mut at) = (self.buffered.iter().peekable(), 0);
+        let (mut new, mut replaced) = (Facts::default(), Facts::default());
+        for (path, value) in incoming.iter() {
+            while buffered.next_if(|mine| mine.0 < path).is_some() {}
+            at = self.index.search(stored, at, |mine| mine < path);
+            let in_cache = || FactsRef::trusted(&stored[self.index.0[at] as usize..]).iter().next();
+            let mine = buffered.next_if(|mine| mine.0 == path).or_else(in_cache).filter(|mine| mine.0 == path);
+            if mine.is_none_or(|mine| mine.1 < value) {
+                new.push((path, value));
+                mine.into_iter().for_each(|mine| replaced.push(mine));
+            }
+        }
+        Change { new, replaced }
+    }
+
+    pub fn apply(&mut self, cache: &mut Cache, key: &[u8], change: &Change) {
+        if self.buffered.is_empty() {
+            // The value counts as changed from now on, and so towards the next checkpoint.
+            cache.splice(key, 0..0, &[]);
+        }
+        self.buffer(change);
+        // Each merge goes through the buffer, and each write-back through the value. The square root balances the two.
+        if self.buffered.len() > self.facts.isqrt() {
+            self.write_back(cache, key);
+        }
+    }
+
+    fn buffer(&mut self, change: &Change) {
+        (self.facts, self.length) = (self.facts + change.added(), change.length_after(self.length));
+        self.buffered.merge(&change.new);
+    }
+
+    fn write_back(&mut self, cache: &mut Cache, key: &[u8]) {
+        if !self.buffered.is_empty() {
+            let (bytes, merged) = self.drain(cache.get(key));
+            cache.splice(key, bytes, merged.view().bytes());
+        }
+    }
+
+    /// Empties the buffer. The facts that it returns must take the place of that range of the cached bytes.
+    fn drain(&mut self, stored: &[u8]) -> (Range<usize>, Facts) {
+        let buffered = std::mem::take(&mut self.buffered);
+        let (first, last) = buffered.iter().next().zip(buffered.iter().last()).unwrap_or_default();
+        let from = self.index.search(stored, 0, |path| path < first.0);
+        let among = from..self.index.search(stored, from, |path| path <= last.0);
+        let bytes = self.index.bytes_of(&among);
+        let merged = FactsRef::trusted(&stored[bytes.clone()]).union(buffered.view());
+        self.index.replace(among, merged.view());
+        assert_eq!(self.index.facts(), self.facts, "the buffered facts have been counted");
+        (bytes, merged)
+    }
+}
+
+impl Change {
+    /// The number of new paths.
+    pub fn added(&self) -> usize {
+        self.new.len() - self.replaced.len()
+    }
+
+    pub fn length_after(&self, length: usize) -> usize {
+        length + self.new.view().bytes().len() - self.replaced.view().bytes().len()
+    }
+
+    /// What the replaced facts and the new ones add to the digest of a large value.
+    pub fn digests(&self, keys: Keys, key: &[u8]) -> [u64; 2] {
+        [&self.replaced, &self.new].map(|facts| sum_of_digests(facts.view(), keys.digester(key)))
+    }
+}
+
+/// Where each fact in the cached bytes of one stored value begins, and then where the last ends.
+struct Index(Vec<u32>);
+
+impl Index {
+    fn facts(&self) -> usize {
         self.0.len() - 1
     }
 
-    pub fn insertion(&self, stored: &[u8], (path, value): Fact) -> Insertion {
+    /// The first fact, from `from` on, whose path is not before. This is an exponential search, so that looking for
+    /// many paths in their order costs no more than one pass over the value.
+    fn search(&self, stored: &[u8], from: usize, is_before: impl Fn(&[u8]) -> bool) -> usize {
         let fact_at = |start: u32| FactsRef::trusted(&stored[start as usize..]).iter().next();
-        let at = self.0.partition_point(|&start| fact_at(start).is_some_and(|mine| mine.0 < path));
-        match fact_at(self.0[at]).filter(|mine| mine.0 == path) {
-            Some(mine) if mine.1 >= value => Insertion::Covered,
-            Some(_) => Insertion::Instead(at..at + 1),
-            None => Insertion::Instead(at..at),
+        let is_before = |&start: &u32| fact_at(start).is_some_and(|fact| is_before(fact.0));
+        let (rest, mut end) = (&self.0[from..], 1);
+        while end < rest.len() && is_before(&rest[end]) {
+            end *= 2;
         }
+        from + end / 2 + rest[end / 2..end.min(rest.len())].partition_point(is_before)
     }
 
-    pub fn bytes_of(&self, facts: &Range<usize>) -> Range<usize> {
+    fn under<'a>(&self, stored: &'a [u8], prefix: &[u8]) -> FactsRef<'a> {
+        let from = self.search(stored, 0, |path| path < prefix);
+        let to = self.search(stored, from, |path| path.starts_with(prefix));
+        FactsRef::trusted(&stored[self.bytes_of(&(from..to))])
+    }
+
+    fn bytes_of(&self, facts: &Range<usize>) -> Range<usize> {
         self.0[facts.start] as usize..self.0[facts.end] as usize
     }
 
-    /// Notes that one fact of `length` bytes has taken the place of `facts`.
-    pub fn replace(&mut self, facts: Range<usize>, length: usize) {
-        let growth = (length as u32).wrapping_sub(self.bytes_of(&facts).len() as u32);
-        if facts.is_empty() {
-            self.0.insert(facts.start, self.0[facts.start]);
-        }
-        self.0[facts.start + 1..].iter_mut().for_each(|start| *start = start.wrapping_add(growth));
+    /// Notes that `facts` have taken the place of the facts in this range.
+    fn replace(&mut self, range: Range<usize>, facts: FactsRef) {
+        let bytes = self.bytes_of(&range);
+        let growth = (facts.bytes().len() as u32).wrapping_sub(bytes.len() as u32);
+        self.0[range.end..].iter_mut().for_each(|start| *start = start.wrapping_add(growth));
+        self.0.splice(range, starts(facts, bytes.start));
     }
 }
 
-/// Whether a stored value is indexed, and digested fact by fact. Only an open one takes single facts, so only for that
-/// is the slower digest worth it.
+/// Where each of these facts begins, if the first does at `next`.
+fn starts(facts: FactsRef, mut next: usize) -> impl Iterator<Item = u32> {
+    facts.singly().map(move |fact| {
+        let start = next;
+        next += fact.bytes().len();
+        start as u32
+    })
+}
+
+/// Whether a stored value is indexed, and digested fact by fact. Only an open one takes a few facts at a time, so only
+/// for that is the slower digest worth it.
 pub fn is_large(stored: &[u8], large_bytes: usize) -> bool {
     stored.len() >= large_bytes && StoredValue::decode(stored).phase.is_open()
 }
@@ -75,30 +216,46 @@ pub fn digest(keys: Keys, key: &[u8], stored: &[u8], large_bytes: usize) -> u64 
     let (facts, digest) = (StoredValue::decode(stored).facts, keys.digester(key));
     let phase = digest(&stored[..stored.len() - facts.bytes().len()]);
     // Rotated, since a phase may have the bytes of a fact.
-    facts.singly().fold(phase.rotate_left(1), |sum, fact| sum.wrapping_add(digest(fact.bytes())))
+    phase.rotate_left(1).wrapping_add(sum_of_digests(facts, digest))
+}
+
+fn sum_of_digests(facts: FactsRef, digest: impl Fn(&[u8]) -> u64) -> u64 {
+    facts.singly().fold(0, |sum, fact| sum.wrapping_add(digest(fact.bytes())))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Facts;
 
     #[test]
     fn a_merge_by_the_index_is_a_union() {
         let mut stored = Vec::new();
         StoredValue::default().write_changed(StoredValue::default(), &mut stored);
-        let mut index = Index::of(&stored);
+        let (mut large, mut expected) = (LargeValue::of(&stored), stored.clone());
+        let fact = |n: usize| ((n * 7919 % 301).to_string(), vec![(n % 11) as u8; n * 31 % 200 / 50 * 50]);
         for step in 0..3000usize {
-            let (path, value) = ((step * 7919 % 301).to_string(), vec![(step % 11) as u8; step * 31 % 200 / 50 * 50]);
-            let (fact, mut expected) = (Facts::one(path.as_bytes(), &value), Vec::new());
-            StoredValue::decode(&stored)
-                .write_changed(StoredValue { facts: fact.view(), ..StoredValue::default() }, &mut expected);
-            if let Insertion::Instead(facts) = index.insertion(&stored, (path.as_bytes(), &value)) {
-                stored.splice(index.bytes_of(&facts), fact.view().bytes().iter().copied());
-                index.replace(facts, fact.view().bytes().len());
+            let facts = Vec::from_iter((0..=step % 3).map(|more| fact(step + more * 977)));
+            let incoming = Facts::of(facts.iter().map(|(path, value)| (path.as_bytes(), &value[..])));
+            let bytes = std::mem::take(&mut expected);
+            let before = StoredValue::decode(&bytes);
+            before.write_changed(StoredValue { facts: incoming.view(), ..StoredValue::default() }, &mut expected);
+            let after = StoredValue::decode(&expected).facts;
+
+            let change = large.change(&stored, incoming.view());
+            let lost = Facts::of(before.facts.iter().filter(|old| !after.iter().any(|fact| fact == *old)));
+            assert!(change.new == after.minus(before.facts) && change.replaced == lost, "round {step}");
+            large.buffer(&change);
+            assert_eq!((large.facts, large.length), (after.iter().count(), expected.len()), "round {step}");
+            let prefix = &facts[0].0.as_bytes()[..step % 2];
+            let under = Facts::of(after.iter().filter(|fact| fact.0.starts_with(prefix)));
+            assert!(large.facts_under(&stored, prefix) == under && after.under(prefix) == under.view(), "round {step}");
+
+            if step % 7 < 3 {
+                let (bytes, merged) = large.drain(&stored);
+                stored.splice(bytes, merged.view().bytes().iter().copied());
+                assert!(stored == expected && large.index.0 == LargeValue::of(&stored).index.0, "round {step}");
             }
-            assert!(stored == expected && index.0 == Index::of(&stored).0, "round {step}");
         }
-        assert_eq!(index.facts(), 301);
+        assert_eq!(large.facts, 301);
     }
 }

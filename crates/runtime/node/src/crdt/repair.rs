@@ -4,11 +4,16 @@
 //! digests. For those that differ it asks for a short fingerprint of each of the peer's stored values, and sends the
 //! stored values that the peer lacks. An idle shard sends nothing, and the cost follows what has changed, not what is
 //! stored.
+//!
+//! A busy bucket always differs, by the writes in flight, and a repair goes through its values whole. So that cost is
+//! amortised: a bucket with large values is repaired again once it has stopped changing, or has changed often enough to
+//! pay for the last time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::large::is_large;
 use super::{Replica, Source};
 use crate::caller::Responder;
 use crate::env::Env;
@@ -28,6 +33,8 @@ const SEEK: usize = 8192;
 /// Buckets that are this near each other are read in one scan, with those between them.
 const NEAR: u32 = 4;
 const MAX_COMPARE: usize = 512;
+/// The changes that pay for the repair of the smallest large value. With the usual tuning, each pays for 256 bytes.
+const CHANGES_PER_LARGE_VALUE: usize = 8;
 
 pub struct Repair {
     /// What each peer may lack, by replica index.
@@ -45,10 +52,19 @@ struct PeerBacklog {
     /// Buckets to send. They go in order, round and round, so that after a long absence they come in runs.
     differing: BTreeSet<u32>,
     next_differing: u32,
+    /// Buckets whose last repair has not been paid for yet.
+    debts: BTreeMap<u32, Debt>,
     offer: Option<(u64, Vec<u32>)>,
     offer_at: Time,
     push: Option<Push>,
     push_at: Time,
+}
+
+struct Debt {
+    /// The changes to the bucket that are still to come.
+    changes: usize,
+    /// Whether the bucket has changed since its repair was last put off.
+    is_busy: bool,
 }
 
 /// An exchange about some of the differing buckets, with its number.
@@ -70,7 +86,7 @@ impl Repair {
     }
 
     pub(super) fn changed(&mut self, bucket: u32) {
-        self.peers.iter_mut().flatten().for_each(|backlog| backlog.enqueue(bucket));
+        self.peers.iter_mut().flatten().for_each(|backlog| backlog.changed(bucket));
     }
 
     pub fn handle_differences(&mut self, env: &Env, replica_index: usize, number: u64, differing: &[u32]) {
@@ -81,27 +97,12 @@ impl Repair {
         for bucket in offered {
             let differs = differing.next_if_eq(&&bucket).is_some();
             let suspect = backlog.suspect.replace(bucket, false);
-            if differs && !suspect {
+            if differs && (!suspect || backlog.puts_off_repair(bucket)) {
                 backlog.suspect.replace(bucket, true);
                 backlog.enqueue(bucket);
             } else if differs {
                 backlog.differing.insert(bucket);
             }
-        }
-    }
-
-    pub fn handle_fingerprints(
-        &mut self,
-        env: &mut Env,
-        disk: &Disk,
-        from: &Responder,
-        number: u64,
-        fingerprints: &[Fingerprints],
-    ) {
-        let Some(backlog) = &mut self.peers[from.replica_index] else { return };
-        let is_awaited = |push: &mut Push| matches!(push, Push::Comparing(asked, _) if *asked == number);
-        if let Some(Push::Comparing(_, buckets)) = backlog.push.take_if(is_awaited) {
-            backlog.push(env, disk, from.node, number, &buckets[..fingerprints.len().min(buckets.len())], fingerprints);
         }
     }
 
@@ -156,7 +157,8 @@ impl Replica {
     }
 
     /// Replies with the fingerprints of the first of `buckets`, as many as the read budget allows.
-    pub fn handle_compare(&self, env: &mut Env, disk: &Disk, from: NodeId, number: u64, buckets: &[u32]) {
+    pub fn handle_compare(&mut self, env: &mut Env, disk: &mut Disk, from: NodeId, number: u64, buckets: &[u32]) {
+        self.large.write_back_all(&mut disk.cache);
         let mut fingerprints = Vec::new();
         let exist = buckets.iter().take_while(|&&bucket| bucket < disk.keys.buckets()).count();
         for stored_values in stored_values(env, disk, &buckets[..exist]) {
@@ -167,6 +169,22 @@ impl Replica {
             fingerprints.push(mine);
         }
         env.outbox.send(from, &Message::Peer(PeerMessage::Compared { number, fingerprints }));
+    }
+
+    pub fn handle_fingerprints(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        from: &Responder,
+        number: u64,
+        fingerprints: &[Fingerprints],
+    ) {
+        let Some(backlog) = &mut self.repair.peers[from.replica_index] else { return };
+        let is_awaited = |push: &mut Push| matches!(push, Push::Comparing(asked, _) if *asked == number);
+        if let Some(Push::Comparing(_, buckets)) = backlog.push.take_if(is_awaited) {
+            self.large.write_back_all(&mut disk.cache);
+            backlog.push(env, disk, from.node, number, &buckets[..fingerprints.len().min(buckets.len())], fingerprints);
+        }
     }
 
     pub fn handle_repair(&mut self, env: &mut Env, disk: &mut Disk, from: NodeId, number: u64, entries: &Entries) {
@@ -196,10 +214,32 @@ impl PeerBacklog {
             suspect: Bits::new(buckets),
             differing: BTreeSet::new(),
             next_differing: 0,
+            debts: BTreeMap::new(),
             offer: None,
             offer_at: Time::MIN,
             push: None,
             push_at: Time::MIN,
+        }
+    }
+
+    fn changed(&mut self, bucket: u32) {
+        self.enqueue(bucket);
+        match self.debts.get_mut(&bucket) {
+            Some(Debt { changes: 1, .. }) => _ = self.debts.remove(&bucket),
+            Some(debt) => *debt = Debt { changes: debt.changes - 1, is_busy: true },
+            None => {}
+        }
+    }
+
+    fn puts_off_repair(&mut self, bucket: u32) -> bool {
+        self.debts.get_mut(&bucket).is_some_and(|debt| std::mem::take(&mut debt.is_busy))
+    }
+
+    fn charge(&mut self, bucket: u32, stored_values: &Entries, large_bytes: usize) {
+        let large = stored_values.iter().filter(|(_, value)| is_large(value, large_bytes));
+        let changes = large.map(|(_, value)| value.len() * CHANGES_PER_LARGE_VALUE / large_bytes.max(1)).sum();
+        if changes > 0 {
+            self.debts.insert(bucket, Debt { changes, is_busy: false });
         }
     }
 
@@ -235,6 +275,7 @@ impl PeerBacklog {
         let mut entries = Entries::new();
         for ((stored_values, &bucket), theirs) in stored_values(env, disk, buckets).into_iter().zip(buckets).zip(theirs)
         {
+            self.charge(bucket, &stored_values, env.config.tuning.large_bytes);
             let lacking =
                 |(key, value): &(Bytes, Bytes)| theirs.binary_search(&fingerprint(disk, number, key, value)).is_err();
             entries.extend(stored_values.into_iter().filter(lacking));

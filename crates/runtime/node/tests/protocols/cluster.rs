@@ -72,6 +72,8 @@ pub struct Cluster {
     pub edited_gateway: Option<&'static Program>,
     /// What the nodes of `UNITS` run, if it is not the usual program.
     pub edited_units: Option<&'static Program>,
+    /// What the nodes of `SETS` run, if it is not the usual program.
+    pub edited_sets: Option<&'static Program>,
     /// How long a start takes, between the node's first look at the clock and its first turn.
     pub start_takes: Micros,
     pub cut_off: BTreeSet<NodeId>,
@@ -158,7 +160,7 @@ impl Cluster {
         let mut tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
         self.tune.iter().for_each(|tune| tune(&mut tuning));
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
-        let edited = [None, self.edited, self.edited_units, self.edited_gateway][role];
+        let edited = [self.edited_sets, self.edited, self.edited_units, self.edited_gateway][role];
         let program = edited.or(ROLES.get(role)).unwrap_or(&GATEWAY);
         let config = Config {
             node,
