@@ -3,6 +3,7 @@
 
 Every trial starts an empty service, fills it, sends the traffic and checks the history. With --rate there is one trial
 for each rate given, and no search. Options after `--` go to `quillmart-load run`, such as `-- --traffic flash`.
+With `-- --traffic cold`, each node's memory budget is a tenth of what the carts take on one replica's disk.
 """
 
 import argparse
@@ -18,6 +19,9 @@ from pathlib import Path
 from services import ROOT, SERVICES
 from trial import trial
 
+# What a stored cart takes on a replica's disk, as capacity.py measures it, and the carts that make ten times 128 MiB.
+CART_BYTES, COLD_CARTS = 213, 6_310_000
+
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -27,7 +31,7 @@ def arguments():
     add("--start", type=int, help="the rate at which the search starts")
     add("--precision", type=float, default=0.1, help="stop when a pass and a miss are this near (default: 0.1)")
     add("--cores", type=int, default=8, help="for the whole service; the others generate load (default: 8)")
-    add("--carts", type=int, default=1_000_000)
+    add("--carts", type=int, help=f"default: 1,000,000, or {COLD_CARTS:,} for cold traffic")
     add("--items", type=int, help="default: one for every 20 carts")
     add("--warm-up", type=int, default=30, metavar="SECONDS")
     add("--seconds", type=int, default=60)
@@ -38,10 +42,17 @@ def arguments():
     add("--provider", action="append", default=[], metavar="OPTION", help="such as --provider=--instant")
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the data goes: a real disk (default: /var/tmp)")
     add("--name", default=time.strftime("%Y%m%d-%H%M%S"), help="results go to bench/results/NAME-SYSTEM.json")
-    add("--commit", default=commit(), help="what to call this checkout in the results")
+    add("--checkout", type=Path, default=ROOT, help="run the service of another, which is built, with this generator")
+    add("--commit", help="what to call the checkout in the results")
     add("run_options", nargs="*", help=argparse.SUPPRESS)
     args = parser.parse_args()
     args.system = args.system or (["becalm"] if args.faults else list(SERVICES))
+    args.checkout = args.checkout.resolve()
+    args.commit = args.commit or commit(args.checkout)
+    is_cold = bool({"cold", "--traffic=cold"} & set(args.run_options))
+    args.carts = args.carts or (COLD_CARTS if is_cold else 1_000_000)
+    if is_cold:
+        args.up.append(f"--memory={args.carts * CART_BYTES // 10 >> 20}MiB")
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < args.cores + 2:
         parser.error(f"there are {len(cores)} cores, and the generator needs two of them: lower --cores")
@@ -49,8 +60,8 @@ def arguments():
     return args
 
 
-def commit():
-    described = subprocess.run("git describe --always --dirty", shell=True, cwd=ROOT, capture_output=True, text=True)
+def commit(checkout=ROOT):
+    described = subprocess.run("git describe --always --dirty".split(), cwd=checkout, capture_output=True, text=True)
     return described.stdout.strip() or "unknown"
 
 
@@ -100,7 +111,7 @@ def best(trials):
 def main():
     args = arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    packages = ["-p", "quillmart-load"] + (["-p", "becalm"] if "becalm" in args.system else [])
+    packages = ["-p", "quillmart-load"] + (["-p", "becalm"] if "becalm" in args.system and args.checkout == ROOT else [])
     subprocess.run(["cargo", "build", "--release", "--quiet", *packages], cwd=ROOT, check=True)
     results = {system: measure(system, args) for system in args.system}
     for trials in results.values():

@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from services import Becalm
+from services import ROOT, Becalm
 from trial import running, wait_until_healthy
 
 IDLE_SECONDS, ADDS = 10, 2000
@@ -46,7 +46,7 @@ def add_milliseconds(address):
 
 def main():
     with tempfile.TemporaryDirectory(prefix="quillmart-", dir="/var/tmp") as folder:
-        service = Becalm(Path(folder), "http://127.0.0.1:9", argparse.Namespace(up=[]))
+        service = Becalm(Path(folder), "http://127.0.0.1:9", argparse.Namespace(checkout=ROOT, up=[]))
         with running(service.command, sorted(os.sched_getaffinity(0))[:8], service.environment) as up:
             wait_until_healthy(service.address, up)
             adds = add_milliseconds(service.address)

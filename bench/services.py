@@ -4,15 +4,31 @@ import json
 import os
 import signal
 import socket
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR") or ROOT / "target").resolve()
 ADMIN_TOKEN, PAYMENTS_KEY = "bench-admin", "bench-payments"
-# The options of `becalm up` that name the secrets, and the environment in which it finds them.
-SECRET_OPTIONS = ["--set-env=admin_token=ADMIN_TOKEN", "--set-env=payments_key=PAYMENTS_KEY"]
+# The environment in which `becalm up` finds Quillmart's secrets.
 SECRETS = {"ADMIN_TOKEN": ADMIN_TOKEN, "PAYMENTS_KEY": PAYMENTS_KEY}
+
+
+def becalm_of(checkout):
+    return (TARGET if checkout == ROOT else checkout / "target") / "release" / "becalm"
+
+
+def reads_secrets_from_environment(becalm):
+    """Benchmarks also run earlier commits, which took secrets on the command line."""
+    return b"--set-env" in subprocess.check_output([becalm, "up", "--help"])
+
+
+def secret_options(becalm, secrets):
+    """The options of `becalm up` that give it `secrets`, each of which must also be in its environment."""
+    if reads_secrets_from_environment(becalm):
+        return [f"--set-env={name.lower()}={name}" for name in secrets]
+    return [f"--set={name.lower()}={value}" for name, value in secrets.items()]
 
 
 def free_port(count=1):
@@ -31,9 +47,10 @@ class Becalm:
 
     def __init__(self, folder, provider_url, args):
         self.address, self.cluster = f"127.0.0.1:{free_port()}", folder / "cluster.json"
-        self.command = [TARGET / "release" / "becalm", "up", ROOT / "examples" / "quillmart", "--dir", folder]
-        self.command += ["--listen", self.address, f"--set=payments_url={provider_url}", *SECRET_OPTIONS]
-        self.command += args.up
+        becalm = becalm_of(args.checkout)
+        self.command = [becalm, "up", args.checkout / "examples" / "quillmart", "--dir", folder]
+        self.command += ["--listen", self.address, f"--set=payments_url={provider_url}"]
+        self.command += [*secret_options(becalm, SECRETS), *args.up]
         self.environment = SECRETS
         self.target = ["--cluster", self.cluster]
 

@@ -16,7 +16,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from compare import commit
-from services import ADMIN_TOKEN, PAYMENTS_KEY, ROOT, SECRET_OPTIONS, SECRETS, TARGET, free_port, stat
+from services import ADMIN_TOKEN, PAYMENTS_KEY, ROOT, SECRETS, TARGET
+from services import free_port, reads_secrets_from_environment, secret_options, stat
 from trial import LOAD, VERDICTS, running, wait_until_healthy
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -89,10 +90,9 @@ class Shop:
         wait_until_healthy(self.provider, self.stack.enter_context(running(command, self.load_cores)))
         address = f"127.0.0.1:{free_port()}"
         command = [*up, "--dir", self.folder, "--listen", address]
-        # Some benchmarks run earlier commits, which took secrets on the command line and had no key for the admin port.
-        self.signs = b"--set-env" in subprocess.check_output([*up[:2], "--help"])
-        spelled_out = [f"--set={name.lower()}={value}" for name, value in SECRETS.items()]
-        command += [f"--set=payments_url=http://{self.provider}", *(SECRET_OPTIONS if self.signs else spelled_out)]
+        # The commits that took secrets on the command line also had no key for the admin port.
+        self.signs = reads_secrets_from_environment(up[0])
+        command += [f"--set=payments_url=http://{self.provider}", *secret_options(up[0], SECRETS)]
         wait_until_healthy(address, self.stack.enter_context(running(command, self.cores, SECRETS)))
         self.url = f"http://{address}"
         self.nodes = {node["name"]: node for node in json.loads(self.target[1].read_text())["nodes"]}

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use slab::Slab;
 
-use super::traffic::{Action, Profile, STORED_SHARE};
+use super::traffic::{Action, Profile};
 use crate::clock::Micros;
 use crate::history::{Line, Op};
 use crate::shop::{CART_ROOM, Cart, Item, Shop};
@@ -130,7 +130,7 @@ impl Shoppers {
     }
 
     fn begin_visit(&mut self) -> usize {
-        let wants_stored = self.profile.own_carts.is_some() || self.random.random_bool(STORED_SHARE);
+        let wants_stored = self.profile.own_carts.is_some() || self.random.random_bool(self.profile.stored_share);
         let cart = wants_stored.then(|| self.stored_carts.next()).flatten().unwrap_or_else(|| {
             self.carts_lacking += u64::from(wants_stored);
             self.next_new_cart = self.next_new_cart.plus(1);
@@ -223,6 +223,13 @@ mod tests {
         let stored: Vec<_> = shoppers.touched.iter().filter(|cart| cart.0 < SHOP.carts).collect();
         assert_near(stored.len(), shoppers.touched.len(), 0.4);
         assert_near(stored.iter().map(|&&cart| SHOP.stored_lines(cart).count()).sum(), stored.len(), 3.0);
+        assert_eq!(shoppers.carts_lacking, 0);
+    }
+
+    #[test]
+    fn four_cold_visits_in_five_have_a_stored_cart() {
+        let (_, shoppers) = wishes(Traffic::Cold);
+        assert_near(shoppers.touched.iter().filter(|cart| cart.0 < SHOP.carts).count(), shoppers.touched.len(), 0.8);
         assert_eq!(shoppers.carts_lacking, 0);
     }
 

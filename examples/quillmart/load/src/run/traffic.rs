@@ -22,6 +22,8 @@ pub enum Traffic {
     Big,
     /// Eight devices on each cart, whose writes and checkouts race.
     Shared,
+    /// The standard traffic, with 80% of visits on stored carts. Store ten times as much as a node's memory budget.
+    Cold,
 }
 
 #[derive(Clone, Copy)]
@@ -40,10 +42,9 @@ pub struct Profile {
     pub hot_from: Micros,
     /// If set, every visit has a cart that the run stored for itself beforehand.
     pub own_carts: Option<Contents>,
+    /// The share of visits that have a stored cart, unless they all have the run's own.
+    pub stored_share: f64,
 }
-
-/// The share of visits that have a stored cart, unless they all have the run's own.
-pub const STORED_SHARE: f64 = 0.4;
 
 impl Traffic {
     pub fn profile(self) -> Profile {
@@ -58,6 +59,7 @@ impl Traffic {
             hot_lines: 0.0,
             hot_from: 0,
             own_carts: None,
+            stored_share: 0.4,
         };
         let own = |contents, mix| Profile { own_carts: Some(contents), mix: Mix(mix), leave: 0.0, ..standard };
         let quick = 200 * MILLISECOND;
@@ -72,6 +74,7 @@ impl Traffic {
             Traffic::Shared => {
                 Profile { gap: quick, burst: 0.5, devices: 8, leave: 0.01, leave_after_checkout: 0.1, ..standard }
             }
+            Traffic::Cold => Profile { stored_share: 0.8, ..standard },
         }
     }
 }
@@ -87,7 +90,7 @@ impl Profile {
         let room = CART_ROOM - if self.own_carts == Some(Contents::Big) { BIG_CART_LINES } else { 0 };
         let endings = (self.leave + checkouts).min(1.0) + adds / f64::from(room);
         let at_once = if checkouts < 1.0 { peak_rate * self.gap as f64 / SECOND as f64 } else { 0.0 };
-        let carts = (requests * endings + at_once) * if self.own_carts.is_some() { 1.0 } else { STORED_SHARE };
+        let carts = (requests * endings + at_once) * if self.own_carts.is_some() { 1.0 } else { self.stored_share };
         (carts + 6.0 * carts.sqrt()) as u64 + 1
     }
 }
