@@ -111,7 +111,8 @@ def best(trials):
 def main():
     args = arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    packages = ["-p", "quillmart-load"] + (["-p", "becalm"] if "becalm" in args.system and args.checkout == ROOT else [])
+    builds_becalm = "becalm" in args.system and args.checkout == ROOT
+    packages = ["-p", "quillmart-load"] + (["-p", "becalm"] if builds_becalm else [])
     subprocess.run(["cargo", "build", "--release", "--quiet", *packages], cwd=ROOT, check=True)
     results = {system: measure(system, args) for system in args.system}
     for trials in results.values():
