@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::blocks::BLOCK;
 use super::errors::{is_damage, of_reading};
-use super::{DiskEvent, DiskState, contents};
+use super::{DiskEvent, DiskState, contents, table_reader};
 use crate::os;
 
 const STEP_BYTES: usize = 256 << 10;
@@ -71,8 +71,9 @@ pub(super) fn check_blocks(table: &Table) -> lsm_tree::Result<()> {
     if contents::claims_too_much(&table.path)? {
         return Err(lsm_tree::Error::Unrecoverable);
     }
-    // Opening it again reads its index and its filter.
+    // Opening it again reads its filter, and the top level of its index.
     let again =
         Table::recover(table.path.to_path_buf(), table.checksum(), 0, 0, table.cache.clone(), None, true, true)?;
+    table_reader::read_index(&again)?;
     again.scan()?.try_for_each(|entry| entry.map(drop))
 }
