@@ -52,7 +52,7 @@ hit. `disk/table_reader.rs` searches a plain array instead, and skips that cache
 It costs 16 bytes for each block of 4 KiB, and more of the library's undocumented items.
 
 What is left is the read from the page cache (23% of the thread) and the filters of up to a dozen runs (10%). The tables were in the
-page cache throughout, so this says nothing of a slow disk.
+page cache throughout, so this says nothing of a slow disk. [cold.md](cold.md) goes on from here.
 
 ## Whole runs, before and after
 These alternate `ba87e58` with and without the three changes, for 8 to 12 s each, on the same shared machine. The figures are medians of the runs.
