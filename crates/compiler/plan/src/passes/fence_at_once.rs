@@ -5,7 +5,7 @@
 //! intent. So a fence whose intent is never committed changes no answer. It only leaves a frozen key that no workflow
 //! holds.
 //!
-//! **The condition.** Such a key must be thawed. A caller that finds it frozen asks the group that decides its seals,
+//! **The condition.** Such a key must be thawed. A replica where it stays frozen tells the group that decides its seals,
 //! and has only the key to find that group by. So every seal of the state must be decided by the group of the sealed key.
 
 use crate::{Action, Operation, Sent, Table};
