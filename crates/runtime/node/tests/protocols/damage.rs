@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use becalm_node::SECOND;
+use becalm_node::{Cx, Flow, Op, Program, SECOND, WaitsFor};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::edits::run;
+use crate::program::{role, show};
 use crate::stocked;
 
 #[test]
@@ -82,4 +84,20 @@ fn no_member_panics_at_an_ordered_value_with_any_byte_of_its_entry_damaged() {
         cluster.send("hear word");
         cluster.wait(2 * SECOND);
     });
+}
+
+#[test]
+fn a_journal_with_a_call_that_the_flow_does_not_ask_for_blocks_one_workflow_and_stops_no_node() {
+    /// Under the version of the usual program, this reads at the step where that one calls.
+    static READS_INSTEAD: Program = role(1, &[(30, 1, read)]);
+    fn read(cx: Cx, _: &[u8]) -> Flow {
+        Box::pin(async move { show(cx.perform(31, Op::Read { table: 0, keys: Vec::new(), may_give_up: false }).await) })
+    }
+    let mut cluster = Cluster::new();
+    cluster.stuck = Some("k");
+    cluster.send("order k 1");
+    cluster.wait(SECOND);
+    run(&mut cluster, Some(&READS_INSTEAD));
+    let workflows = cluster.workflows(cluster.leader(FLOWS));
+    assert_eq!(Vec::from_iter(workflows.iter().map(|it| it.waits_for)), [WaitsFor::Program]);
 }
