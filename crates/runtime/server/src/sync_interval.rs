@@ -58,6 +58,7 @@ mod tests {
     #[test]
     fn a_busy_node_shares_a_sync_between_iterations_and_wakes_for_the_last() {
         assert_eq!(syncs(1000, 10), (vec![vec![1], vec![2], vec![3, 4], vec![5, 6]], Time::MAX));
+        assert_eq!(syncs(2000, 10), (vec![vec![1], vec![2, 3, 4]], Time(8000)));
     }
 
     #[test]
