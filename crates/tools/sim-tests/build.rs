@@ -97,20 +97,25 @@ fn main() {
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
 }
 
-/// Adds the module to `code`, and gives an expression for its `ProgramUnderTest`.
+/// Adds a module for each build to `code`, and gives an expression for their `ProgramUnderTest`.
 fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mistake) -> String {
     let mut program = becalm_resolve::resolve(text).expect("the program resolves");
     let checked = becalm_check::check(&program).expect("the program passes");
     if let Mistake::Planned(make) = mistake {
         make(&mut program);
     }
-    let mut emitted =
-        becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
-    if let Mistake::Emitted(right, wrong) = mistake {
-        emitted = replace(&emitted, right, wrong);
-    }
-    *code += &format!("mod {module} {{ {emitted} }}\n");
-    format!("ProgramUnderTest::new({text:?}, {module}::GATEWAY, {module}::ROLES)")
+    let [optimised, unoptimised] = [Passes::ALL, Passes::NONE].map(|passes| {
+        let emitted = becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes });
+        if let Mistake::Emitted(right, wrong) = mistake { replace(&emitted, right, wrong) } else { emitted }
+    });
+    *code += &format!("mod {module} {{ {optimised} }}\n");
+    // A program that no pass changes is compiled only once.
+    *code += &match optimised == unoptimised {
+        true => format!("mod unoptimised_{module} {{ pub use super::{module}::*; }}\n"),
+        false => format!("mod unoptimised_{module} {{ {unoptimised} }}\n"),
+    };
+    let build = |prefix| format!("Emitted {{ gateway: {prefix}{module}::GATEWAY, roles: {prefix}{module}::ROLES }}");
+    format!("ProgramUnderTest::new({text:?}, {}, {})", build(""), build("unoptimised_"))
 }
 
 fn replace(text: &str, old: &str, new: &str) -> String {

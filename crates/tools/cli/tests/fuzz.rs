@@ -20,6 +20,8 @@ fn random_programs_keep_their_meaning() {
         "fault released its holds",
         "call retried",
         "serving the edited one",
+        "the unoptimised finished what the optimised began",
+        "the optimised finished what the unoptimised began",
     ] {
         assert!(report.contains(rare), "{rare:?} never happened:\n{report}");
     }

@@ -18,7 +18,7 @@ mod up;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use becalm_emit::{Pass, Source};
+use becalm_emit::{Pass, Passes, Source};
 
 pub use cache::{Cache, Package};
 pub use files::private_folder;
@@ -49,17 +49,24 @@ pub struct Simulated<'a> {
 }
 
 impl Simulated<'_> {
-    /// Adds each version to `files` as a module in `folder`. Gives their declarations, and the call that simulates
-    /// them.
+    /// Adds two builds of each version to `files`, as modules in `folder`: one with the passes that its source asks for,
+    /// and one with none. Gives their declarations, and the call that simulates them.
     fn emit(self, folder: &str, name: &str, files: &mut Vec<(String, String)>) -> (String, String) {
         let mut modules = String::new();
         let mut under_test = |module: &str, source: Source| {
-            files.push((format!("{folder}/{module}.rs"), becalm_emit::library(source)));
             files.push((format!("{folder}/{module}.calm"), source.text.to_owned()));
-            modules += &format!("pub mod {module};\n");
-            format!(
-                "becalm_sim::ProgramUnderTest::new(include_str!(\"{module}.calm\"), {module}::GATEWAY, {module}::ROLES)"
-            )
+            let mut build = |module: &str, code: String| {
+                files.push((format!("{folder}/{module}.rs"), code));
+                modules += &format!("pub mod {module};\n");
+                format!("becalm_sim::Emitted {{ gateway: {module}::GATEWAY, roles: {module}::ROLES }}")
+            };
+            let [with_passes, without] =
+                [source.passes, Passes::NONE].map(|passes| becalm_emit::library(Source { passes, ..source }));
+            // A program that no pass changes is compiled only once.
+            let unoptimised = (without != with_passes).then(|| build(&format!("{module}_unoptimised"), without));
+            let optimised = build(module, with_passes);
+            let unoptimised = unoptimised.as_ref().unwrap_or(&optimised);
+            format!("becalm_sim::ProgramUnderTest::new(include_str!(\"{module}.calm\"), {optimised}, {unoptimised})")
         };
         let first = under_test(name, self.source);
         let edit =

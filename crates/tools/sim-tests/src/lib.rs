@@ -1,6 +1,6 @@
 //! Programs that are ready to simulate: a function for each that `build.rs` lists.
 
-use becalm_sim::ProgramUnderTest;
+use becalm_sim::{Emitted, ProgramUnderTest};
 
 type Make = fn() -> ProgramUnderTest;
 

@@ -22,8 +22,8 @@ pub fn render(under_test: &ProgramUnderTest, scenario: &Scenario, history: &Hist
     };
     let mut lines: Vec<_> = roles.zip(&scenario.layout.ranges).map(line).collect();
     lines.push(format!(
-        "serving HTTP: {:?}\n{:?}\n{:?}\n",
-        scenario.http_nodes, scenario.tuning, scenario.fault_phase.profile
+        "serving HTTP: {:?}\nbuilds: {:?}\n{:?}\n{:?}\n",
+        scenario.http_nodes, scenario.builds, scenario.tuning, scenario.fault_phase.profile
     ));
     lines
         .extend(scenario.targeted.iter().map(|targeted| format!("in the targeted scenario: {:?}\n", targeted.profile)));

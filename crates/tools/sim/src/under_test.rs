@@ -8,6 +8,7 @@ use becalm_node::{Part, Program, Schema, Table, TableKind};
 
 use crate::release::{Build, Release, settings};
 use crate::values::Literals;
+use crate::world::inspection_route;
 
 /// A program's source, and the code that was emitted from it.
 pub struct ProgramUnderTest {
@@ -18,20 +19,28 @@ pub struct ProgramUnderTest {
     steps: BTreeMap<StepId, Step>,
 }
 
+/// One build of a program: the `GATEWAY` and the `ROLES` of `becalm_emit::library`.
+#[derive(Clone, Copy)]
+pub struct Emitted<'a> {
+    pub gateway: &'a Program,
+    pub roles: &'a [&'a Program],
+}
+
 /// A run is too short to reach a realistic `limit`, so some seeds lower every limit, in both forms alike.
 #[derive(Clone)]
 pub struct Variant {
     pub program: ir::Program,
-    pub gateway: &'static Program,
+    pub schema: &'static Schema,
+    pub optimised: Emitted<'static>,
+    pub unoptimised: Emitted<'static>,
     /// A gateway that reads any key that it is asked for.
     pub inspector: &'static Program,
-    pub roles: Vec<&'static Program>,
     /// The first settings and the changed ones, each as text and as values.
     settings: [(Vec<String>, Vec<Value>); 2],
     pub edit: Option<Box<Edit>>,
 }
 
-/// A second version of a program, in its two builds.
+/// A second version of a program, by itself and in binaries that carry the first version too.
 #[derive(Clone)]
 pub struct Edit {
     alone: Variant,
@@ -39,19 +48,24 @@ pub struct Edit {
 }
 
 impl ProgramUnderTest {
-    /// The programs are the `GATEWAY` and `ROLES` of `becalm_emit::library`.
+    /// Takes the two builds of one source: with the optimiser's passes, and without them.
     ///
     /// # Panics
     ///
-    /// If the source does not compile.
-    pub fn new(source: &str, gateway: &Program, roles: &[&Program]) -> ProgramUnderTest {
+    /// If the source does not compile, or a cluster would refuse to mix the builds.
+    pub fn new(source: &str, optimised: Emitted, unoptimised: Emitted) -> ProgramUnderTest {
+        let [one, other] = [optimised, unoptimised].map(|build| build.gateway.schema);
+        assert_eq!((one.fingerprint, one.version), (other.fingerprint, other.version));
         let program = becalm_resolve::resolve(source).expect("the source is that of the emitted code");
         let has_limit = |state: &ir::State| matches!(state.kind, StateKind::Lattice { limit: Some(_), .. });
         let limits: &[usize] = if program.states.iter().any(has_limit) { &[usize::MAX, 8, 3] } else { &[usize::MAX] };
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         ProgramUnderTest {
             source: source.to_owned(),
-            variants: limits.iter().map(|&limit| Variant::new(program.clone(), gateway, roles, limit)).collect(),
+            variants: limits
+                .iter()
+                .map(|&limit| Variant::new(program.clone(), optimised, unoptimised, limit))
+                .collect(),
             literals: Literals::of(source),
             steps: steps.map(|step| (step.id, step.clone())).collect(),
         }
@@ -77,43 +91,53 @@ impl ProgramUnderTest {
     }
 }
 
-impl Variant {
-    fn new(mut program: ir::Program, gateway: &Program, roles: &[&Program], most: usize) -> Variant {
-        for state in &mut program.states {
-            if let StateKind::Lattice { limit: Some(limit), .. } = &mut state.kind {
-                limit.facts = limit.facts.min(most);
-            }
-        }
+impl Emitted<'_> {
+    fn with_limit(self, most: usize) -> Emitted<'static> {
         let lowered = |table: &Table| match table.kind {
             TableKind::Lattice { limit: Some(limit) } => {
                 Table { kind: TableKind::Lattice { limit: Some(limit.min(most)) }, ..*table }
             }
             _ => Table { ..*table },
         };
-        let tables = gateway.schema.tables.iter().map(lowered).collect::<Vec<_>>().leak();
-        let schema = &*Box::leak(Box::new(Schema { tables, ..*gateway.schema }));
-        let leak = |part| &*Box::leak(Box::new(Program { schema, part, earlier: &[] }));
-        let copy = |original: &Program| leak(original.part);
-        let inspector = leak(Part::Gateway { route: crate::world::inspection_route });
-        let roles = roles.iter().map(|role| copy(role)).collect();
-        Variant {
-            settings: settings(&program, &program),
-            program,
-            gateway: copy(gateway),
-            inspector,
-            roles,
-            edit: None,
+        let tables = self.gateway.schema.tables.iter().map(lowered).collect::<Vec<_>>().leak();
+        let schema = leak(Schema { tables, ..*self.gateway.schema });
+        let copy = |original: &Program| leak(Program { schema, part: original.part, earlier: &[] });
+        Emitted { gateway: copy(self.gateway), roles: Vec::from_iter(self.roles.iter().map(|role| copy(role))).leak() }
+    }
+
+    fn carrying(self, earlier: Emitted<'static>) -> Emitted<'static> {
+        let both = |own: &Program, earlier| leak(Program { earlier: vec![earlier].leak(), ..*own });
+        let roles = self.roles.iter().zip(earlier.roles).map(|(own, earlier)| both(own, *earlier));
+        Emitted { gateway: both(self.gateway, earlier.gateway), roles: Vec::from_iter(roles).leak() }
+    }
+}
+
+/// A node needs its program to last for ever.
+fn leak<T>(value: T) -> &'static T {
+    Box::leak(Box::new(value))
+}
+
+impl Variant {
+    fn new(mut program: ir::Program, optimised: Emitted, unoptimised: Emitted, most: usize) -> Variant {
+        for state in &mut program.states {
+            if let StateKind::Lattice { limit: Some(limit), .. } = &mut state.kind {
+                limit.facts = limit.facts.min(most);
+            }
         }
+        let (optimised, unoptimised) = (optimised.with_limit(most), unoptimised.with_limit(most));
+        let (settings, schema) = (settings(&program, &program), optimised.gateway.schema);
+        let inspector = leak(Program { schema, part: Part::Gateway { route: inspection_route }, earlier: &[] });
+        Variant { program, schema, optimised, unoptimised, inspector, settings, edit: None }
     }
 
     fn with_edit(&self, mut alone: Variant) -> Variant {
-        assert_eq!(self.gateway.schema.fingerprint, alone.gateway.schema.fingerprint);
+        assert_eq!(self.schema.fingerprint, alone.schema.fingerprint);
         alone.settings = settings(&alone.program, &self.program);
-        let both = |own: &Program, first: &'static Program| {
-            &*Box::leak(Box::new(Program { earlier: vec![first].leak(), ..*own }))
+        let keeping_the_first = Variant {
+            optimised: alone.optimised.carrying(self.optimised),
+            unoptimised: alone.unoptimised.carrying(self.unoptimised),
+            ..alone.clone()
         };
-        let roles = alone.roles.iter().zip(&self.roles).map(|(own, first)| both(own, first)).collect();
-        let keeping_the_first = Variant { roles, gateway: both(alone.gateway, self.gateway), ..alone.clone() };
         Variant { edit: Some(Box::new(Edit { alone, keeping_the_first })), ..self.clone() }
     }
 

@@ -1,5 +1,6 @@
 //! `becalm fuzz`: tests the compiler on random programs, each of which must check, compile and pass `becalm sim`.
 //! Each is then edited at random, and must pass again while the edits that its fingerprint allows are rolled out.
+//! As in any simulation, a seed runs the optimised build, the unoptimised one, or a mixture of the two.
 
 mod edits;
 

@@ -1,5 +1,6 @@
 //! Everything that a seed decides before the run begins: the cluster, the fault profile, the requests and the faults.
 
+mod builds;
 mod faults;
 mod shape;
 mod targeted;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Tuning};
 
+pub use builds::Builds;
 pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim, Volume};
 pub use shape::Fronts;
 pub use traffic::{Http, Request};
@@ -24,6 +26,7 @@ use traffic::Names;
 pub struct Scenario<'s> {
     pub seed: u64,
     pub variant: &'s Variant,
+    pub builds: Builds,
     pub layout: Arc<Layout>,
     /// How many machines run. The layout has one more if none is a gateway, for reading the final state.
     pub machines: usize,
@@ -92,6 +95,7 @@ impl<'s> Scenario<'s> {
         let mut scenario = Scenario {
             seed,
             variant,
+            builds: Builds::draw(seed, options),
             machines: layout.nodes,
             layout,
             http_nodes,

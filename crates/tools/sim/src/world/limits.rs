@@ -128,7 +128,7 @@ impl Limits {
         if isolated.contains(&self.runners[&run]) {
             return false;
         }
-        let declared = scenario.variant.gateway.schema.table(*table).expect("a table is a state");
+        let declared = scenario.variant.schema.table(*table).expect("a table is a state");
         let TableKind::Lattice { limit: Some(limit) } = declared.kind else { return false };
         writes.iter().any(|(key, facts)| {
             let state_key = (*table, key.clone());

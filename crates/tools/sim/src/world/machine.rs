@@ -18,6 +18,8 @@ use crate::scenario::FaultKind;
 pub struct Machine {
     /// What it runs, or will run when it is started.
     pub release: Release,
+    /// Whether its latest process runs the optimised build.
+    pub is_optimised: bool,
     /// `None` while it is down.
     pub node: Option<Node>,
     pub process: Process,
@@ -60,6 +62,7 @@ impl Machine {
     pub fn new(node: NodeId) -> Machine {
         Machine {
             release: Release::FIRST,
+            is_optimised: true,
             node: None,
             process: Process { node, starts: 0 },
             disk: Disk::default(),
@@ -96,7 +99,9 @@ impl Machine {
 
 impl World<'_> {
     pub(super) fn start(&mut self, id: NodeId) {
-        let code = self.scenario.variant.build(self.machines[id as usize].release);
+        let is_optimised = self.choose_build(id);
+        let version = self.scenario.variant.build(self.machines[id as usize].release);
+        let code = if is_optimised { version.optimised } else { version.unoptimised };
         let role = self.scenario.layout.shard_and_index(id).map(|(shard, _)| code.roles[usize::from(shard.role)]);
         self.start_with(id, role.unwrap_or(code.gateway));
     }
@@ -112,7 +117,7 @@ impl World<'_> {
             layout: scenario.layout.clone(),
             cluster: "sim".to_owned(),
             settings: scenario.variant.settings_of_build(release),
-            version: Some(scenario.variant.served(release).gateway.schema.version),
+            version: Some(scenario.variant.served(release).schema.version),
             seed: random.seed(),
             tuning: scenario.tuning.clone(),
             trace: true,
@@ -251,6 +256,7 @@ impl World<'_> {
                 Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
                 Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
                     self.note_timekeepers(id, &trace);
+                    self.note_builds(id, &trace);
                     self.record(Entry::Traced(process, trace))
                 }
                 Effect::Trace(_) => {}

@@ -1,5 +1,6 @@
 //! The simulated world: a queue of events in time, and the machines, clients and service that they happen to.
 
+mod builds;
 mod clients;
 mod clock;
 mod disk;
@@ -20,7 +21,7 @@ mod volumes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use becalm_node::{Anchor, GroupId, Micros, NodeId, Shard};
+use becalm_node::{Anchor, GroupId, Micros, NodeId, Run, Shard};
 
 pub use inspect::inspection_route;
 
@@ -51,6 +52,8 @@ pub struct World<'s> {
     machines: Vec<Machine>,
     clients: Clients<'s>,
     flows: Flows,
+    /// For each unfinished workflow, whether the optimised build began it.
+    began_optimised: BTreeMap<Run, bool>,
     service: Service,
     /// Whether the fault profile's rates apply.
     in_fault_phase: bool,
@@ -115,6 +118,7 @@ impl<'s> World<'s> {
             machines: (0..scenario.machines as NodeId).map(Machine::new).collect(),
             clients: Clients::default(),
             flows: Flows::default(),
+            began_optimised: BTreeMap::new(),
             service: Service::default(),
             in_fault_phase: false,
             fault_phase_ends: 0,
@@ -210,4 +214,5 @@ enum Purpose {
     Service,
     DelayedPackets,
     Group,
+    Build,
 }
