@@ -90,6 +90,11 @@ impl<'p> Event<'p> {
         self.steps.first().filter(|_| matches!(self.next, Next::Action { .. }))
     }
 
+    /// The end of the flow that the event is in. Once it has an answer, this tells which path it took.
+    pub fn end(&self) -> &'p End {
+        self.end
+    }
+
     /// Whether the event has asked for an external call, which may have taken effect whatever its response was.
     pub fn has_called(&self) -> bool {
         self.has_called

@@ -23,8 +23,8 @@ mod wire;
 use std::sync::Arc;
 
 use becalm_interpret::{Context, Scope, Value};
-use becalm_ir::{StateId, StateKind};
-use becalm_node::{Bytes, Layout, Outcome, TableId};
+use becalm_ir::{End, StateId, StateKind};
+use becalm_node::{Bytes, Layout, Outcome, Run, TableId};
 
 use crate::history::History;
 use crate::release::Release;
@@ -78,6 +78,11 @@ impl<'s> Case<'s> {
             replayed.ledger.lattices.entry(state_key.clone()).or_default();
         }
         Ok(Case { judge, replayed, derivable })
+    }
+
+    /// The end of the program at which this run answered. An attempt that reached a `once` has none of its own.
+    pub fn end_of(&self, run: Run) -> Option<&'s End> {
+        self.replayed.ends.get(&run).copied()
     }
 
     /// Every key that anything touched.

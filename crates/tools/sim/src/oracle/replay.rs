@@ -21,6 +21,8 @@ const EITHER_VERSION: &str = "either version does the same before a `once`";
 
 pub struct Replayed<'s> {
     pub ledger: Ledger<'s>,
+    /// Where each run answered, unless it did so at a runtime error or passed on a workflow's answer.
+    pub ends: BTreeMap<Run, &'s ir::End>,
     /// Workflows that never answered, which is right only if they are still below a threshold.
     waiting: Vec<(Run, Event<'s>)>,
     end: Moment,
@@ -69,7 +71,8 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
 
 impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     fn new(judge: &'r Judge<'s>, runs: &'r Runs<'h>, counts: &'r mut Counts) -> Self {
-        let replayed = Replayed { ledger: Ledger::default(), waiting: Vec::new(), end: runs.end };
+        let replayed =
+            Replayed { ledger: Ledger::default(), ends: BTreeMap::new(), waiting: Vec::new(), end: runs.end };
         let (offered, told, told_at) = Default::default();
         Replay { judge, runs, counts, replayed, offered, told, told_at }
     }
@@ -249,6 +252,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                 (_, Some(outcome)) => self.resume(event, action, performed, outcome)?,
                 (_, None) => {}
             }
+        }
+        let is_handed_on = steps.iter().any(|it| matches!(it.op, Op::Once { .. }));
+        if answer_of(event).is_some_and(|answer| !is_fault(answer)) && !is_handed_on {
+            self.replayed.ends.insert(run, event.end());
         }
         Ok(errored)
     }

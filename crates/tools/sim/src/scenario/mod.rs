@@ -74,6 +74,8 @@ pub struct FaultProfile {
     pub service_failure_rate: f64,
     /// The share of requests that a client sends twice at once.
     pub resend_rate: f64,
+    /// Whether packets, syncs and calls take exactly their latencies.
+    pub is_exact: bool,
 }
 
 impl<'s> Scenario<'s> {
@@ -174,7 +176,23 @@ impl FaultProfile {
         service_latency: 20 * MILLISECOND,
         service_failure_rate: 0.0,
         resend_rate: 0.0,
+        is_exact: false,
     };
+
+    /// For counting hops and syncs. A hop is longer than any chain of syncs, and a request is over before any timeout.
+    pub const EXACT: FaultProfile = FaultProfile {
+        latency: 100,
+        disk_latency: 1,
+        batching: 0,
+        service_latency: 0,
+        is_exact: true,
+        ..FaultProfile::CALM
+    };
+
+    /// Draws how long a packet or a sync takes, from the latency of its kind.
+    pub fn draw(&self, random: &mut Random, latency: Micros) -> Micros {
+        if self.is_exact { latency } else { random.between(latency, 4 * latency) }
+    }
 
     /// Whether nothing is lost or held up, except by a fault.
     pub fn is_fair(&self) -> bool {
@@ -195,6 +213,7 @@ fn profile(random: &mut Random) -> FaultProfile {
         service_latency: random.span(MILLISECOND, 400 * MILLISECOND),
         service_failure_rate: random.pick(&[0.0, 0.2, 0.5]),
         resend_rate: random.pick(&[0.0, 0.1, 0.4]),
+        is_exact: false,
     }
 }
 

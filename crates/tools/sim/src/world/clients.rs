@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_node::{Input, MAX_BODY, MILLISECOND, NodeId, Reply, RequestId, SECOND};
+use becalm_node::{Input, MAX_BODY, MILLISECOND, Micros, NodeId, Reply, RequestId, SECOND};
 
 use super::machine::Local;
 use super::{Event, Purpose, World};
@@ -40,14 +40,20 @@ impl Clients<'_> {
 impl<'s> World<'s> {
     pub(super) fn schedule_requests(&mut self, requests: &'s [Request]) {
         for request in requests {
-            let (client, random) = (self.clients.all.len(), &mut self.random(Purpose::Client, request.number as u64));
+            let random = &mut self.random(Purpose::Client, request.number as u64);
             let mut times = vec![self.now + request.at];
             if random.chance(self.fault_phase.profile.resend_rate) {
                 times.push(times[0] + random.span(10, SECOND));
             }
-            self.clients.all.push(Client { request, in_flight: times.len(), done: false });
-            times.into_iter().for_each(|at| self.schedule(at, Event::Attempt(client)));
+            self.schedule_request(request, times);
         }
+    }
+
+    /// Adds a client, which sends the request at each of these times.
+    pub(super) fn schedule_request(&mut self, request: &'s Request, times: Vec<Micros>) {
+        let client = self.clients.all.len();
+        self.clients.all.push(Client { request, in_flight: times.len(), done: false });
+        times.into_iter().for_each(|at| self.schedule(at, Event::Attempt(client)));
     }
 
     pub(super) fn attempt(&mut self, client: usize) {

@@ -266,7 +266,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         if !machine.syncing && machine.disk.written() > machine.disk.synced() {
             machine.syncing = true;
-            let done = self.now.max(machine.stalled_until) + random.between(latency, 4 * latency);
+            let done = self.now.max(machine.stalled_until) + self.fault_phase.profile.draw(random, latency);
             let position = machine.disk.written();
             self.later(id, done, Local::Synced(position));
         }

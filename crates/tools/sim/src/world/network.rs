@@ -45,7 +45,7 @@ impl World<'_> {
                 leaves += random.span(5 * MILLISECOND, 20 * SECOND);
             }
         }
-        let at = leaves + random.between(profile.latency, 4 * profile.latency);
+        let at = leaves + profile.draw(random, profile.latency);
         self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
         self.schedule(at, Event::Packet { from, to, sent, bytes: packet });
     }

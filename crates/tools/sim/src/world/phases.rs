@@ -72,6 +72,20 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Sends the requests one at a time and with no fault, each long after any that does not wait has been answered.
+    pub fn run_one_by_one(&mut self) -> Result<(), Violation> {
+        self.nodes().for_each(|node| self.start(node));
+        self.converge("a new cluster forms")?;
+        for request in &self.scenario.fault_phase.requests {
+            // A gateway that has not heard from a shard lately pings it before it writes. One that has just started has.
+            self.scenario.gateways().for_each(|node| self.restart(self.machines[node as usize].process));
+            self.wait("a new gateway becomes ready", LIVENESS_TIMEOUT, |world| world.unready(world.nodes()))?;
+            self.schedule_request(request, vec![self.now]);
+            self.poll_after(POLL_INTERVAL)?;
+        }
+        self.converge("replicas converge")
+    }
+
     fn run_fault_phase(&mut self) -> Result<(), Violation> {
         (self.in_fault_phase, self.fault_phase_ends) = (true, self.now + self.fault_phase.lasts);
         self.fair_from = if self.fault_phase.profile.is_fair() { self.now } else { self.fault_phase_ends };

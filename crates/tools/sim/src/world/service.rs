@@ -37,7 +37,11 @@ impl World<'_> {
     pub(super) fn call(&mut self, random: &mut Random, process: Process, id: CallId, key: String, call: Call) {
         self.flows.calls.iter_mut().filter(|begun| begun.call == call).for_each(|begun| begun.is_sent = true);
         let profile = &self.fault_phase.profile;
-        let latency = if self.in_fault_phase { random.span(100, profile.service_latency) } else { 10 * MILLISECOND };
+        let latency = match self.in_fault_phase {
+            _ if profile.is_exact => profile.service_latency,
+            true => random.span(100, profile.service_latency),
+            false => 10 * MILLISECOND,
+        };
         let fails = self.in_fault_phase && random.chance(profile.service_failure_rate);
         if self.now >= self.service.down_until && !fails {
             let delivery = Delivery { key, call, caller: Some((process, id)) };
@@ -64,9 +68,14 @@ impl World<'_> {
         }
         let response = self.serve(key, call);
         if let Some((process, id)) = caller {
-            let most = if self.in_fault_phase { self.fault_phase.profile.service_latency } else { 10 * MILLISECOND };
-            let heard = self.now + self.random(Purpose::Service, id).span(100, most);
-            self.schedule(heard, Event::Local(process, Local::Called(id, response)));
+            let profile = &self.fault_phase.profile;
+            let most = if self.in_fault_phase { profile.service_latency } else { 10 * MILLISECOND };
+            let latency = if profile.is_exact {
+                profile.service_latency
+            } else {
+                self.random(Purpose::Service, id).span(100, most)
+            };
+            self.schedule(self.now + latency, Event::Local(process, Local::Called(id, response)));
         }
     }
 
