@@ -13,6 +13,24 @@ pub struct Fault {
     pub at: Micros,
     pub lasts: Micros,
     pub kind: FaultKind,
+    /// If set, the fault waits from its time `at` until this happens.
+    pub trigger: Option<Trigger>,
+}
+
+/// A leader of this shard begins a step of this kind, and then this much time passes. A fault whose victim is the
+/// shard's leader hits that one.
+#[derive(Clone, Copy, Debug)]
+pub struct Trigger {
+    pub shard: Shard,
+    pub step: StepKind,
+    pub delay: Micros,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StepKind {
+    Seal,
+    /// A commit or a release.
+    Settle,
 }
 
 #[derive(Clone, Debug)]
@@ -137,7 +155,7 @@ pub fn generate(random: &mut Random, layout: &Layout, requests: &[Request], faul
     for _ in 0..random.pick(&[0, 2, 4, 8, 8, 16, 16, 30]) {
         let at = moment(random, requests, faults.last(), fault_phase);
         let (lasts, choice) = (random.span(10 * MILLISECOND, longest), random.weighted(&weights));
-        faults.push(Fault { number: 0, at, lasts, kind: kind(random, choice, layout, &shards) });
+        faults.push(Fault { number: 0, at, lasts, kind: kind(random, choice, layout, &shards), trigger: None });
     }
     faults.sort_by_key(|fault| fault.at);
     faults
@@ -171,7 +189,13 @@ pub fn oversleep(random: &mut Random, scenario: &mut Scenario) {
         (fault_phase.lasts, FaultKind::Split { side, one_way: false, treatment: Treatment::Drop }),
         (wakes, FaultKind::Pause(Victim::Node(leader))),
     ];
-    fault_phase.faults.extend(faults.map(|(until, kind)| Fault { number: 0, at, lasts: until - at, kind }));
+    fault_phase.faults.extend(faults.map(|(until, kind)| Fault {
+        number: 0,
+        at,
+        lasts: until - at,
+        kind,
+        trigger: None,
+    }));
     let reads: Vec<_> = fault_phase.requests.iter().filter(|request| request.http.method == "GET").cloned().collect();
     for from in [at, wakes] {
         let again = |read: &Request| Request { at: from + random.between(0, 100 * MILLISECOND), ..read.clone() };

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Tuning};
 
 pub use builds::Builds;
-pub use faults::{ClockError, Damage, Fault, FaultKind, Treatment, Victim, Volume};
+pub use faults::{ClockError, Damage, Fault, FaultKind, StepKind, Treatment, Trigger, Victim, Volume};
 pub use shape::Fronts;
 pub use traffic::{Http, Request};
 

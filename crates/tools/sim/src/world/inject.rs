@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Anchor, Input, Micros, NodeId, SECOND, Shard};
+use becalm_node::{Anchor, Input, Micros, NodeId, Op, Run, SECOND, Shard, Trace};
 
 use super::disk::Backup;
 use super::network::Barrier;
@@ -14,7 +14,7 @@ use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::random::Random;
 use crate::release::Build;
-use crate::scenario::{Damage, FaultKind, Treatment, Victim};
+use crate::scenario::{Damage, FaultKind, StepKind, Treatment, Trigger, Victim};
 
 /// What a shard is recovering from. The recovery lasts until every replica is ready and quiescent.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +33,26 @@ impl World<'_> {
             if let FaultKind::BadDisk { damage: Damage::Old(age), .. } | FaultKind::RollBack { age, .. } = fault.kind {
                 self.schedule(self.now + fault.at.saturating_sub(age), Event::BackUp(index));
             }
-            self.schedule(self.now + fault.at, Event::Inject(index));
+            let event = if fault.trigger.is_some() { Event::Arm(index) } else { Event::Inject(index, None) };
+            self.schedule(self.now + fault.at, event);
+        }
+    }
+
+    /// Sets off the faults that were waiting for this node to begin such a step.
+    pub(super) fn trigger_faults(&mut self, node: NodeId, trace: &Trace) {
+        let (shard, step) = match *trace {
+            Trace::Began { run: Run::Workflow { shard, .. }, op: Op::Seal { .. }, .. } => (shard, StepKind::Seal),
+            Trace::Began { run: Run::Workflow { shard, .. }, op: Op::Settle { .. }, .. } => (shard, StepKind::Settle),
+            _ => return,
+        };
+        for index in std::mem::take(&mut self.armed) {
+            match self.fault_phase.faults[index].trigger.filter(|it| (it.shard, it.step) == (shard, step)) {
+                None => self.armed.push(index),
+                Some(Trigger { delay, .. }) if self.now + delay >= self.fault_phase_ends => {}
+                // This comes before any packet of the step is sent.
+                Some(Trigger { delay: 0, .. }) => self.inject(index, Some(node)),
+                Some(Trigger { delay, .. }) => self.schedule(self.now + delay, Event::Inject(index, Some(node))),
+            }
         }
     }
 
@@ -48,7 +67,8 @@ impl World<'_> {
         self.backups.insert(index, copies.collect());
     }
 
-    pub(super) fn inject(&mut self, index: usize) {
+    /// `triggered_by` is the leader whose step the fault was waiting for, if it has a trigger.
+    pub(super) fn inject(&mut self, index: usize, triggered_by: Option<NodeId>) {
         let fault = &self.fault_phase.faults[index];
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
         let until = self.fault_phase_ends.min(self.now + fault.lasts);
@@ -60,7 +80,10 @@ impl World<'_> {
             | FaultKind::ClockJump(victim, _)
             | FaultKind::Cancel(victim)
             | FaultKind::DiskFails(victim)
-            | FaultKind::DiskStalls(victim) => Some(self.find(random, victim)),
+            | FaultKind::DiskStalls(victim) => match victim {
+                Victim::Leader(_) if triggered_by.is_some() => triggered_by,
+                _ => Some(self.find(random, victim)),
+            },
             FaultKind::WrongClock(victim, _) => Some(self.clock_that_may_be_wrong(self.find(random, victim))),
             FaultKind::Deploy(node, _)
             | FaultKind::RollBack { node, .. }
@@ -77,7 +100,11 @@ impl World<'_> {
             Some(node) => self.inject_at_node(random, index, node, until),
             None => self.inject_at_all(random, index, until),
         };
-        self.counts.add(name, 1);
+        match fault.trigger {
+            Some(Trigger { step: StepKind::Seal, .. }) => self.counts.add(format!("{name} at a fence"), 1),
+            Some(Trigger { step: StepKind::Settle, .. }) => self.counts.add(format!("{name} at a decision"), 1),
+            None => self.counts.add(name, 1),
+        }
     }
 
     pub(super) fn lift(&mut self, index: usize, node: NodeId) {

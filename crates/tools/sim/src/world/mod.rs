@@ -62,6 +62,8 @@ pub struct World<'s> {
     fair_from: Micros,
     /// When each group was last seen with too few voters to have a leader.
     lacked_voters_at: BTreeMap<GroupId, Micros>,
+    /// The indexes of the faults that are waiting for their triggers.
+    armed: Vec<usize>,
     barriers: Vec<Barrier>,
     /// The nodes that are cut off from all others. They stay so until the liveness phase has ended.
     isolated: BTreeSet<NodeId>,
@@ -92,8 +94,10 @@ enum Event {
     Local(Process, Local),
     /// Starts the node again, unless that has happened since this process ended.
     Restart(Process),
-    /// Injects the scenario's fault with this index.
-    Inject(usize),
+    /// Injects the scenario's fault with this index, which this node may have triggered.
+    Inject(usize, Option<NodeId>),
+    /// The fault with this index begins to wait for its trigger.
+    Arm(usize),
     BackUp(usize),
     /// The end of a fault that does not end by itself.
     Lift(usize, NodeId),
@@ -124,6 +128,7 @@ impl<'s> World<'s> {
             fault_phase_ends: 0,
             fair_from: 0,
             lacked_voters_at: BTreeMap::new(),
+            armed: Vec::new(),
             barriers: Vec::new(),
             isolated: BTreeSet::new(),
             recovery: scenario.layout.shards().map(|shard| (shard, Recovery::Forming)).collect(),
@@ -182,7 +187,8 @@ impl<'s> World<'s> {
             }
             Event::Local(process, local) => self.handle_local(process, local),
             Event::Restart(process) => self.restart(process),
-            Event::Inject(index) => self.inject(index),
+            Event::Inject(index, triggered_by) => self.inject(index, triggered_by),
+            Event::Arm(index) => self.armed.push(index),
             Event::BackUp(index) => self.back_up(index),
             Event::Lift(index, node) => self.lift(index, node),
             Event::Attempt(client) => self.attempt(client),

@@ -98,6 +98,7 @@ impl World<'_> {
             self.watch_voters();
         }
         self.in_fault_phase = false;
+        self.armed.clear();
         self.remark("the fault phase is over".to_owned());
         self.finish_requests()
     }

@@ -4,14 +4,16 @@
 //! A targeted scenario is drawn from a stream of its own, and comes after everything else. It changes nothing of the
 //! first fault phase.
 
+mod steps;
+
 use std::collections::BTreeMap;
 
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard};
 
 use super::traffic::{self, Names};
 use super::{
-    ClockError, Damage, Fault, FaultKind, FaultPhase, FaultProfile, Request, Scenario, Treatment, Victim, Volume,
-    faults,
+    ClockError, Damage, Fault, FaultKind, FaultPhase, FaultProfile, Request, Scenario, StepKind, Treatment, Victim,
+    Volume, faults,
 };
 use crate::ProgramUnderTest;
 use crate::random::Random;
@@ -33,8 +35,15 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bo
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
     let is_spare = random.chance(0.4) && !roll_out;
-    // One theme takes a share of the seeds that the others leave, so that theirs stay as they were.
-    if shards.is_empty() || is_spare && !scenario.seed.is_multiple_of(4) {
+    // Three themes take shares of the seeds that the others leave, so that theirs stay as they were.
+    let has = |step| !steps::shards_with(scenario, step).is_empty();
+    let spare_theme: Option<fn(&mut _)> = match scenario.seed % 4 {
+        0 => Some(Builder::cancel_and_fill_disks),
+        1 if has(StepKind::Seal) => Some(Builder::lose_a_leader_at_a_fence),
+        2 if has(StepKind::Settle) => Some(Builder::lose_a_leader_at_a_decision),
+        _ => None,
+    };
+    if shards.is_empty() || is_spare && spare_theme.is_none() {
         return None;
     }
     let (start_latency, skew) = (random.pick(&[0, 50 * MILLISECOND, SECOND]), scenario.fault_phase.profile.skew);
@@ -60,8 +69,8 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bo
     let (_, theme) = themes[builder.random.weighted(&themes.map(|(weight, _)| weight))];
     if roll_out {
         builder.restart_each_node(true)
-    } else if is_spare {
-        builder.cancel_and_fill_disks()
+    } else if let Some(theme) = spare_theme.filter(|_| is_spare) {
+        theme(&mut builder)
     } else if !builder.shards_with_several_groups().is_empty() && scenario.seed % 8 == 1 {
         builder.found_from_uneven_logs()
     } else {
@@ -351,6 +360,6 @@ impl Builder<'_> {
     }
 
     fn add(&mut self, at: Micros, lasts: Micros, kind: FaultKind) {
-        self.fault_phase.faults.push(Fault { number: 0, at, lasts, kind });
+        self.fault_phase.faults.push(Fault { number: 0, at, lasts, kind, trigger: None });
     }
 }
