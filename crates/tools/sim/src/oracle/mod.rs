@@ -71,7 +71,7 @@ impl<'s> Case<'s> {
         let (variant, layout) = (scenario.variant, scenario.layout.clone());
         let context = variant.context(Release::FIRST);
         let judge = Judge { under_test, variant, context, wire: Wire(context.program), layout };
-        let mut replayed = replay::replay(&judge, &runs::Runs::of(history)?, counts)?;
+        let mut replayed = replay::replay(&judge, &runs::Runs::of(history, &scenario.fenced_at_once())?, counts)?;
         calls::check(&replayed.ledger, history)?;
         let derivable = rules::derivable(&judge, &replayed.ledger, |_, _, _| true)?;
         for state_key in derivable.keys() {

@@ -161,6 +161,14 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             "a workflow does only what its log accounts for",
             "some leader began {unexpected:?}"
         );
+        // An answer may be stored before the last step has ended, but not told.
+        let told_at = self.told_at(workflow);
+        require!(
+            workflow.all_ended < told_at,
+            "an answer follows its last step",
+            "told at @{told_at}, before @{}",
+            workflow.all_ended
+        );
         self.enter(run, &workflow.steps, false, if answer.is_some() { workflow.last_logged } else { NEVER });
         self.enter(run, &workflow.reads, false, NEVER);
         if answer.is_none() {
@@ -290,6 +298,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         Ok(())
     }
 
+    fn told_at(&self, workflow: &Workflow) -> Moment {
+        self.told_at.get(&workflow.admission.identity()).copied().unwrap_or(NEVER)
+    }
+
     /// What became of the hold that this step took, if it took one.
     fn ending(&self, run: Run, hold: &Performed, steps: &[Performed], answered: Moment) -> Ending {
         let settles = |performed: &Performed| {
@@ -306,16 +318,17 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let last = self.runs.workflows.get(&run).and_then(|it| it.cancelled).filter(|_| hold.holds()).unwrap_or(last);
         let (began, ended, committed): (_, _, Option<Bytes>) =
             steps.iter().find_map(settles).unwrap_or((last, answered, None));
+        // Of a workflow that never answered, only a leader that had been deposed can have said that it was over.
+        let workflow = self.runs.workflows.get(&run).filter(|_| answered != NEVER);
+        // A successor may end a step again after its answer has been told, and that must not excuse anything.
+        let told_at = workflow.map_or(NEVER, |workflow| self.told_at(workflow));
+        let ended = ended.min(told_at);
         // A take that fails begins to give back at once, whatever its workflow goes on to.
         let since = if hold.outcome == Some(&Outcome::Done) { ended } else { hold.ended };
         let settled = self.runs.settled.iter().copied().find(|&moment| moment > since).unwrap_or(NEVER);
-        // Of a workflow that never answered, only a leader that had been deposed can have said that it was over.
-        let workflow = self.runs.workflows.get(&run).filter(|_| answered != NEVER);
         let gone = settled.min(workflow.map_or(NEVER, |workflow| workflow.finished));
         // What is given back is back before the answer.
-        let told_at =
-            workflow.and_then(|it| self.told_at.get(&it.admission.identity())).filter(|_| committed.is_none());
-        let gone = told_at.map_or(gone, |&told_at| gone.min(told_at));
+        let gone = if committed.is_none() { gone.min(told_at) } else { gone };
         Ending { span: Span { run: Some(run), began, ended }, committed, gone }
     }
 }

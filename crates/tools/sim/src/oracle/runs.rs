@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use becalm_node::{Bytes, CLEANUP_STEP, Op, Outcome, Reply, RequestId, Run, StepId, Trace, Version};
+use becalm_node::{Bytes, CLEANUP_STEP, Op, Outcome, Reply, RequestId, Run, StepId, TableId, Trace, Version};
 
 use super::ledger::NEVER;
 use super::require;
@@ -35,6 +35,8 @@ pub struct Workflow<'h> {
     pub admission: Admission<'h>,
     pub admitted: Moment,
     pub steps: Vec<Performed<'h>>,
+    /// When some leader had first seen each of those steps end.
+    pub all_ended: Moment,
     /// When the last of its outcomes reached the log.
     pub last_logged: Moment,
     /// Every read that any leader made for it, whether or not that reached the log.
@@ -92,8 +94,9 @@ impl Performed<'_> {
     }
 
     /// Whether a workflow's step got as far as only one whose intent is in the committed log can.
-    fn was_committed(&self) -> bool {
+    fn was_committed(&self, fenced_at_once: &[TableId]) -> bool {
         match self.op {
+            Op::Seal { table, .. } if fenced_at_once.contains(table) => false,
             // A seal that waits for another's lock ends without an intent.
             Op::Seal { .. } => self.outcome.is_some_and(|it| !matches!(it, Outcome::Busy | Outcome::Unavailable)),
             _ => self.outcome.is_some() && !self.reads(),
@@ -113,7 +116,8 @@ impl Performed<'_> {
 }
 
 impl<'h> Runs<'h> {
-    pub fn of(history: &'h History) -> Result<Runs<'h>, Violation> {
+    /// A seal of a state that is `fenced_at_once` may be carried out though its intent is never committed.
+    pub fn of(history: &'h History, fenced_at_once: &[TableId]) -> Result<Runs<'h>, Violation> {
         let (attempts, workflows, settled) = Default::default();
         let mut runs = Runs { attempts, workflows, settled, liveness_requests: NEVER..NEVER, end: history.len() };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
@@ -172,7 +176,18 @@ impl<'h> Runs<'h> {
                 Run::Request(id) => {
                     _ = runs.attempts.entry(id).and_modify(|it| it.steps = all.into_iter().map(|(_, it)| it).collect())
                 }
-                _ => _ = runs.workflows.entry(run).and_modify(|it| it.note_tries(&all, &second_ends)),
+                _ if let Some(workflow) = runs.workflows.get_mut(&run) => {
+                    workflow.note_tries(&all, &second_ends, fenced_at_once)
+                }
+                _ => {
+                    let done = all.iter().find(|(_, it)| it.was_committed(fenced_at_once));
+                    require!(
+                        done.is_none(),
+                        "a workflow that is not admitted has no effect",
+                        "{}: {done:?}",
+                        name(run)
+                    );
+                }
             }
         }
         Ok(runs)
@@ -193,6 +208,7 @@ impl<'h> Workflow<'h> {
             admission,
             admitted,
             steps,
+            all_ended: admitted,
             last_logged: admitted,
             reads,
             unexpected_steps,
@@ -203,14 +219,21 @@ impl<'h> Workflow<'h> {
 
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has
     /// had another is on a path that was lost with its term, and what it plans there is never begun.
-    fn note_tries(&mut self, tries: &[(Process, Performed<'h>)], second_ends: &[SecondEnd]) {
+    fn note_tries(
+        &mut self,
+        tries: &[(Process, Performed<'h>)],
+        second_ends: &[SecondEnd],
+        fenced_at_once: &[TableId],
+    ) {
         self.reads = tries.iter().map(|(_, it)| *it).filter(Performed::reads).collect();
         let is_logged =
             |end: &SecondEnd| self.steps.iter().any(|it| (it.step, it.outcome) == (end.step, Some(end.outcome)));
         let mut left_the_log_at: BTreeMap<_, _> =
             second_ends.iter().filter(|end| !is_logged(end)).map(|end| (end.process, end.step)).collect();
         for &(process, tried) in tries {
-            if left_the_log_at.get(&process).is_some_and(|step| *step != tried.step) && !tried.was_committed() {
+            if left_the_log_at.get(&process).is_some_and(|step| *step != tried.step)
+                && !tried.was_committed(fenced_at_once)
+            {
                 continue;
             }
             let logged = self.steps.iter().find(|it| it.step == tried.step && is_same(it.op, tried.op));
@@ -229,7 +252,9 @@ impl<'h> Workflow<'h> {
             return Some(());
         }
         tries.retain(|it| it.step == step && !matches!(it.op, Op::Poll));
-        let last = *tries.iter().filter(|it| it.outcome == Some(outcome)).max_by_key(|it| it.ended)?;
+        let alike = || tries.iter().filter(|it| it.outcome == Some(outcome));
+        let last = *alike().max_by_key(|it| it.ended)?;
+        self.all_ended = self.all_ended.max(alike().map(|it| it.ended).min()?);
         // An earlier try at a write may be the one that took effect.
         let first = tries.iter().find(|it| !last.reads() || it.outcome == Some(outcome))?;
         self.steps.iter().all(|it| it.step != step).then(|| self.steps.push(Performed { began: first.began, ..last }))
@@ -243,6 +268,13 @@ mod tests {
     use super::*;
 
     const RUN: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 1 };
+
+    const FENCED_AT_ONCE: TableId = 1;
+
+    fn seal(step: StepId, table: TableId) -> Vec<Trace> {
+        let began = Trace::Began { run: RUN, step, op: Op::Seal { table, key: Bytes::default() } };
+        vec![began, ended(step, Outcome::SealedValue(Default::default()))]
+    }
 
     fn take(step: StepId, amount: u64) -> Trace {
         Trace::Began { run: RUN, step, op: Op::Take { table: 0, amounts: vec![(Bytes::default(), amount)] } }
@@ -260,7 +292,11 @@ mod tests {
         let second = [take(1, 1), ended(1, Outcome::Done), Trace::Logged { run: RUN, step: 1, outcome: Outcome::Done }];
         let traces = [admitted].into_iter().chain(first).map(|it| (0, it)).chain(second.map(|it| (1, it)));
         let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
-        Runs::of(&history).unwrap().workflows[&RUN].unexpected_steps.iter().map(|it| it.step).collect()
+        Runs::of(&history, &[FENCED_AT_ONCE]).unwrap().workflows[&RUN]
+            .unexpected_steps
+            .iter()
+            .map(|it| it.step)
+            .collect()
     }
 
     #[test]
@@ -283,6 +319,26 @@ mod tests {
         );
     }
 
+    #[test]
+    fn only_a_fence_that_goes_at_once_may_be_carried_out_after_an_outcome_that_was_lost() {
+        let after_a_loss =
+            |then: Vec<Trace>| unexpected_steps([vec![take(1, 1), ended(1, Outcome::Busy)], then].concat());
+        assert_eq!(after_a_loss(seal(2, FENCED_AT_ONCE)).len(), 0);
+        assert_eq!(after_a_loss(seal(2, FENCED_AT_ONCE + 1)), [2]);
+        assert_eq!(after_a_loss([seal(2, FENCED_AT_ONCE), vec![take(3, 1), ended(3, Outcome::Done)]].concat()), [3]);
+    }
+
+    #[test]
+    fn a_workflow_that_is_not_admitted_may_carry_out_only_such_a_fence() {
+        let passes = |traces: Vec<Trace>| {
+            let history = traces.into_iter().map(|it| (0, Entry::Traced(Process { node: 0, starts: 0 }, it))).collect();
+            Runs::of(&history, &[FENCED_AT_ONCE]).is_ok()
+        };
+        assert!(passes(seal(1, FENCED_AT_ONCE)));
+        assert!(!passes(seal(1, FENCED_AT_ONCE + 1)));
+        assert!(!passes(vec![take(1, 1), ended(1, Outcome::Done)]));
+    }
+
     /// A leader takes 1 unit at step 1, which is logged. It is then resumed from a VM image that was made during that
     /// step, ends the step again, and goes on with `then`. Gives the unexpected steps, or the promise that was broken.
     fn unexpected_after_resuming(outcome: Outcome, then: Vec<Trace>) -> Result<Vec<StepId>, &'static str> {
@@ -294,7 +350,7 @@ mod tests {
         let again = Entry::EndedAgain { process: resumed, run: RUN, step: 1, outcome };
         let after = then.into_iter().map(|it| Entry::Traced(resumed, it));
         let history = before.into_iter().chain([again]).chain(after).map(|entry| (0, entry)).collect();
-        let runs = Runs::of(&history).map_err(|violation| violation.promise)?;
+        let runs = Runs::of(&history, &[]).map_err(|violation| violation.promise)?;
         Ok(runs.workflows[&RUN].unexpected_steps.iter().map(|it| it.step).collect())
     }
 

@@ -9,7 +9,7 @@ mod traffic;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Tuning};
+use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, TableId, Tuning};
 
 pub use builds::Builds;
 pub use faults::{ClockError, Damage, Fault, FaultKind, StepKind, Treatment, Trigger, Victim, Volume};
@@ -128,6 +128,12 @@ impl<'s> Scenario<'s> {
 
     pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
         self.http_nodes.iter().copied().filter(|&node| self.layout.shard_and_index(node).is_none())
+    }
+
+    /// The states whose fences some node may send before their intents are committed.
+    pub fn fenced_at_once(&self) -> Vec<TableId> {
+        let tables = self.variant.schema.tables.iter().filter(|table| table.sealed_at.is_some());
+        tables.filter(|_| self.builds != Builds::Unoptimised).map(|table| table.id).collect()
     }
 
     /// The gateways, and the fronts that are not among these replicas.

@@ -12,6 +12,7 @@ mod limits;
 mod machine;
 mod network;
 mod operator;
+mod orphans;
 mod phases;
 mod replacement;
 mod rollback;

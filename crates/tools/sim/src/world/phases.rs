@@ -168,6 +168,13 @@ impl World<'_> {
         }
         self.recovery.clear();
         self.record(Entry::Quiescent);
+        self.check_frozen_keys()?;
+        let frozen = |world: &World| world.nodes().find(|&node| world.frozen_keys(node) > 0);
+        if frozen(self).is_some() {
+            let lacking = |world: &World| frozen(world).map(|node| format!("node {node} has a frozen key"));
+            self.wait("orphans are thawed", LIVENESS_TIMEOUT, lacking)?;
+            return self.converge(promise);
+        }
         Ok(())
     }
 

@@ -1,0 +1,65 @@
+//! Which keys may still be frozen when every workflow is over.
+//!
+//! The runtime thaws any key that is frozen and has no holder, which would hide a workflow that failed to reopen its
+//! own. So a key may be frozen then only if it may be an *orphan*: its fence may have gone out for an intent that was
+//! never committed. And an orphan must be thawed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::{Bytes, NodeId, Op, Run, StepId, TableId, Trace};
+
+use super::World;
+use crate::Violation;
+use crate::history::Entry;
+
+impl World<'_> {
+    /// Checks, when all is quiescent, that no replica has more frozen keys than its shard may have orphans.
+    pub(super) fn check_frozen_keys(&mut self) -> Result<(), Violation> {
+        for node in self.nodes() {
+            let frozen = self.frozen_keys(node);
+            if frozen == 0 {
+                continue;
+            }
+
+            let (layout, schema) = (&self.scenario.layout, self.scenario.variant.schema);
+            let is_here = |(table, key): &&(TableId, &Bytes)| {
+                let role = schema.table(*table).expect("a table is a state").role;
+                layout.replicas(layout.group_of(role, key).shard).contains(&node)
+            };
+            let orphans = self.possible_orphans().iter().filter(is_here).count();
+            if frozen > orphans as u64 {
+                let detail = format!("node {node} has {frozen} frozen keys, and at most {orphans} can be orphans");
+                return Err(Violation::new("no hold is left", detail));
+            }
+            self.counts.add("world: orphans that outlasted every workflow", frozen);
+        }
+        Ok(())
+    }
+
+    pub(super) fn frozen_keys(&self, node: NodeId) -> u64 {
+        let gauges = self.status(node).into_iter().flat_map(|status| status.gauges);
+        gauges.filter(|(gauge, _)| gauge == "frozen_keys").map(|(_, keys)| keys).sum()
+    }
+
+    /// The keys of seals that may be fenced at once, but for those that one leader began and whose outcome was logged.
+    fn possible_orphans(&self) -> BTreeSet<(TableId, &Bytes)> {
+        let fenced_at_once = self.scenario.fenced_at_once();
+        let mut tries = BTreeMap::<(Run, StepId), Vec<_>>::new();
+        for (_, entry) in &self.history {
+            match entry {
+                Entry::Traced(_, Trace::Began { run, step, op: Op::Seal { table, key } })
+                    if fenced_at_once.contains(table) =>
+                {
+                    tries.entry((*run, *step)).or_default().push((*table, key))
+                }
+                Entry::Traced(_, Trace::Logged { run, step, .. })
+                    if tries.get(&(*run, *step)).is_some_and(|it| it.len() == 1) =>
+                {
+                    _ = tries.remove(&(*run, *step))
+                }
+                _ => {}
+            }
+        }
+        tries.into_values().flatten().collect()
+    }
+}
