@@ -24,8 +24,8 @@ pub struct Latency {
     /// The last arm that it took, by its step and outcome, or `None` if it took none. A flow is a tree, so this names
     /// its whole path.
     pub arm: Option<(StepId, Outcome)>,
-    pub hops: u64,
-    pub syncs: u64,
+    pub hops: u32,
+    pub syncs: u32,
 }
 
 /// Times each of a seed's requests that goes straight to one of its program's ends. That leaves out any that is
@@ -44,7 +44,7 @@ pub fn latencies(under_test: &ProgramUnderTest, seed: u64, builds: Builds) -> Re
         let case = Case::open(under_test, &scenario, &world.history, &mut world.counts)?;
         for (run, took) in timed_runs(&world.history) {
             let Some((request, arm)) = case.end_of(run).and_then(|end| path_to(&scenario, end)) else { continue };
-            latencies.push(Latency { request, arm, hops: took / HOP, syncs: took % HOP / SYNC });
+            latencies.push(Latency { request, arm, hops: (took / HOP) as u32, syncs: (took % HOP / SYNC) as u32 });
         }
         Ok(())
     })?;

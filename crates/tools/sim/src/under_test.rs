@@ -12,7 +12,7 @@ use crate::world::inspection_route;
 
 /// A program's source, and the code that was emitted from it.
 pub struct ProgramUnderTest {
-    pub(crate) source: String,
+    pub source: String,
     /// The first is the program as it was written.
     pub(crate) variants: Vec<Variant>,
     pub(crate) literals: Literals,
