@@ -24,7 +24,7 @@ operation are the runtime's own, and the plan's are a model of them. Only the si
   Without `fence-at-once` a confirmed one takes 20 and 7, without `answer-with-decision` 20 and 7, and without `skip-commit-wait` 20 and 6.
 - `auction`, `seats` and `ledger` are rewritten too. `chat` has no holds, and `poll` and `reach` no workflows.
 - A failed take is expensive. Its release waits for a commit, and the answer waits for the release and then for a commit of its own. So a sold-out
-  `book` in `seats` takes 16 hops and 5 syncs, as many as one that succeeds. No pass touches that, because there is no `release` step to store the answer with.
+  `book` in `seats` takes 16 hops and 5 syncs, and one that succeeds only 14 and 5. No pass touches that, because there is no `release` step to store the answer with.
   In Quillmart the cart's release is that step.
 
 The emitter's change was checked by emitting every `.calm` file in the repository and 500 random programs before and after. With

@@ -2,13 +2,15 @@
 //!
 //! The count runs from a gateway's receiving the request to its answering, and leaves out the hops of the client and
 //! of external services. It is for a healthy cluster without coordinators or hubs, whose replicas agree, and for the
-//! first copy of a request, which finds the data that it waits for. Every message that may write is counted with a sync.
+//! first copy of a request, which finds the data that it waits for. Every message that may write is counted with a sync,
+//! unless the path's outcome says that it did not.
 
 use std::ops::Add;
 
 use becalm_ir::{End, Outcome, Step};
 use serde::Serialize;
 
+use crate::Mechanism::{Fold, Increment, LeaderRead, Settle, Take};
 use crate::{Action, Awaited, Block, Commit, Handler, Message, Operation, Plan, Sent};
 
 /// The most hops on any chain of events that each wait for the one before, and the most syncs on any.
@@ -47,9 +49,12 @@ impl<'a> Plan<'a> {
     ) {
         for operation in &block.operations {
             let before = time.clone();
-            time.perform(operation);
+            time.perform(operation, None);
             for arm in &operation.arms {
-                let mut time = if arm.is_local { before.clone() } else { time.clone() };
+                let mut time = before.clone();
+                if !arm.is_local {
+                    time.perform(operation, Some(&arm.source.outcome));
+                }
                 time.unsent.extend(arm.undo);
                 self.follow(&arm.body, time, &[turns, &[(operation.step, &arm.source.outcome)]].concat(), paths);
             }
@@ -75,17 +80,18 @@ struct Timeline {
 }
 
 impl Timeline {
-    fn perform(&mut self, operation: &Operation) {
+    /// `outcome` is that of the arm by which the path leaves the operation, if it does.
+    fn perform(&mut self, operation: &Operation, outcome: Option<&Outcome>) {
         // No message overtakes one that is waiting for a commit.
         let is_held_back = !operation.messages.is_empty() && !self.unsent.is_empty();
-        let start = self.now;
-        if operation.commit != Commit::Nothing || is_held_back {
+        // An intent that no message waits for is committed no later than whatever the workflow next waits to commit.
+        if is_held_back || operation.messages.iter().any(|message| message.sent == Sent::AfterCommit) {
             self.commit();
         }
-        let committed = self.now;
-        for &message in &operation.messages {
-            self.send(message, if message.sent == Sent::AtOnce && !is_held_back { start } else { committed });
-        }
+        let start = self.now;
+        // With several keys, the others may still be written.
+        let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
+        operation.messages.iter().for_each(|&message| self.send(message, start, outcome));
         if let Action::Settle { .. } = operation.action {
             self.wait_until(self.outstanding);
         }
@@ -104,11 +110,11 @@ impl Timeline {
     fn commit(&mut self) {
         let committed = self.now + COMMIT;
         self.now = committed;
-        std::mem::take(&mut self.unsent).into_iter().for_each(|message| self.send(message, committed));
+        std::mem::take(&mut self.unsent).into_iter().for_each(|message| self.send(message, committed, None));
     }
 
-    fn send(&mut self, message: Message, at: Latency) {
-        let replied = at + message.mechanism.round_trip();
+    fn send(&mut self, message: Message, at: Latency, outcome: Option<&Outcome>) {
+        let replied = at + round_trip(message, outcome);
         match message.awaited {
             Awaited::BeforeNextStep => self.wait_until(replied),
             Awaited::BeforeAnswer => self.outstanding = self.outstanding.later(replied),
@@ -118,6 +124,21 @@ impl Timeline {
 
     fn wait_until(&mut self, time: Latency) {
         self.now = self.now.later(time);
+    }
+}
+
+/// The time from sending a message to having a reply, which has this outcome if that is known.
+fn round_trip(message: Message, outcome: Option<&Outcome>) -> Latency {
+    let usual = message.mechanism.round_trip();
+    match (message.mechanism, outcome) {
+        // One sealed replica speaks for all, and writes nothing.
+        (_, Some(Outcome::Sealed)) if message.is_for_own_key => Latency::default(),
+        (_, Some(Outcome::Sealed | Outcome::Full)) => Latency { syncs: 0, ..usual },
+        // A leader needs no hop to reach itself, or to reply.
+        (Take | Fold | Settle | Increment | LeaderRead, _) if message.is_for_own_key => {
+            Latency { hops: usual.hops - 2, ..usual }
+        }
+        _ => usual,
     }
 }
 

@@ -2,7 +2,9 @@
 //! it sends any message for it, and has every reply before it goes on.
 
 use becalm_check::Checked;
-use becalm_ir::{self as ir, End, Expr, Key, Op, Outcome, Pattern, Program, Request, RoleId, StateId, Step, VarId};
+use becalm_ir::{
+    self as ir, End, Expr, ExprKind, Key, Op, Outcome, Pattern, Program, Request, RoleId, StateId, Step, VarId,
+};
 
 use crate::operation::*;
 use crate::{Handler, Input, Mechanism, Plan, Role, RuleInput, Table, Update, Uses, Watch, Workflow};
@@ -41,6 +43,15 @@ struct Scope<'a> {
     once: Option<&'a Step>,
     variables: Vec<VarId>,
     holds: Vec<Hold<'a>>,
+}
+
+impl Scope<'_> {
+    /// Whether this is the role of the `once` that has been passed, and the very variable that was its key.
+    fn is_own_key(&self, role: RoleId, key: &Key) -> bool {
+        let Some(Op::Once { role: own_role, key: own_key, .. }) = self.once.map(|once| &once.op) else { return false };
+        *own_role == role
+            && matches!((&own_key.value.kind, &key.value.kind), (ExprKind::Var(own), ExprKind::Var(it)) if own == it)
+    }
 }
 
 impl<'a> Lowering<'a> {
@@ -125,7 +136,7 @@ impl<'a> Lowering<'a> {
 
     /// Gives the action its commit, messages and arms, and adds what it binds to `scope`.
     fn operation(&mut self, step: &'a Step, action: Action<'a>, scope: &mut Scope<'a>) -> Operation<'a> {
-        let mut messages = self.messages(step, &action);
+        let mut messages = self.messages(step, &action, scope);
         let is_journalled = scope.once.is_some() && messages.iter().any(|message| message.mechanism.has_effect());
         if is_journalled {
             messages.iter_mut().for_each(|message| message.sent = Sent::AfterCommit);
@@ -144,14 +155,14 @@ impl<'a> Lowering<'a> {
     }
 
     /// Chooses the cheapest mechanism that is sound for the action.
-    fn messages(&self, step: &Step, action: &Action) -> Vec<Message> {
+    fn messages(&self, step: &Step, action: &Action, scope: &Scope) -> Vec<Message> {
         let is_lattice = |state: StateId| self.plan.tables[state].is_lattice();
         let (state, mechanism) = match *action {
             Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => return Vec::new(),
             Action::Once { role, .. } => return vec![message(Destination::Role(role), Mechanism::Once)],
             Action::Call { service, .. } => return vec![message(Destination::Service(service), Mechanism::Call)],
             Action::Settle { verdict, ref holds } => {
-                return holds.iter().map(|&(hold, _)| self.settlement(hold, verdict)).collect();
+                return holds.iter().map(|&(hold, _)| self.settlement(hold, verdict, scope)).collect();
             }
             Action::Merge(merge) if is_lattice(merge.state) => (merge.state, Mechanism::MajorityMerge),
             Action::Merge(merge) => (merge.state, Mechanism::Increment),
@@ -165,19 +176,22 @@ impl<'a> Lowering<'a> {
             Action::Take { place, .. } => (place.state, Mechanism::Take),
             Action::Fold { place, .. } => (place.state, Mechanism::Fold),
         };
-        vec![message(Destination::Role(self.plan.tables[state].state.role), mechanism)]
+        let role = self.plan.tables[state].state.role;
+        let is_for_own_key = action.place().is_some_and(|place| scope.is_own_key(role, place.key));
+        vec![Message { is_for_own_key, ..message(Destination::Role(role), mechanism) }]
     }
 
-    fn settlement(&self, hold: Hold, verdict: Verdict) -> Message {
+    fn settlement(&self, hold: Hold, verdict: Verdict, scope: &Scope) -> Message {
         let table = &self.plan.tables[hold.state];
         let mechanism = if table.is_lattice() { Mechanism::SealDecision } else { Mechanism::Settle };
         let message = message(Destination::Role(table.state.role), mechanism);
-        Message { settles: Some((verdict, hold.name)), sent: Sent::AfterCommit, ..message }
+        let is_for_own_key = matches!(&hold.taken.op, Op::Seal { key, .. } | Op::Take { key, .. } if scope.is_own_key(table.state.role, key));
+        Message { settles: Some((verdict, hold.name)), is_for_own_key, sent: Sent::AfterCommit, ..message }
     }
 
     /// `wanted` is the hold that the step has failed to get, if it is a `seal` or a `take`.
     fn arm(&mut self, source: &'a ir::Arm, wanted: Option<Hold>, mut scope: Scope<'a>) -> Arm<'a> {
-        let undo = |hold, awaited| Some(Message { awaited, ..self.settlement(hold, Verdict::Release) });
+        let undo = |hold, awaited| Some(Message { awaited, ..self.settlement(hold, Verdict::Release, &scope) });
         let (is_local, undo) = match wanted.map(|hold| (hold, &hold.taken.op, &source.outcome)) {
             // The group's own locks say that a key is busy.
             Some((_, Op::Seal { .. }, Outcome::Busy)) => (true, None),
@@ -192,7 +206,14 @@ impl<'a> Lowering<'a> {
 }
 
 fn message(to: Destination, mechanism: Mechanism) -> Message {
-    Message { to, mechanism, settles: None, sent: Sent::AtOnce, awaited: Awaited::BeforeNextStep }
+    Message {
+        to,
+        mechanism,
+        is_for_own_key: false,
+        settles: None,
+        sent: Sent::AtOnce,
+        awaited: Awaited::BeforeNextStep,
+    }
 }
 
 /// The variables that a step adds to the event.

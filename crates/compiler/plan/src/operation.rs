@@ -135,6 +135,8 @@ pub enum Commit {
 pub struct Message {
     pub to: Destination,
     pub mechanism: Mechanism,
+    /// Whether it is for the workflow's own role and key, so that its sender is that key's leader and one of its replicas.
+    pub is_for_own_key: bool,
     /// The hold that the message ends, if any, and how.
     pub settles: Option<(Verdict, VarId)>,
     pub sent: Sent,

@@ -67,8 +67,14 @@ fn what_follows_a_settlement_on_any_path_decides_its_rewrites() {
 /// The take's release waits for a commit, and the answer for the release and then for a commit of its own.
 #[test]
 fn a_failed_take_is_undone_before_the_answer_is_stored() {
-    let source = workflow("Desk[id]", &format!("{TAKE} |> commit held |> reply 1"));
+    let source = workflow(r#"Desk["{id}'s"]"#, &format!("{TAKE} |> commit held |> reply 1"));
     assert_eq!(latency(&explained(&source, Passes::ALL), "else short"), (1 + 2 + 4 + 2 + 4 + 2 + 1, 5));
+}
+
+#[test]
+fn a_workflow_needs_no_hop_to_reach_the_leader_of_its_own_key() {
+    let source = workflow("Desk[id]", &format!("{TAKE} |> commit held |> reply 1"));
+    assert_eq!(latency(&explained(&source, Passes::ALL), "else short"), (1 + 2 + 2 + 2 + 2 + 2 + 1, 5));
 }
 
 #[test]

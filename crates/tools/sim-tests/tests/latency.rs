@@ -5,17 +5,17 @@ use becalm_plan::{Latency, Passes, plan};
 use becalm_sim::{Builds, ProgramUnderTest, latencies};
 use becalm_sim_tests as programs;
 
-const SEEDS: u64 = 30;
+const SEEDS: u64 = 90;
 
 /// One way through a request.
 #[derive(Debug)]
 struct Path {
-    request: String,
-    /// The line and the outcome of its last arm, or nothing for the main line.
-    arm: String,
+    /// The request, and the outcome and line of the path's last arm if it has one.
+    name: String,
+    is_main_line: bool,
     planned: Latency,
     /// The most that any request on it waited for, if there was one. A request waits for less if it has no keys for
-    /// some step, repeats a merge, or has a leader that holds the state itself.
+    /// some step, repeats a merge, or has keys whose leader happens to be its own.
     counted: Option<Latency>,
 }
 
@@ -33,46 +33,49 @@ fn paths(under_test: &ProgramUnderTest, builds: Builds) -> Vec<Path> {
             let counted = on_path.map(|it| Latency { hops: it.hops, syncs: it.syncs });
             let counted = counted.reduce(|a, b| Latency { hops: a.hops.max(b.hops), syncs: a.syncs.max(b.syncs) });
             let line = |start| 1 + under_test.source[..start].matches('\n').count();
-            let arm =
-                last.map_or(String::new(), |(step, outcome)| format!("line {}: {outcome:?}", line(step.span.start)));
-            paths.push(Path { request, arm, planned: path.latency, counted });
+            let turn = last.map(|(step, outcome)| format!(", {outcome:?} at line {}", line(step.span.start)));
+            let name = request + &turn.unwrap_or_default();
+            paths.push(Path { name, is_main_line: last.is_none(), planned: path.latency, counted });
         }
     }
     paths
 }
 
-#[test]
-fn show() {
-    std::thread::scope(|scope| {
-        for (name, make) in programs::ALL {
-            scope.spawn(move || {
-                let under_test = make();
-                let t = std::time::Instant::now();
-                let mut out = String::new();
-                for builds in [Builds::Unoptimised, Builds::Optimised] {
-                    let paths = paths(&under_test, builds);
-                    out += &format!(
-                        "{name} {builds:?} {} of {} {:?}\n",
-                        paths.iter().filter(|it| it.counted.is_some()).count(),
-                        paths.len(),
-                        t.elapsed()
-                    );
-                    for it in paths.iter().filter(|it| {
-                        it.counted.is_some_and(|c| c != it.planned)
-                            || it.counted.is_none() && it.arm.is_empty()
-                            || it.request == "checkout" && it.counted.is_some()
-                    }) {
-                        out += &format!(
-                            "   {} {} plan {:?} counted {:?}\n",
-                            it.request,
-                            it.arm,
-                            (it.planned.hops, it.planned.syncs),
-                            it.counted.map(|c| (c.hops, c.syncs))
-                        );
-                    }
-                }
-                print!("{out}");
-            });
+/// Checks every path that some request took, in both builds. That includes each request's main line.
+#[track_caller]
+fn check(under_test: ProgramUnderTest, repeats_a_merge: &[&str]) -> [Vec<Path>; 2] {
+    [Builds::Unoptimised, Builds::Optimised].map(|builds| {
+        let paths = paths(&under_test, builds);
+        for path @ Path { name, planned, counted, is_main_line } in &paths {
+            let expected =
+                Latency { syncs: planned.syncs - u32::from(repeats_a_merge.contains(&&name[..])), ..*planned };
+            assert!(*counted == Some(expected) || counted.is_none() && !is_main_line, "{builds:?}: {path:?}");
         }
-    });
+        paths
+    })
+}
+
+#[test]
+fn quillmart() {
+    let builds = check(programs::quillmart(), &[]);
+    let counted = |name: &str| {
+        builds
+            .each_ref()
+            .map(|paths| paths.iter().find(|path| path.name == name)?.counted.map(|it| (it.hops, it.syncs)))
+    };
+    assert_eq!(counted("checkout"), [Some((24, 8)), Some((18, 6))]);
+    assert_eq!(counted(r#"checkout, Answer("declined") at line 107"#), [Some((24, 8)), Some((20, 6))]);
+    assert_eq!(counted("checkout, Short at line 99"), [Some((22, 7)), Some((18, 5))]);
+}
+
+#[test]
+fn auction() {
+    // A lot that is listed with another reserve has its flag raised already, so that merge syncs nothing.
+    check(programs::auction(), &["list, Diverted at line 41"]);
+}
+
+#[test]
+fn the_other_programs() {
+    let others = programs::ALL.into_iter().filter(|(name, _)| !["quillmart", "auction"].contains(name));
+    std::thread::scope(|scope| others.for_each(|(_, make)| _ = scope.spawn(move || check(make(), &[]))));
 }

@@ -29,20 +29,24 @@ pub struct Latency {
 }
 
 /// Times each of a seed's requests that goes straight to one of its program's ends. That leaves out any that is
-/// invalid, repeats a `once`, waits for a threshold or meets a runtime error.
+/// invalid, repeats a `once`, waits for a threshold, meets a runtime error, or may have waited for a sync that was not its own.
 pub fn latencies(under_test: &ProgramUnderTest, seed: u64, builds: Builds) -> Result<Vec<Latency>, Violation> {
-    let options = Options { calm: true, builds: Some(builds), ..Options::default() };
+    // With several groups, two keys often have different leaders even in one shard.
+    let groups = Some(1 + seed as usize / 3 % 3);
+    let options = Options { calm: true, groups, builds: Some(builds), ..Options::default() };
     let mut scenario = Scenario::new(under_test, seed, &options);
     scenario.fault_phase.profile = FaultProfile::EXACT;
+    // Fewer digests change no path, and make the run much quicker.
+    scenario.tuning.bucket_bits = 5;
     scenario.fault_phase.requests.iter_mut().for_each(|request| request.persistent = false);
     // A run is too short to fill a key, unless its limit is lowered.
     scenario.variant = &under_test.variants[seed as usize % under_test.variants.len()];
     let mut world = World::new(under_test, &scenario);
     let mut latencies = Vec::new();
     catch_panic(|| {
-        world.run_one_by_one()?;
+        let disturbed = world.run_one_by_one()?;
         let case = Case::open(under_test, &scenario, &world.history, &mut world.counts)?;
-        for (run, took) in timed_runs(&world.history) {
+        for (run, took) in timed_runs(&world.history, &disturbed) {
             let Some((request, arm)) = case.end_of(run).and_then(|end| path_to(&scenario, end)) else { continue };
             latencies.push(Latency { request, arm, hops: (took / HOP) as u32, syncs: (took % HOP / SYNC) as u32 });
         }
@@ -51,13 +55,15 @@ pub fn latencies(under_test: &ProgramUnderTest, seed: u64, builds: Builds) -> Re
     Ok(latencies)
 }
 
-/// How long each attempt that never waited for a threshold took, with the run that answered it: its workflow if it
-/// began one, and otherwise the attempt itself.
-fn timed_runs(history: &History) -> Vec<(Run, Micros)> {
+/// How long each attempt took that was not `disturbed` and never waited for a threshold, with the run that answered it:
+/// its workflow if it began one, and otherwise the attempt itself.
+fn timed_runs(history: &History, disturbed: &[RequestId]) -> Vec<(Run, Micros)> {
     let (mut timed, mut open) = (Vec::new(), None::<(RequestId, Run, Micros)>);
     for &(time, ref entry) in history {
         match (entry, &mut open) {
-            (&Entry::Asked { attempt, .. }, _) => open = Some((attempt, Run::Request(attempt), time)),
+            (&Entry::Asked { attempt, .. }, _) => {
+                open = (!disturbed.contains(&attempt)).then_some((attempt, Run::Request(attempt), time))
+            }
             (Entry::Traced(_, Trace::Admitted { run, .. }), Some((_, answerer, _))) => *answerer = *run,
             (Entry::Traced(_, Trace::Began { op: Op::Poll, .. }), _) => open = None,
             (Entry::Replied { attempt, .. }, Some((asked, run, since))) if attempt == asked => {

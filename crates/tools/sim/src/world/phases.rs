@@ -3,7 +3,8 @@
 
 use std::cmp::Reverse;
 
-use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, SECOND, Shard, Status};
+use becalm_node::sim_hooks::take_coverage;
+use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, RequestId, SECOND, Shard, Status};
 
 use super::{Event, Purpose, World};
 use crate::Violation;
@@ -72,18 +73,24 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Sends the requests one at a time and with no fault, each long after any that does not wait has been answered.
-    pub fn run_one_by_one(&mut self) -> Result<(), Violation> {
+    /// Sends the requests one at a time and with no fault, each after any that does not wait has been answered. Returns
+    /// the attempts during which some node saved its clock, as it does once a second, since a reply may wait for that sync.
+    pub fn run_one_by_one(&mut self) -> Result<Vec<RequestId>, Violation> {
         self.nodes().for_each(|node| self.start(node));
         self.converge("a new cluster forms")?;
+        // A shard's groups hand over their leads to the replicas that they prefer.
+        self.poll_after(3 * QUIET_PERIOD)?;
+        let mut disturbed = Vec::new();
         for request in &self.scenario.fault_phase.requests {
             // A gateway that has not heard from a shard lately pings it before it writes. One that has just started has.
             self.scenario.gateways().for_each(|node| self.restart(self.machines[node as usize].process));
             self.wait("a new gateway becomes ready", LIVENESS_TIMEOUT, |world| world.unready(world.nodes()))?;
             self.schedule_request(request, vec![self.now]);
-            self.poll_after(POLL_INTERVAL)?;
+            self.poll_after(10 * MILLISECOND)?;
+            disturbed.extend(take_coverage().contains_key("clock saved").then_some(self.clients.attempts));
         }
-        self.converge("replicas converge")
+        self.converge("replicas converge")?;
+        Ok(disturbed)
     }
 
     fn run_fault_phase(&mut self) -> Result<(), Violation> {
