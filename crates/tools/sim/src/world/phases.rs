@@ -17,6 +17,8 @@ const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
 /// Enough time for a workflow that waits at a threshold to read again, and for a shard to choose a leader.
 const QUIET_PERIOD: Micros = 3 * SECOND;
+/// What nodes do once a second that takes a sync or a Raft entry, which a request may then have to wait behind.
+const HOUSEKEEPING: [&str; 2] = ["clock saved", "watermark asked for"];
 
 impl World<'_> {
     pub fn run(&mut self, measure_idling: bool) -> Result<(), Violation> {
@@ -74,7 +76,7 @@ impl World<'_> {
     }
 
     /// Sends the requests one at a time and with no fault, each after any that does not wait has been answered. Returns
-    /// the attempts during which some node saved its clock, as it does once a second, since a reply may wait for that sync.
+    /// the attempts that met some [`HOUSEKEEPING`].
     pub fn run_one_by_one(&mut self) -> Result<Vec<RequestId>, Violation> {
         self.nodes().for_each(|node| self.start(node));
         self.converge("a new cluster forms")?;
@@ -87,7 +89,9 @@ impl World<'_> {
             self.wait("a new gateway becomes ready", LIVENESS_TIMEOUT, |world| world.unready(world.nodes()))?;
             self.schedule_request(request, vec![self.now]);
             self.poll_after(10 * MILLISECOND)?;
-            disturbed.extend(take_coverage().contains_key("clock saved").then_some(self.clients.attempts));
+            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path)) {
+                disturbed.push(self.clients.attempts);
+            }
         }
         self.converge("replicas converge")?;
         Ok(disturbed)
