@@ -62,6 +62,11 @@ impl FrozenKeys {
         if self.keys.is_empty() || planted(Bug::NoThaw) { Time::MAX } else { self.sweep_at }
     }
 
+    #[cfg(feature = "sim")]
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.keys.contains_key(key)
+    }
+
     pub fn len(&self) -> usize {
         self.keys.len()
     }

@@ -22,7 +22,7 @@ mod volumes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use becalm_node::{Anchor, GroupId, Micros, NodeId, Run, Shard};
+use becalm_node::{Anchor, Bytes, GroupId, Micros, NodeId, Run, Shard, TableId};
 
 pub use inspect::inspection_route;
 
@@ -55,6 +55,8 @@ pub struct World<'s> {
     flows: Flows,
     /// For each unfinished workflow, whether the optimised build began it.
     began_optimised: BTreeMap<Run, bool>,
+    /// The keys that each unfinished workflow has begun to seal.
+    sealing: BTreeMap<Run, Vec<(TableId, Bytes)>>,
     service: Service,
     /// Whether the fault profile's rates apply.
     in_fault_phase: bool,
@@ -124,6 +126,7 @@ impl<'s> World<'s> {
             clients: Clients::default(),
             flows: Flows::default(),
             began_optimised: BTreeMap::new(),
+            sealing: BTreeMap::new(),
             service: Service::default(),
             in_fault_phase: false,
             fault_phase_ends: 0,

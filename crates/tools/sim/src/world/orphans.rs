@@ -1,4 +1,4 @@
-//! Which keys may still be frozen when every workflow is over.
+//! Which keys may still be frozen when the workflows that sealed them are over.
 //!
 //! The runtime thaws any key that is frozen and has no holder, which would hide a workflow that failed to reopen its
 //! own. So a key may be frozen then only if it may be an *orphan*: its fence may have gone out for an intent that was
@@ -11,8 +11,40 @@ use becalm_node::{Bytes, NodeId, Op, Run, StepId, TableId, Trace};
 use super::World;
 use crate::Violation;
 use crate::history::Entry;
+use crate::trace::name;
 
 impl World<'_> {
+    /// Checks, as a workflow finishes, that each key that it sealed has been reopened or sealed for good at some replica,
+    /// unless another fence may have frozen it.
+    pub(super) fn follow_seals(&mut self, trace: &Trace) {
+        match trace {
+            Trace::Began { run, op: Op::Seal { table, key }, .. } => {
+                self.sealing.entry(*run).or_default().push((*table, key.clone()))
+            }
+            Trace::Finished { run } => {
+                let keys = self.sealing.remove(run).unwrap_or_default();
+                if let Some((_, key)) = keys.iter().find(|key| self.is_left_frozen(key)) {
+                    let detail = format!("{} is over, and {key:?} is frozen at every replica", name(*run));
+                    self.violation = Some(Violation::new("no hold is left", detail));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn is_left_frozen(&self, state_key @ (table, key): &(TableId, Bytes)) -> bool {
+        let is_frozen =
+            |&node: &NodeId| self.machines[node as usize].node.as_ref().is_some_and(|it| it.is_frozen(*table, key));
+        self.replicas_of_key(*table, key).iter().all(is_frozen)
+            && !self.sealing.values().any(|keys| keys.contains(state_key))
+            && !self.possible_orphans().contains(&(*table, key))
+    }
+
+    fn replicas_of_key(&self, table: TableId, key: &Bytes) -> &[NodeId] {
+        let (layout, declared) = (&self.scenario.layout, self.scenario.variant.schema.table(table));
+        layout.replicas(layout.group_of(declared.expect("a table is a state").role, key).shard)
+    }
+
     /// Checks, when all is quiescent, that no replica has more frozen keys than its shard may have orphans.
     pub(super) fn check_frozen_keys(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
@@ -21,11 +53,7 @@ impl World<'_> {
                 continue;
             }
 
-            let (layout, schema) = (&self.scenario.layout, self.scenario.variant.schema);
-            let is_here = |(table, key): &&(TableId, &Bytes)| {
-                let role = schema.table(*table).expect("a table is a state").role;
-                layout.replicas(layout.group_of(role, key).shard).contains(&node)
-            };
+            let is_here = |(table, key): &&(TableId, &Bytes)| self.replicas_of_key(*table, key).contains(&node);
             let orphans = self.possible_orphans().iter().filter(is_here).count();
             if frozen > orphans as u64 {
                 let detail = format!("node {node} has {frozen} frozen keys, and at most {orphans} can be orphans");
