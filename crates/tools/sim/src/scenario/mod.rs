@@ -66,6 +66,8 @@ pub struct FaultProfile {
     pub disk_latency: Micros,
     /// How long a node lets inputs build up before it flushes.
     pub batching: Micros,
+    /// The least time between two entries that a leader proposes.
+    pub proposal_interval: Micros,
     /// The longest that a node takes to start, from when it is told the time until its first input.
     pub start_latency: Micros,
     /// The most by which a clock is wrong when its node starts.
@@ -177,6 +179,7 @@ impl FaultProfile {
         delay_rate: 0.0,
         disk_latency: 500,
         batching: 50,
+        proposal_interval: 0,
         start_latency: 0,
         skew: 0,
         service_latency: 20 * MILLISECOND,
@@ -214,6 +217,7 @@ fn profile(random: &mut Random) -> FaultProfile {
         delay_rate: random.pick(&[0.0, 0.01, 0.05, 0.15]),
         disk_latency: random.span(100, 10 * MILLISECOND),
         batching: random.pick(&[0, 50, MILLISECOND]),
+        proposal_interval: 0,
         start_latency: 0,
         skew: random.pick(&[0, 50 * MILLISECOND, 10 * SECOND, 3600 * SECOND]),
         service_latency: random.span(MILLISECOND, 400 * MILLISECOND),

@@ -171,6 +171,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.record(self.now, || Step::of(&input));
         let Some(node) = &mut machine.node else { return };
+        node.space_proposals(self.fault_phase.profile.proposal_interval);
         node.handle(Time(machine.clock.read(self.now)), input);
         self.perform_effects(id);
         self.wake(id, self.now + self.fault_phase.profile.batching);

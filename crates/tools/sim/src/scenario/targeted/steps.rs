@@ -60,6 +60,8 @@ impl Builder<'_> {
         if self.random.chance(0.7) {
             self.fair_weather();
         }
+        // A leader that spaces its proposals may send a fence well before it proposes the intent.
+        self.fault_phase.profile.proposal_interval = self.random.pick(&[0, 2 * MILLISECOND, 20 * MILLISECOND]);
         let mut triggers = Vec::new();
         for shard in shards_with(self.scenario, step) {
             for _ in 0..self.random.between(1, 2) {
@@ -86,7 +88,7 @@ impl Builder<'_> {
     /// The leader stops before, or soon after, the step's intent would have been committed.
     fn perhaps_stop_the_leader(&mut self, at: Micros, trigger: Trigger) {
         let (leader, profile) = (Victim::Leader(trigger.shard), &self.fault_phase.profile);
-        let commit = profile.batching + 2 * profile.latency + profile.disk_latency;
+        let commit = profile.batching + profile.proposal_interval + 2 * profile.latency + profile.disk_latency;
         let (delay, lasts) =
             (self.random.span(commit / 4, 16 * commit), self.random.span(10 * MILLISECOND, 3 * SECOND));
         let (crash, pause) = (Some(FaultKind::Crash(leader)), Some(FaultKind::Pause(leader)));
