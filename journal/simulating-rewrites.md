@@ -40,9 +40,12 @@ The old oracle passed the new runtime. The danger was the opposite one, that the
 | What is new | What that would have done | The rule now |
 | --- | --- | --- |
 | A fence goes out before its intent is committed | A leader that seals after an outcome that was lost would be wrongly accused | Only such a seal is excused, and only if some node may be optimised. A workflow that is never admitted, which was not judged at all, may do nothing else that has an effect |
-| Orphans are thawed | A workflow that failed to reopen its key would go unnoticed, since the last read would succeed | With no optimised node, thawing is off. Otherwise, whenever all is quiescent, a replica may have no more frozen keys than its shard has keys with a fence in doubt; and those must then be thawed |
+| Orphans are thawed | A workflow that failed to reopen its key would go unnoticed, since the last read would succeed | With no optimised node, thawing is off. As a workflow finishes, no key that it sealed may be frozen at every replica, unless another fence may have done that. And whenever all is quiescent, a replica may have no more frozen keys than its shard has keys with a fence in doubt, which must then be thawed |
 | An answer is told before its last step's outcome is logged | A successor ends that step again, later, which would excuse a `busy` or an open read meanwhile | A hold's end counts from when the answer was told, if that is earlier. And no answer may be told before some leader has seen each step end |
 
+At first I checked for frozen keys only when all was quiescent, by when most have been thawed. To test that, I made a new leader drop the release that it inherits.
+Of 2,000 seeds, 110 caught it with thawing off, and 3 with optimised nodes. With the check as a workflow finishes, 150 do.
+
 ## What it does not show
-- With optimised nodes, a key that a workflow fails to reopen is noticed only if the cluster is quiescent before the key is thawed.
+- With optimised nodes, a key that a workflow fails to reopen is not noticed if some other fence of it is in doubt.
 - No planted bug removes the wait of fences behind a seal that has given up. The fault that needs it takes a timeout, a partition and a late packet within the same second.
