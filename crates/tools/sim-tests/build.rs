@@ -106,7 +106,13 @@ fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mista
     }
     let [optimised, unoptimised] = [Passes::ALL, Passes::NONE].map(|passes| {
         let emitted = becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes });
-        if let Mistake::Emitted(right, wrong) = mistake { replace(&emitted, right, wrong) } else { emitted }
+        match mistake {
+            // The mistake may be in code that only a pass brings about.
+            Mistake::Emitted(right, wrong) if passes == Passes::ALL || emitted.contains(right) => {
+                replace(&emitted, right, wrong)
+            }
+            _ => emitted,
+        }
     });
     *code += &format!("mod {module} {{ {optimised} }}\n");
     // A program that no pass changes is compiled only once.
