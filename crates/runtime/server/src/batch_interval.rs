@@ -5,8 +5,8 @@
 //! hears only from its leader, which has done the batching for it.
 //!
 //! A workflow comes back to its leader at every step, and would wait out the interval each time. So a leader shortens
-//! its interval as far as leaves it idle half of the time. Waiting for a core counts as being busy, so on a machine with
-//! none to spare the interval grows again.
+//! its interval to as little as a quarter, while that leaves it idle a quarter of the time. Waiting for a core counts as
+//! being busy, so on a machine with none to spare the interval grows again.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 
@@ -78,7 +78,7 @@ impl BatchInterval {
             let rate = (window.bytes * self.longest / (now - window.began)).clamp(QUIET, BUSY);
             self.period = self.longest * (rate - QUIET) / (BUSY - QUIET);
             if leads {
-                self.period = (2 * window.busy / window.iterations).clamp(self.period / 3, self.period);
+                self.period = (window.busy / window.iterations * 4 / 3).clamp(self.period / 4, self.period);
             }
         }
         began + self.period
@@ -107,7 +107,7 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_waits_less_until_it_is_half_busy() {
-        assert_eq!([10, 250, 900].map(|busy| interval(&[1000; 4], busy, true)), [333, 500, 1000]);
+    fn a_leader_waits_less_until_it_is_three_quarters_busy() {
+        assert_eq!([10, 375, 900].map(|busy| interval(&[1000; 4], busy, true)), [250, 500, 1000]);
     }
 }

@@ -1,8 +1,8 @@
 //! The sync interval: the least time from the start of one sync of the log to the start of the next.
 //!
-//! A sync costs about as much CPU as a whole iteration of the loop, whatever it carries, and only writes wait for it. So
-//! a busy node gathers the batches of several iterations for each. It makes up the time by acting on a finished sync at
-//! once (see `mailbox`). A quiet node has a batch interval of zero, and so holds nothing back.
+//! A sync costs about as much CPU as a whole iteration of the loop, whatever it carries. A node acts on a finished sync at
+//! once (see `mailbox`), and that extra iteration would begin the next, so a busy node would sync as fast as its disk can.
+//! It syncs once in a batch interval instead. A quiet node has a batch interval of zero, and so holds nothing back.
 
 use becalm_node::{Anchor, Micros, Time};
 
@@ -27,11 +27,12 @@ impl SyncInterval {
         if self.batches.is_empty() { Time::MAX } else { self.earliest }
     }
 
-    /// Returns the batches to sync now, oldest first. Syncs are due two batch intervals apart. One that comes late
+    /// Returns the batches to sync now, oldest first. Syncs are due a batch interval apart. One that comes late
     /// does not put off the next, so that a follower keeps step with a leader whose entries arrive unevenly.
     pub fn take_due(&mut self, now: Time, batch_interval: Micros) -> Option<Vec<(Anchor, Vec<u8>)>> {
         (now >= self.next_iteration() || self.bytes >= ENOUGH).then(|| {
-            (self.earliest, self.bytes) = ((self.earliest.min(now) + batch_interval).max(now) + batch_interval, 0);
+            let half = batch_interval / 2;
+            (self.earliest, self.bytes) = ((self.earliest.min(now) + half).max(now) + half, 0);
             std::mem::take(&mut self.batches)
         })
     }
@@ -57,8 +58,8 @@ mod tests {
 
     #[test]
     fn a_busy_node_shares_a_sync_between_iterations_and_wakes_for_the_last() {
-        assert_eq!(syncs(1000, 10), (vec![vec![1], vec![2], vec![3, 4], vec![5, 6]], Time::MAX));
-        assert_eq!(syncs(2000, 10), (vec![vec![1], vec![2, 3, 4]], Time(8000)));
+        assert_eq!(syncs(2000, 10), (vec![vec![1], vec![2], vec![3, 4], vec![5, 6]], Time::MAX));
+        assert_eq!(syncs(4000, 10), (vec![vec![1], vec![2, 3, 4]], Time(8000)));
     }
 
     #[test]
