@@ -6,7 +6,8 @@
 //!
 //! A workflow comes back to its leader at every step, and would wait out the interval each time. So a leader shortens
 //! its interval to as little as a quarter, while that leaves it idle a quarter of the time. Waiting for a core counts as
-//! being busy, so on a machine with none to spare the interval grows again.
+//! being busy, so on a machine with none to spare the interval grows again. In a shard of several groups every replica leads,
+//! so all would pay for that. Such a shard is there to carry more, and keeps the whole interval.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 
