@@ -43,6 +43,14 @@ settlements again, and likewise tells nobody until they are acknowledged. The st
 Held units already count as gone, so a commit changes only whether a later take is told `short` or `busy`, and the language lets it arrive after
 the answer. The wait is dropped if no later step of the same flow takes from or reads a counter. Releases are still awaited.
 
+## One type for an operation
+`Op` is what a flow asks for, what the journal records (with the number that the runtime chose for it), and what a leader is sent (with only that group's keys).
+`Work::of` is the one place that splits it. The separate lists in the journal's `Intent`, the wire's `LeaderRequest` and the workflow's `AfterCommit` are gone. Two things stay
+apart. A call's request is not logged, since it has a secret. And a settlement on the wire names one reservation, where a flow's names its holds by their steps.
+
+## Not built: fusing the reads at one shard
+It would save a stock read two of its six hops. It is not on a checkout's path, and needs a leader to gather a quorum and confirm its term in one round. We did not try it.
+
 ## Not built: logging a take's intent during the read before it
 It would save two hops, but sends the take before the read's outcome is committed. A successor reads again, later than the take. A client
 that has seen the hold can then set a price that the workflow goes on to use, which the single program cannot do, whether or not the tests between the two steps
