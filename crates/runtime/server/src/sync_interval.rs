@@ -66,6 +66,6 @@ mod tests {
     fn neither_a_quiet_node_nor_a_large_batch_waits() {
         let at_once = ((1..=6).map(|position| vec![position]).collect(), Time::MAX);
         assert_eq!(syncs(0, 10), at_once);
-        assert_eq!(syncs(1000, ENOUGH), at_once);
+        assert_eq!(syncs(4000, ENOUGH), at_once);
     }
 }
