@@ -81,6 +81,7 @@ def effects(history):
     for checkout in checkouts:
         first, last = called(checkout)[0], called(checkout)[-1]
         span, state = last["t"] - first["t"], world.at(last["t"])["name"]
+        leads = world.at(first["t"])["name"], state
         seen.update(name for name, so in {
             "cards that needed authentication": "pm_authenticate" in first["form"]["payment_method"] and checkout.finals,
             "calls at the new address": first.get("door"),
@@ -93,6 +94,8 @@ def effects(history):
                                                     and state == "the first edition served again",
             "payments begun while only the first edition was served": checkout.live
                                                                       and world.serves_first(checkout.start, first["t"]),
+            "payments handed to the optimised build": leads == ("the unoptimised build leads", "the optimised build leads"),
+            "payments handed to the unoptimised build": leads == ("the optimised build leads", "the unoptimised build leads"),
             "payments that settled after over a minute": span > 60 and checkout.finals,
             "calls retried to the end of their time": world.retry_for and span > world.retry_for - 5,
             "calls resolved by the operator": any(call["event"] == "looked_up" for call in checkout.calls),
