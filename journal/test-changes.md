@@ -323,3 +323,26 @@ changed. The same change, which is this reviewer's own work, makes the audit str
 - `status` must report `lacks_version`, and `status --ready` must fail with a node down, and pass with stuck calls or a missing version.
 - Before a forced recovery, `status` must name the survivors, and `init` and `force-recover` on a blank replica must fail.
 - A blank front's `/healthz` must give 503.
+
+## A ninth review: the rewrites and the new intervals, from 702c5cb to 4142851
+By the audit's checker, who wrote neither these changes nor the system. The test of the sync interval was run with a bug planted. The rest was only read.
+The authors held that `was_committed` was the only loosening. There were two more.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `was_committed` excuses a seal that may fence at once | Obsolete: such a fence goes out before its commit. | **No, as the authors say.** It excuses only that step, and any effect after it is still caught. It goes by the seed and the state, so it also excuses the unoptimised nodes of a mixed seed, and a fence that should have waited behind a seal that gave up. |
+| *No hold is left*, with `world/orphans.rs` | Obsolete: a thaw now reopens a key that a workflow failed to. | **Only in the one seed in five that is unoptimised**, where thawing is off. See below. |
+| `neither_a_quiet_node_nor_a_large_batch_waits`, whose text did not change | No | **No: its second half had ceased to test anything.** With syncs one interval apart, no batch of that test waits, large or small. It passed with the rule for large batches removed, and had failed so before. It now has an interval of 4 ms, and fails again. That line is the reviewer's own work. |
+| `a_busy_node_shares_a_sync_…` | Obsolete: the interval is shorter. | Yes. It still pins the sharing and the last wake-up, and now a late sync too. |
+| A hold's end counts from when the answer was told, if that is earlier | Too loose for stored answers | **Stricter.** Wherever that moment is used, an earlier one allows less. |
+| *An answer follows its last step*; *a workflow that is not admitted has no effect*; *orphans are thawed* | New | They only add rules. |
+| Seeds draw a build; faults with triggers; the exact latencies | Too narrow | No rule is looser. The build has a stream of its own, and the new themes take seeds that had no second fault phase. But the numbers of seeds did not grow, so each build gets fewer. The two seeds that once charged twice run with all three choices. |
+| `planted.rs` | No | Yes. The one bug that it newly skips is new, and a scripted test plants it. |
+| The plan's snapshots | Obsolete: streams have lost two properties. | Yes, for all that is still printed. Every example has the same points of coordination. |
+| `latency.rs`, `passes.rs`, `deltas.rs`, and the tests of the batch interval | New | They take nothing away. |
+
+**`orphans.rs` makes up for only part of the thaw.** Before, a key that was left frozen at a majority stayed so, and the last read failed. With optimised nodes it is now
+noticed only if it is frozen at *every* replica, all of them running, as its workflow finishes, or if it is still frozen when all is quiescent. So a key that is left frozen at
+two replicas, while the third is down or missed the fence, is thawed unnoticed. So is any key that has ever had a fence in doubt, which [the authors say](simulating-rewrites.md#what-it-does-not-show).
+The check at quiescence compares numbers of keys, and not the keys. Asking that no *majority* be frozen would close the first gap, but needs an excuse for disks that were rolled back, and was not tried.
+The audit's `answered_then_killed` checks the same promise from outside, with no node left to thaw.
