@@ -2,6 +2,31 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The whole audit at 3f1fdb1, after the rewrites
+By a checker who had written none of the system, and of the audit only the last command's faults. The thirteen commands ran once each, side by side, in 7 minutes
+on 32 oversubscribed cores. **All exited with 0: none had a wrong answer, a timed finding or trouble with a node, in 5,990,729 attempts.**
+No seeded violation was missed, and each of the 38 had a place in some run. The timed rules allow for the time by which the recorder was behind, which was more than at 1608e5f.
+
+| Arguments | Attempts | Recorder behind, at worst | Seeded violations that had a place, all found |
+| --- | --- | --- | --- |
+| none | 782,686 | 0.57 s | 33 |
+| `--seed 2 --nodes 6 --processes 3 --only new_settings new_program` | 290,093 | 0.35 s | 33 |
+| `--seed 3 --processes 3 --only wrong_leaders` | 536,855 | 0.27 s | 33 |
+| `--seed 4 --processes 3 --only wrong_followers` | 492,783 | 0.36 s | 32 |
+| `--seed 5 --nodes 6 --processes 3 --only no_volumes silent_rollback full_disks` | 282,230 | 0.45 s | 33 |
+| `--seed 6 --processes 3 --only stuck_payments long_partitions status_tells` | 588,742 | 0.42 s | 34 |
+| `--seed 7 --processes 3 --only damage_told` | 36,105 | 0.18 s | 29 |
+| `--seed 7 --hubs 3 --nodes 12` | 1,118,057 | 1.07 s | 34 |
+| `--seed 8 --hubs 3 --nodes 6 --memory 16MiB --only crowd force_recover back_to_hubs` | 193,115 | 0.55 s | 32 |
+| `--groups 3 --fronts` | 819,631 | 1.76 s | 33 |
+| `--seed 3 --processes 3 --groups 3 --only wrong_leaders` | 562,551 | 0.80 s | 33 |
+| `--seed 8 --processes 3 --groups 3 --fronts cart --only force_recover` | 76,622 | 0.19 s | 30 |
+| `--seed 9 --nodes 6 --processes 3 --only answered_then_killed orphans mixed_builds` | 211,259 | 0.18 s | 32 |
+
+The last command is new, and its faults took effect. In `orphans`, all 60 carts that were tried were frozen, all 60 checkouts that were repeated had left nothing in the log, and all
+120 carts then took an add. So did the 180 of `answered_then_killed`. In `mixed_builds`, 20 payments passed to the optimised build, and 21 to the other.
+These faults have not been run against a build with a bug planted. `answered_then_killed` has only checkouts of empty carts, and kills the nodes some milliseconds after most answers.
+
 ## The whole audit at 1608e5f, after the last fix
 By a checker who had written neither the system nor the audit, after 1cee742 ended a busy node's sleep under a stopped clock. The twelve commands ran once each,
 side by side, in 7 minutes on 32 oversubscribed cores. **All exited with 0: none had a wrong answer, a timed finding or trouble with a node, in 5,757,096 attempts.**
