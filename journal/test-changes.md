@@ -346,3 +346,4 @@ noticed only if it is frozen at *every* replica, all of them running, as its wor
 two replicas, while the third is down or missed the fence, is thawed unnoticed. So is any key that has ever had a fence in doubt, which [the authors say](simulating-rewrites.md#what-it-does-not-show).
 The check at quiescence compares numbers of keys, and not the keys. Asking that no *majority* be frozen would close the first gap, but needs an excuse for disks that were rolled back, and was not tried.
 The audit's `answered_then_killed` checks the same promise from outside, with no node left to thaw.
+After this review, `cargo test` was made to run every one of its seeds in the unoptimised build as well, under the old rule in full. The gap remains for the optimised build.
