@@ -4,7 +4,7 @@
 no way to send it. Now `bench/compare.py -- --traffic cold` stores 6.3 million carts, which take 1.3 GB on each replica, and gives every node 128 MiB.
 The budget follows from `--carts`. It does not limit the system's page cache, which held all the tables in every run here, so **nothing here is about a slow disk**.
 
-**How it was measured.** The service had 6 cores of 12 that other work kept at a load of 40 to 80. No run passed, not even at 25,000/s, and latencies
+**How it was first measured.** The service had 6 cores of 12 that other work kept at a load of 40 to 80. No run passed, not even at 25,000/s, and latencies
 mean nothing. So we compared builds *within* one run, by giving each of a shard's three replicas another binary. They see the same writes and the
 same noise, though not quite the same share of the reads. Bytes and counts can be trusted more than CPU times.
 
@@ -35,13 +35,39 @@ While the carts were being stored, the first replica's memory peaked at 155 MiB,
 then, and the first wrote a sixth less. We think that its compaction had fallen behind, and so merged more checkpoints at a time.
 
 Whole runs gained less. These are single runs of 50 s at 25,000/s, one after another, with 3.2 million carts and 64 MiB a node. All missed, and none broke a promise.
-They need repeating on a quiet machine, at the full size.
+[The next section](#before-and-after-with-cores-to-itself) repeats them with cores to themselves.
 
 | | CPU µs a request: cart nodes | all nodes | the three cart nodes' peak memory, MiB, against 192 |
 | --- | --- | --- | --- |
 | `fbb993e` | 43.1 | 102 | 295 |
 | `8e441f3` | 45.7 | 100 | 316 |
 | **with all three changes** | **41.3** | **93** | **221** |
+
+## Before and after, with cores to itself
+`fbb993e` and `6b66502` took turns on 8 cores of a 32-core EPYC virtual machine, with 3.2 million carts and 64 MiB a node. That is half the full size, and the runs
+were **shorter than the rules ask**: 10 s of warm-up and 35 s. These are all six at 60,000/s, in the order in which they ran. None broke a promise.
+
+```sh
+bench/compare.py --system becalm --carts 3155000 --warm-up 10 --seconds 35 --rate 60000 100000 -- --traffic cold
+```
+
+| | verdict | view's median, p99, ms | add's p99 | checkout's median, p99 | CPU µs a request: cart nodes | all nodes | cart nodes' peak MiB, against 192 | waited for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fbb993e` | miss | 9.3, 129 | 143 | 63, 260 | 68.7 | 121 | 227 | 20 |
+| `6b66502` | miss | 4.4, 116 | 167 | 28, 362 | 46.7 | 104 | 169 | 7 |
+| `fbb993e` | miss | 5.8, 32 | 43 | 47, 104 | 64.2 | 112 | 204 | 6 |
+| `6b66502` | miss | 5.2, 231 | 326 | 33, 578 | 45.7 | 103 | 172 | 314 |
+| `fbb993e` | miss | 9.7, 92 | 117 | 66, 223 | 68.3 | 120 | 228 | 2 |
+| `6b66502` | **pass** | 4.2, 13 | 14 | 29, 53 | 47.7 | 105 | 158 | 40 |
+
+The last column is how long the virtual CPUs waited for the host's, over both rates, in which they ran for about 2,100 s.
+
+The cart nodes use 32% less CPU and now keep to their budget, and the medians are lower in every run. Storing the carts takes 44 to 48 s, where it took 51 to 64.
+**The tail is no better**: two of the new runs have a worse p99 for adds than any old one, and a busy host can explain only one of those. Stock reads kept a p99 under 15 ms
+in both, so the stalls are in the cart nodes. We have not found their cause. No rate is claimed for either commit.
+
+Both were overloaded at 100,000/s. A time limit stopped all six of those runs before their histories were checked. In the last seconds that each printed, the old commit answered about 80,000
+a second, with a median of 1.2 to 3.3 s. The new one answered about 100,000, with a median of 25 to 140 ms in one run and about 1.1 s in the other two.
 
 ## The options for compaction
 A scratch test wrote 270 checkpoints of new keys to a store, and then 320 in which 80% of the keys were old. The figures are bytes written for each byte of those 320.
