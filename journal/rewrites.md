@@ -43,6 +43,38 @@ settlements again, and likewise tells nobody until they are acknowledged. The st
 Held units already count as gone, so a commit changes only whether a later take is told `short` or `busy`, and the language lets it arrive after
 the answer. The wait is dropped if no later step of the same flow takes from or reads a counter. Releases are still awaited.
 
+## What each gained
+These are runs of the standard traffic at 120,000/s, on 8 cores of a 32-core EPYC virtual machine, at `b8653d3`. They are **shorter than the rules ask**: 4 s of warm-up and 12 s,
+with 300,000 carts. The builds took turns in the order of the table, three times, and each cell has the three runs in order. None broke a promise.
+
+```sh
+bench/compare.py --system becalm --carts 300000 --warm-up 4 --seconds 12 --rate 120000 --up=--no-optimise=fence-at-once
+```
+
+| | checkout's median, ms | checkout's p99, ms | CPU µs a request | of which checkout and stock | verdicts |
+| --- | --- | --- | --- | --- | --- |
+| `fbb993e` | 43.3, 32.4, 48.4 | 1,245, 42, 1,081 | 52.3, 44.9, 51.4 | 16.4, 15.2, 15.7 | miss, pass, miss |
+| **all passes** | 23.0, 19.3, 114 | 42, 27, 257 | 49.4, 48.4, 49.1 | 17.7, 18.1, 13.7 | pass, pass, miss |
+| none | 33.0, 23.9, 27.3 | 110, 41, 55 | 52.5, 49.4, 49.7 | 17.6, 18.3, 17.6 | miss, pass, pass |
+| all but `fence-at-once` | 25.7, 25.9, 29.6 | 129, 36, 91 | 50.3, 50.5, 51.6 | 17.6, 18.0, 17.5 | miss, pass, miss |
+| all but `answer-with-decision` | 38.9, 23.3, 22.9 | 2,064, 34, 1,073 | 55.4, 48.9, 49.9 | 16.4, 17.7, 17.8 | miss, pass, miss |
+| all but `skip-commit-wait` | 17.7, 20.9, 21.9 | 23, 28, 35 | 46.7, 48.6, 49.1 | 18.0, 17.9, 17.7 | pass, pass, pass |
+
+The virtual CPUs waited for the host's for 2 s in each of the first two rounds, and for 223 s in the third. There the generator itself was 11 ms late at p99 in the run with all passes, so that run says little.
+The stalls of a second in the first round came without such waiting, on both commits, and we do not know their cause.
+
+Only in the second round did every build pass. **The passes together took 4.6 ms off its median, which is a fifth.** The noise is nearly as large: leaving out one pass cost more than leaving out all three.
+- `fence-at-once` gains the most. Every run without it had a median of 23.9 ms or more, and the two undisturbed runs with all passes had 23.0 and 19.3.
+- `answer-with-decision` probably gains: 4 ms in the second round, though two runs without it were level with the first run with it.
+- `skip-commit-wait` **gained nothing that these runs can show.** The three runs without it lie around those with it.
+- No pass changes the CPU by more than the noise.
+
+Against `fbb993e`, the median is 60% of what it was in the second round, so the aim of a half is **not shown**. Most of that gain is there without the passes.
+The checkout and stock roles use 8 to 19% *more* CPU than they did in the first two rounds, and the aim was half as much.
+
+Of [the other examples](../bench/README.md#every-example-before-and-after), only `seats.book` clearly gains from the passes, by 3 to 4 ms of 12. `reach.link` was also 0.5 to 0.9 ms quicker with them.
+One noisy run had shown `seats.cancel` at 13 ms with the passes and 5 without. That did not repeat on a quiet host, where it was 7.9 against 7.7, and 8.9 against 8.8.
+
 ## One type for an operation
 `Op` is what a flow asks for, what the journal records (with the number that the runtime chose for it), and what a leader is sent (with only that group's keys).
 `Work::of` is the one place that splits it. The separate lists in the journal's `Intent`, the wire's `LeaderRequest` and the workflow's `AfterCommit` are gone. Two things stay
