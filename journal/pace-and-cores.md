@@ -49,7 +49,7 @@ how busy the gateways are (`launch/src/cores.rs`). That replaces the nodes' `--c
 ## What sets the passing rate, and what did not move it
 Near the limit there is no stall to find. We logged every iteration over 10 ms in a minute at 210,000/s, and the slow seconds had only gateways with full batches. A gateway's cost a request wanders
 between 13 and 18 µs with the host, and at 18 it is saturated. Its clients then fill their pools of connections, which is the p99 of 55 ms that we once took for a timer. If that lasts for
-half a second it refuses, and the clients come back after 1 s. So the "stalls of over a second" in [earlier runs](groups.md#what-it-has-gained-so-far) were very likely this. On the
+half a second it refuses, and the clients come back after 1 s. That may explain the "stalls of over a second" in [earlier runs](groups.md#what-it-has-gained-so-far), but it is not proved, and those [at 120,000/s](rewrites.md#what-each-gained) came far below the limit. On the
 second machine, three of the four that we saw this time came in the one set of runs for which the host reported long waits for its CPUs.
 
 Three quarters of a gateway's time is in the kernel: 50% to send the reply, which on loopback includes the client's receiving it, 11% to read, and 4% to poll. No function of ours is above 3%.
@@ -62,3 +62,13 @@ The leaders are as flat. The flow itself is a fifth of a checkout leader's time,
 | The log's and the calls' threads kept off the gateways' cores | One pass and one miss at 200,000/s, as without it |
 
 What is left is fewer system calls for each request, which HTTP/2 gives, and no hop through a gateway, which routing by key gives.
+
+## Where it ended
+These are full-length runs of the standard traffic, with a million carts on 8 cores, taken in turn. Each cell is the verdict and the worst p99 in ms, whose limit is 20.
+
+| | `fbb993e` | `dc920d8` |
+| --- | --- | --- |
+| 180,000/s | miss (45.6), miss (26.8) | miss (23.2), pass (17.0) |
+| 200,000/s | miss (37), miss (27) | miss (46) |
+
+Both cost about 35 µs a request, and a view's median was the same. A checkout's was 29 to 31 ms against 39 to 44. **The aim of 1.3 times the old rate is not met.**

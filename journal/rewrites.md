@@ -66,7 +66,8 @@ The stalls of a second in the first round came without such waiting, on both com
 Only in the second round did every build pass. **The passes together took 4.6 ms off its median, which is a fifth.** The noise is nearly as large: leaving out one pass cost more than leaving out all three.
 - `fence-at-once` gains the most. Every run without it had a median of 23.9 ms or more, and the two undisturbed runs with all passes had 23.0 and 19.3.
 - `answer-with-decision` probably gains: 4 ms in the second round, though two runs without it were level with the first run with it.
-- `skip-commit-wait` **gained nothing that these runs can show.** The three runs without it lie around those with it.
+- `skip-commit-wait` **gained nothing that these runs can show.** The three runs without it lie around those with it. It is kept because it removes two
+  hops that the simulator counts, and a hop costs far more between machines than it does on one. That gain has not been measured.
 - No pass changes the CPU by more than the noise.
 
 Against `fbb993e`, the median is 60% of what it was in the second round, so the aim of a half is **not shown**. Most of that gain is there without the passes.
