@@ -113,6 +113,16 @@ impl Gateway {
         respond(env, id, invalid.unwrap_or_else(refusal));
     }
 
+    /// Ends a request whose client has gone. What it has already sent may still take effect.
+    pub fn hang_up(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId) {
+        let Some((_, task)) = self.tasks.remove(&id) else { return };
+        if let TaskWait::Rpc(rpc) = task.waits {
+            caller.cancel(rpc);
+        }
+        env.counts.hang_ups += 1;
+        env.effects.push_back(Effect::Respond { id, reply: Reply::unknown() });
+    }
+
     /// Answers every request in flight, because this front's disk has failed.
     pub fn abandon(&mut self, env: &mut Env) {
         self.tasks.drain().for_each(|(id, _)| respond(env, id, Reply::unknown()));

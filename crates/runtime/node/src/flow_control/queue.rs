@@ -1,0 +1,102 @@
+//! The queue in which all excess work waits.
+//!
+//! The cheapest class goes first. Within a class the oldest does, so that a short stall delays everyone a little. Once
+//! the oldest has waited long, the newest goes first instead (adaptive LIFO, as in "Fail at Scale", Maurer 2015). Under an
+//! overload, those that are served are then served in time, and the rest expire without having cost anything.
+
+use std::collections::VecDeque;
+
+use crate::{MILLISECOND, Micros, Time};
+
+/// A class whose oldest entry has waited this long is served newest first.
+const STANDING: Micros = 50 * MILLISECOND;
+/// An entry that has waited this long is unlikely to be served, and its client should be told while it still listens.
+pub const LONGEST_WAIT: Micros = 900 * MILLISECOND;
+
+pub struct Queue<T> {
+    /// Each class's entries with their times of arrival, oldest first.
+    classes: Vec<VecDeque<(Time, T)>>,
+    len: usize,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Queue<T> {
+        Queue { classes: Vec::new(), len: 0 }
+    }
+}
+
+impl<T> Queue<T> {
+    /// Adds an entry that has been waiting `since`. A lower `class` is served before a higher one.
+    pub fn push(&mut self, since: Time, class: usize, item: T) {
+        if self.classes.len() <= class {
+            self.classes.resize_with(class + 1, VecDeque::new);
+        }
+        let entries = &mut self.classes[class];
+        let is_newest = entries.back().is_none_or(|newest| newest.0 <= since);
+        let at = if is_newest { entries.len() } else { entries.partition_point(|entry| entry.0 <= since) };
+        entries.insert(at, (since, item));
+        self.len += 1;
+    }
+
+    /// The class that [`Queue::pop`] would take from.
+    pub fn first_class(&self) -> Option<usize> {
+        self.classes.iter().position(|entries| !entries.is_empty())
+    }
+
+    /// Takes the entry to serve next, with the time since which it has waited.
+    pub fn pop(&mut self, now: Time) -> Option<(Time, T)> {
+        let entries = self.classes.iter_mut().find(|entries| !entries.is_empty())?;
+        self.len -= 1;
+        if now >= entries[0].0 + STANDING { entries.pop_back() } else { entries.pop_front() }
+    }
+
+    /// Takes an entry that has waited too long, if there is one.
+    pub fn pop_expired(&mut self, now: Time) -> Option<(Time, T)> {
+        let is_expired = |entry: &mut (Time, T)| now >= entry.0 + LONGEST_WAIT;
+        self.classes.iter_mut().find_map(|entries| entries.pop_front_if(is_expired)).inspect(|_| self.len -= 1)
+    }
+
+    /// When the oldest entry expires, or `Time::MAX` if there is none.
+    pub fn next_expiry(&self) -> Time {
+        self.classes.iter().filter_map(|entries| Some(entries.front()?.0 + LONGEST_WAIT)).fold(Time::MAX, Time::min)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues entries that came at these milliseconds in these classes, and gives the order in which they are served.
+    fn served(entries: &[(Micros, usize)], now: Micros) -> Vec<Micros> {
+        let mut queue = Queue::default();
+        entries.iter().for_each(|&(at, class)| queue.push(Time(at * MILLISECOND), class, at));
+        std::iter::from_fn(|| queue.pop(Time(now * MILLISECOND))).map(|entry| entry.1).collect()
+    }
+
+    #[test]
+    fn a_short_queue_is_served_in_order_and_a_standing_one_newest_first() {
+        assert_eq!(served(&[(1, 0), (3, 0), (2, 0)], 10), [1, 2, 3]);
+        assert_eq!(served(&[(1, 0), (2, 0), (99, 0)], 100), [99, 2, 1]);
+    }
+
+    #[test]
+    fn a_cheaper_class_goes_first_however_long_the_others_have_waited() {
+        assert_eq!(served(&[(1, 3), (2, 1), (99, 0)], 100), [99, 2, 1]);
+    }
+
+    #[test]
+    fn entries_of_every_class_expire() {
+        let mut queue = Queue::default();
+        [(0, 2), (5, 0)].into_iter().for_each(|(at, class)| queue.push(Time(at), class, at));
+        assert_eq!(queue.pop_expired(queue.next_expiry()), Some((Time(0), 0)));
+        assert_eq!((queue.pop_expired(Time(LONGEST_WAIT)), queue.len()), (None, 1));
+    }
+}
