@@ -131,8 +131,6 @@ impl Timeline {
 fn round_trip(message: Message, outcome: Option<&Outcome>) -> Latency {
     let usual = message.mechanism.round_trip();
     match (message.mechanism, outcome) {
-        // One sealed replica speaks for all, and writes nothing.
-        (_, Some(Outcome::Sealed)) if message.is_for_own_key => Latency::default(),
         (_, Some(Outcome::Sealed | Outcome::Full)) => Latency { syncs: 0, ..usual },
         // A leader needs no hop to reach itself, or to reply.
         (Take | Fold | Settle | Increment | LeaderRead, _) if message.is_for_own_key => {

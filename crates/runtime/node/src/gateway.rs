@@ -4,11 +4,12 @@
 //! The gateway's one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has
 //! answered recently, and a request that has sent a write is never refused, since a late copy may still land.
 
+use std::collections::BinaryHeap;
 use std::rc::Rc;
 
-use crate::bulkheads::{Bulkheads, Permit};
-use crate::caller::{Caller, Owner, Reachability, RpcId, Work};
+use crate::caller::{Account, Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
+use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,
@@ -17,8 +18,8 @@ use crate::{
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
 const DURABLE_TIME_LIMIT: Micros = 9500 * MILLISECOND;
-/// How long a write waits for a majority to answer a ping before it is refused.
-const PROBE_LIMIT: Micros = 900 * MILLISECOND;
+/// What a request takes up beyond its data: its flow, its RPC and its place in the tables.
+const TASK_BYTES: usize = 2 << 10;
 const TICK: Micros = 25 * MILLISECOND;
 /// After this long a gateway is ready even if some shards are down: it can serve the others.
 const START_LIMIT: Micros = 15 * SECOND;
@@ -28,11 +29,8 @@ pub struct Gateway {
     settings: Rc<Settings>,
     /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
-    bulkheads: Bulkheads,
     /// The tasks that are waiting for a shard to answer a ping.
     probing: Vec<RequestId>,
-    /// The tasks that are waiting for the next tick.
-    polling: Vec<RequestId>,
     tick_at: Time,
     started_at: Time,
     ready: bool,
@@ -40,9 +38,13 @@ pub struct Gateway {
 
 struct Task {
     flow: Coroutine,
-    permit: Option<Permit>,
     step: StepId,
+    arrived: Time,
     deadline: Time,
+    /// The bytes that the task has been charged, and the first key that it went to.
+    memory: usize,
+    account: Option<Account>,
+    /// Whether an earlier step has sent a write.
     wrote: bool,
     /// Whether the flow has read, and found too little to go on. That is no refusal: the answer is not known yet.
     waited: bool,
@@ -50,13 +52,14 @@ struct Task {
 }
 
 enum TaskWait {
-    Rpc(RpcId),
+    Nothing,
+    Read(RpcId),
+    Write(RpcId),
+    /// A write waits for a majority to answer a ping and say that it has room, and is refused if none has by `until`.
     Probe {
         work: Box<Work>,
         until: Time,
     },
-    /// The task waits for the next tick, to read again.
-    Tick,
 }
 
 impl Gateway {
@@ -72,9 +75,7 @@ impl Gateway {
             route,
             settings: settings.clone(),
             tasks: env.new_map(),
-            bulkheads: Bulkheads::new(env),
             probing: Vec::new(),
-            polling: Vec::new(),
             tick_at: env.now,
             started_at: env.now,
             ready: false,
@@ -89,16 +90,16 @@ impl Gateway {
             Err(reply) => return respond(env, id, reply),
         };
         let limit = if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
-        // After a pause of the host the limit is lost anyway, and the request should still have its chance.
-        let deadline = env.now + (limit - waited.min(limit / 2));
         let task = Task {
             flow: Coroutine::new(cx, routed.flow),
-            permit: None,
             step: 0,
-            deadline,
+            arrived: env.now,
+            deadline: env.now + limit.saturating_sub(waited),
+            memory: 0,
+            account: None,
             wrote: false,
             waited: false,
-            waits: TaskWait::Tick,
+            waits: TaskWait::Nothing,
         };
         self.resume(env, caller, id, Box::new(task), None);
     }
@@ -116,9 +117,7 @@ impl Gateway {
     /// Ends a request whose client has gone. What it has already sent may still take effect.
     pub fn hang_up(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId) {
         let Some((_, task)) = self.tasks.remove(&id) else { return };
-        if let TaskWait::Rpc(rpc) = task.waits {
-            caller.cancel(rpc);
-        }
+        task.stop(env, caller);
         env.counts.hang_ups += 1;
         env.effects.push_back(Effect::Respond { id, reply: Reply::unknown() });
     }
@@ -126,10 +125,17 @@ impl Gateway {
     /// Answers every request in flight, because this front's disk has failed.
     pub fn abandon(&mut self, env: &mut Env) {
         self.tasks.drain().for_each(|(id, _)| respond(env, id, Reply::unknown()));
+        env.memory.set(Holder::Requests, 0);
     }
 
     pub fn finish_step(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, outcome: Outcome) {
-        let Some((_, task)) = self.tasks.remove(&id) else { return };
+        let Some((_, mut task)) = self.tasks.remove(&id) else { return };
+        let waited_for = std::mem::replace(&mut task.waits, TaskWait::Nothing);
+        // This outcome says that the step found no credits in time, and sent nothing.
+        if let Outcome::Unavailable = outcome {
+            return task.give_up(env, caller, id, overloaded);
+        }
+        task.wrote |= matches!(waited_for, TaskWait::Write(_));
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
         self.resume(env, caller, id, task, Some(outcome));
     }
@@ -143,39 +149,53 @@ impl Gateway {
         outcome: Option<Outcome>,
     ) {
         let (step, op) = match task.flow.resume(outcome) {
-            Next::Reply(reply) | Next::RuntimeError(reply) => return respond(env, id, reply),
+            Next::Reply(reply) | Next::RuntimeError(reply) => {
+                task.stop(env, caller);
+                return respond(env, id, reply);
+            }
             Next::Perform(step, op) => (step, op),
         };
-        if task.permit.is_none() {
-            task.permit = self.bulkheads.admit(env, &op);
-        }
-        if !task.permit.as_mut().is_some_and(|permit| permit.grow_to(env, task.flow.memory_estimate())) {
-            return respond(env, id, if task.wrote { Reply::unknown() } else { overloaded() });
-        }
+        let memory = TASK_BYTES + task.flow.memory_estimate();
+        env.memory.update(Holder::Requests, std::mem::replace(&mut task.memory, memory), memory);
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
-        task.waits = match op {
-            Op::Poll => {
-                task.waited = true;
-                self.polling.push(id);
-                TaskWait::Tick
-            }
-            Op::Read { .. } | Op::LeaderRead { .. } => {
-                TaskWait::Rpc(caller.begin(env, Owner::Request(id), Work::of(env, step, op, None)))
-            }
-            op => {
-                let work = Work::of(env, step, op, None);
-                match if task.wrote { Reachability::Yes } else { reachability(env, caller, &work) } {
-                    Reachability::Yes => task.write(env, caller, id, work),
-                    Reachability::Overloaded => return respond(env, id, overloaded()),
-                    Reachability::Unknown => {
-                        self.probing.push(id);
-                        TaskWait::Probe { work: Box::new(work), until: env.now + PROBE_LIMIT }
-                    }
-                }
+        task.waited |= matches!(op, Op::Poll);
+        let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
+        let work = match op {
+            Op::Poll => Work::watch(env, task.flow.last_read()),
+            op => Work::of(env, step, op, None),
+        };
+        task.account = task.account.or(work.account());
+        task.waits = match if writes && !task.wrote { reachability(env, caller, &work) } else { Reachability::Yes } {
+            Reachability::Yes if writes => TaskWait::Write(caller.begin(env, Owner::Request(id), work)),
+            Reachability::Yes => TaskWait::Read(caller.begin(env, Owner::Request(id), work)),
+            Reachability::Unknown | Reachability::Overloaded => {
+                self.probing.push(id);
+                TaskWait::Probe { work: Box::new(work), until: env.now + LONGEST_WAIT }
             }
         };
         self.tasks.insert(id, (task.deadline, task));
+        if env.memory.is_over(Holder::Requests) {
+            self.evict(env, caller);
+        }
+    }
+
+    /// Makes room in memory, by dropping the requests of the key that holds the most, weighted by the seconds for which
+    /// each has waited. So neither repeats of one request nor the requests for a shard that is down keep others out.
+    /// Among equals the newest goes, since the others are nearer their end. An eighth is freed at once, because this
+    /// looks at every request. The last is always kept, or one that is large could never be served.
+    fn evict(&mut self, env: &mut Env, caller: &mut Caller) {
+        let mut shares: HashMap<_, u64> = env.new_map();
+        self.tasks.values().for_each(|(_, task)| *shares.entry(task.account).or_default() += task.memory as u64);
+        let blame = |task: &Task| (shares[&task.account] * (1 + env.now.since(task.arrived) / SECOND), task.arrived);
+        let mut worst: BinaryHeap<_> = self.tasks.iter().map(|(&id, (_, task))| (blame(task), id)).collect();
+        let room = env.memory.allowance(Holder::Requests) / 8 * 7;
+        while env.memory.held(Holder::Requests) > room
+            && let Some((_, id)) = worst.pop().filter(|_| self.tasks.len() > 1)
+        {
+            covered("request dropped for memory");
+            self.tasks.remove(&id).into_iter().for_each(|(_, task)| task.give_up(env, caller, id, overloaded));
+        }
     }
 
     pub fn flush(&mut self, env: &mut Env, caller: &mut Caller) {
@@ -193,22 +213,18 @@ impl Gateway {
     fn end_probes(&mut self, env: &mut Env, caller: &mut Caller) {
         for id in std::mem::take(&mut self.probing) {
             let Some((_, task)) = self.tasks.get_mut(&id) else { continue };
-            let TaskWait::Probe { work, until } = std::mem::replace(&mut task.waits, TaskWait::Tick) else {
+            let TaskWait::Probe { work, until } = std::mem::replace(&mut task.waits, TaskWait::Nothing) else {
                 unreachable!("a task leaves `probing` when its probe ends")
             };
             match reachability(env, caller, &work) {
-                Reachability::Yes => task.waits = task.write(env, caller, id, *work),
-                Reachability::Unknown if env.now < until.min(task.deadline) => {
+                Reachability::Yes => task.waits = TaskWait::Write(caller.begin(env, Owner::Request(id), *work)),
+                _ if env.now < until.min(task.deadline) => {
                     task.waits = TaskWait::Probe { work, until };
                     self.probing.push(id);
                 }
                 reachability => {
-                    self.tasks.remove(&id);
-                    respond(
-                        env,
-                        id,
-                        if reachability == Reachability::Overloaded { overloaded() } else { no_majority() },
-                    );
+                    let refusal = if reachability == Reachability::Overloaded { overloaded } else { no_majority };
+                    self.tasks.remove(&id).into_iter().for_each(|(_, task)| task.give_up(env, caller, id, refusal));
                 }
             }
         }
@@ -217,17 +233,7 @@ impl Gateway {
     fn tick(&mut self, env: &mut Env, caller: &mut Caller) {
         let now = env.now;
         for (id, (_, task)) in self.tasks.extract_if(|_, (deadline, _)| now >= *deadline) {
-            if let TaskWait::Rpc(rpc) = task.waits {
-                caller.cancel(rpc);
-            }
-            let reply = match task.waited || task.wrote && !planted(Bug::RefuseAfterSending) {
-                true => Reply::unknown(),
-                false => Reply::refused("What this request waits for did not come in time. Nothing was stored."),
-            };
-            respond(env, id, reply);
-        }
-        for id in std::mem::take(&mut self.polling) {
-            self.finish_step(env, caller, id, Outcome::Done);
+            task.give_up(env, caller, id, too_late);
         }
         // The table is scanned at every tick, so it should not stay as large as a burst made it.
         if self.tasks.capacity() > 4096 + 8 * self.tasks.len() {
@@ -257,14 +263,25 @@ impl Gateway {
 }
 
 impl Task {
-    fn write(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, work: Work) -> TaskWait {
-        self.wrote = true;
-        TaskWait::Rpc(caller.begin(env, Owner::Request(id), work))
+    /// Frees the task's memory and cancels its step. Returns whether it may have written anything.
+    fn stop(&self, env: &mut Env, caller: &mut Caller) -> bool {
+        env.memory.update(Holder::Requests, self.memory, 0);
+        let is_writing = matches!(self.waits, TaskWait::Write(rpc) if caller.was_sent(rpc));
+        if let TaskWait::Read(rpc) | TaskWait::Write(rpc) = self.waits {
+            caller.cancel(env, rpc);
+        }
+        self.wrote || is_writing
+    }
+
+    /// Ends the request with this refusal, or as unknown if it is too late to refuse.
+    fn give_up(&self, env: &mut Env, caller: &mut Caller, id: RequestId, refusal: fn() -> Reply) {
+        let wrote = self.stop(env, caller) && !planted(Bug::RefuseAfterSending);
+        respond(env, id, if wrote || self.waited { Reply::unknown() } else { refusal() });
     }
 }
 
 fn reachability(env: &mut Env, caller: &mut Caller, work: &Work) -> Reachability {
-    work.shards().map(|(shard, need)| caller.peers.reachability(env, shard, need)).max().unwrap_or(Reachability::Yes)
+    work.targets().map(|(shard, need)| caller.peers.reachability(env, shard, need)).max().unwrap_or(Reachability::Yes)
 }
 
 fn respond(env: &mut Env, id: RequestId, reply: Reply) {
@@ -281,4 +298,8 @@ fn overloaded() -> Reply {
 fn no_majority() -> Reply {
     covered("refused for want of a majority");
     Reply::refused("No majority of the replicas can be reached. Nothing was stored; try again shortly.")
+}
+
+fn too_late() -> Reply {
+    Reply::refused("What this request waits for did not come in time. Nothing was stored.")
 }

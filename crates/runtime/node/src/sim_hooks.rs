@@ -65,6 +65,15 @@ bugs! {
     NoThaw,
     ThawIgnoresLocks,
     StoredAnswerToldEarly,
+    OneSealedReplicaSuffices,
+    NoMute,
+    FenceWithoutWriteBack,
+    WriteBackDoesNotMute,
+    FullIgnoresASilentReplica,
+    WaitersNotWoken,
+    NoCredits,
+    GrantIgnoresDelay,
+    NoDebts,
 }
 
 #[cfg(feature = "sim")]

@@ -126,7 +126,6 @@ impl NodeSetup {
             cache_bytes: scale(default.cache_bytes),
             log_bytes: shrink(default.log_bytes),
             retained_bytes: shrink(default.retained_bytes),
-            max_requests: scale(default.max_requests),
             max_workflows: scale(default.max_workflows),
             // Requests and workflows each have this much, and a front runs both.
             flow_bytes: self.for_clients(scale(default.flow_bytes)),

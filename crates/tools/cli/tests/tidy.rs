@@ -72,7 +72,7 @@ fn the_examples_are_formatted() {
 }
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
-const LAYERS: &str = "bytes sim_hooks facts api last_seen clocks wire outbox env bulkheads storage incarnation \
+const LAYERS: &str = "bytes sim_hooks facts api last_seen clocks wire outbox flow_control env storage incarnation \
     caller crdt consensus leader gateway storage_node node";
 
 #[test]

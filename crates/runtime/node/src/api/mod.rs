@@ -1,6 +1,7 @@
 //! What the runtime shows to emitted code on one side, and to the server and the simulator on the other.
 
 mod host;
+mod last_read;
 mod layout;
 mod numbers;
 mod op;
@@ -8,6 +9,7 @@ mod program;
 mod status;
 
 pub use host::*;
+pub(crate) use last_read::{LastRead, Seen};
 pub use layout::*;
 pub use numbers::*;
 pub use op::*;

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Facts, Flow, Reply, RoleId, Settings, StepId, TableId, Version};
+use crate::{Bytes, Facts, Flow, LastRead, Reply, RoleId, Settings, StepId, TableId, Version};
 
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
 /// The variants from `Seal` on are for workflows only.
@@ -20,7 +20,8 @@ pub enum Op {
     /// Reads a lattice. Gives `Facts`; `Final` if a key is sealed; or `Unavailable` if it `may_give_up`.
     /// Like `LeaderRead`, it gives `RuntimeError` if it has several keys, and they hold too much.
     Read { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
-    /// Forgets the `Read` just made and waits a little, before the flow makes it again. Gives `Done`.
+    /// Forgets the `Read` just made, and waits until one of its keys may have changed, before the flow makes it again.
+    /// Gives `Done`.
     Poll,
     /// Adds to bounded counters. Gives `Done`.
     Increment { table: TableId, increments: Vec<Increment> },
@@ -60,6 +61,19 @@ impl Op {
             | Op::Fold { table, .. } => Some(table),
             Op::Poll | Op::Once { .. } | Op::Settle { .. } | Op::Call { .. } => None,
         }
+    }
+
+    /// The keys of an operation on counters or ordered values. Any other operation has none.
+    pub(crate) fn leader_keys(&self) -> impl Iterator<Item = &Bytes> {
+        let (mut keys, mut increments, mut amounts): (&[Bytes], &[Increment], &[(Bytes, u64)]) = Default::default();
+        match self {
+            Op::LeaderRead { keys: these, .. } => keys = these,
+            Op::Fold { key, .. } => keys = std::slice::from_ref(key),
+            Op::Increment { increments: these, .. } => increments = these,
+            Op::Take { amounts: these, .. } => amounts = these,
+            _ => {}
+        }
+        keys.iter().chain(increments.iter().map(|increment| &increment.key)).chain(amounts.iter().map(|(key, _)| key))
     }
 
     /// Whether a workflow stops waiting for the operation after a while, with the outcome `Unavailable`.
@@ -155,6 +169,7 @@ impl Outcome {
     pub(crate) fn bytes_read(&self) -> usize {
         match self {
             Outcome::Facts(facts) => facts.iter().map(|facts| facts.view().bytes().len()).sum(),
+            Outcome::Final { facts, payload } => facts.view().bytes().len() + payload.len(),
             Outcome::Values(values) => values.iter().flatten().map(|value| value.len()).sum(),
             _ => 0,
         }
@@ -212,6 +227,8 @@ const DECODED: usize = 2;
 pub struct Coroutine {
     cx: Cx,
     flow: Flow,
+    /// The last `Read`, until the flow has gone on to something else.
+    last_read: LastRead,
 }
 
 #[derive(Debug)]
@@ -225,7 +242,7 @@ pub enum Next {
 impl Coroutine {
     /// Wraps a flow, which must have been made with a clone of `cx`.
     pub fn new(cx: Cx, flow: Flow) -> Coroutine {
-        Coroutine { cx, flow }
+        Coroutine { cx, flow, last_read: Default::default() }
     }
 
     /// An estimate of the memory that the flow holds, in bytes.
@@ -238,15 +255,26 @@ impl Coroutine {
         self.cx.0.schedule.get()
     }
 
+    /// What the `Read` before an [`Op::Poll`] saw.
+    pub(crate) fn last_read(&self) -> &LastRead {
+        &self.last_read
+    }
+
     /// Runs to the next operation or the end. There is no outcome the first time.
     pub fn resume(&mut self, outcome: Option<Outcome>) -> Next {
         self.cx.may_hold(DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read));
+        match &outcome {
+            Some(Outcome::Facts(values)) => self.last_read.saw(values, false),
+            Some(Outcome::Final { facts, .. }) => self.last_read.saw(std::slice::from_ref(facts), true),
+            _ => {}
+        }
         self.cx.0.outcome.set(outcome);
         self.cx.0.schedule.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {
                 let (step, op) = self.cx.0.op.take().expect("a flow waits only for an operation");
+                self.last_read.go_on_to(&op);
                 Next::Perform(step, op)
             }
         }

@@ -1,71 +1,77 @@
 //! One request for a group's leader, sent until it is answered. Every request is safe to repeat.
 
-use super::peers::{Need, Peers};
-use super::{Responder, SubRequestStatus};
+use super::peers::Peers;
+use super::{RESEND_DELAY, SubRequestStatus};
 use crate::bytes::encode;
 use crate::env::Env;
 use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
-use crate::{GroupId, MILLISECOND, Micros, NodeId, Op, Shard};
-
-const ELECTION_POLL: Micros = 50 * MILLISECOND;
+use crate::{GroupId, NodeId, Term};
 
 pub struct LeaderExchange {
     group: GroupId,
     request: Vec<u8>,
     /// Whether followers may be asked to forward the request, which they may unless it has been forwarded already.
-    pub may_forward: bool,
-    pub need: Need,
-    /// The leader that was last asked.
+    may_forward: bool,
+    /// The leader that was last asked, and the latest term that was known then.
     asked: Option<NodeId>,
-    /// The number of resends in a row for which the leader has been silent.
+    term: Term,
+    /// The number of sends in a row that no leader has acknowledged.
     unanswered_attempts: u32,
 }
 
 impl LeaderExchange {
-    pub fn new(group: GroupId, request: &LeaderRequest) -> LeaderExchange {
-        let is_once = matches!(request, LeaderRequest::Perform { op: Op::Once { .. }, .. });
-        let need = if is_once { Need::NewWorkflow } else { Need::Leader }(group.index);
-        LeaderExchange { group, request: encode(request), may_forward: true, need, asked: None, unanswered_attempts: 0 }
-    }
-
-    pub fn shard(&self) -> Shard {
-        self.group.shard
-    }
-
-    pub fn begin(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
-        self.send(env, correlation_id, peers.leader(self.group));
-    }
-
-    pub fn retry(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
-        let leader = peers.live_leader(env, self.group);
-        self.unanswered_attempts = if leader.is_some() { 0 } else { self.unanswered_attempts + 1 };
-        self.send(env, correlation_id, leader);
-    }
-
-    /// Handles a replica's reply that it does not lead. The reply's header may say who does.
-    pub fn redirect(
-        &mut self,
-        env: &mut Env,
-        peers: &Peers,
-        correlation_id: CorrelationId,
-        from: &Responder,
-    ) -> SubRequestStatus {
-        if self.asked.is_some() && peers.leader(self.group) != self.asked {
-            self.begin(env, peers, correlation_id);
-            return SubRequestStatus::Waiting;
+    pub fn new(group: GroupId, request: &LeaderRequest, may_forward: bool) -> LeaderExchange {
+        LeaderExchange {
+            group,
+            request: encode(request),
+            may_forward,
+            asked: None,
+            term: Term::default(),
+            unanswered_attempts: 0,
         }
-        match from.header.leaders[usize::from(self.group.index)] {
-            Some((_, replica_index)) if usize::from(replica_index) != from.replica_index => SubRequestStatus::Waiting,
-            _ => SubRequestStatus::RetryIn(ELECTION_POLL),
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.request.len()
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    pub fn asked(&self) -> Option<NodeId> {
+        self.asked
+    }
+
+    /// Sends the request to the leader. After a send that went unanswered, that leader must have been heard from lately.
+    pub fn send(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
+        let (known, live) = (peers.leader(self.group), peers.live_leader(env, self.group));
+        let is_news = self.unanswered_attempts == 0 || self.term != peers.term(self.group);
+        self.unanswered_attempts = if is_news || live.is_some() { 1 } else { self.unanswered_attempts + 1 };
+        self.term = peers.term(self.group);
+        self.send_to(env, correlation_id, if is_news { known } else { live });
+    }
+
+    pub fn handle_waiting(&mut self, from: NodeId) -> SubRequestStatus {
+        (self.asked, self.unanswered_attempts) = (Some(from), 0);
+        SubRequestStatus::Parked
+    }
+
+    /// Handles a replica's reply that it does not lead. If its header names a new leader, the request has gone there
+    /// already. Otherwise there may be an election, which is short, so the request does not back off.
+    pub fn handle_not_leader(&self, peers: &Peers, from: NodeId) -> SubRequestStatus {
+        match peers.leader(self.group) {
+            Some(leader) if leader != from => SubRequestStatus::Waiting,
+            _ => SubRequestStatus::RetryIn(RESEND_DELAY),
         }
     }
 
     /// Sends the request to `leader`, or to every replica if that is `None`. If that does not help, the leader may be
     /// unreachable from this node alone, so followers are asked to forward the request.
-    fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>) {
+    fn send_to(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>) {
         self.asked = leader;
         let request = ToLeader { group: self.group.index, request: &self.request };
-        let message = match self.may_forward && self.unanswered_attempts > 1 {
+        let message = match self.may_forward && self.unanswered_attempts > 2 {
             true => Message::Forward(correlation_id, Forwarded::Leader(request)),
             false => Message::ToLeader(correlation_id, request),
         };

@@ -1,10 +1,9 @@
 //! One exchange with a majority of one key's replicas: a merge, a read, a fence or a seal decision.
 //!
-//! This is the caller's half of `verify/models/seal.rs`, in its variant where a frozen replica counts for fences and
-//! nothing else. That variant lets one sealed replica speak for all, and needs no muting after a catch-up.
+//! This is the caller's half of `verify/models/seal.rs`.
 
 use super::peers::Peers;
-use super::{Responder, SubRequestStatus};
+use super::{RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, ToReplica};
@@ -12,7 +11,6 @@ use crate::{Bytes, Facts, FactsRef, FencingToken, MILLISECOND, Micros, NodeId, O
 
 /// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
 const HEDGE: Micros = 4 * MILLISECOND;
-const FROZEN_POLL: Micros = 30 * MILLISECOND;
 
 pub struct Quorum {
     shard: Shard,
@@ -21,8 +19,8 @@ pub struct Quorum {
     stage: Stage,
     /// What is being written; for a read or a fence, the union of the replies so far.
     facts: Facts,
-    /// The latest open phase that any replica has reported, and that replica's index as a mask.
-    open: (Phase, u8),
+    /// The latest open phase that any replica has reported.
+    open: Phase,
     /// The latest incarnations that any reply has named. A vote from an earlier incarnation counts for nothing.
     incarnations: Incarnations,
     /// The incarnations that this node had heard of when the exchange began.
@@ -33,7 +31,7 @@ pub struct Quorum {
     /// For a merge, the replicas at which the key has reached its size limit. For a read, those that hold all of
     /// `facts`.
     flagged: u8,
-    /// The replicas that said they were frozen, and have not been unfrozen since.
+    /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
     frozen_at: Phase,
     /// The replica that was asked to gather the quorum on this node's behalf.
@@ -56,9 +54,20 @@ pub enum Stage {
     Fence {
         token: FencingToken,
     },
+    /// A fence whose replies differed writes their union back. The workflow may act on it only once a majority holds it,
+    /// or a read could then show less than the workflow saw.
+    FenceRepair {
+        token: FencingToken,
+    },
     SealDecision {
         phase: Phase,
         payload: Bytes,
+    },
+    /// Some replica has said that the key is sealed. That is told only once a majority knows it, or a later read could
+    /// find the key open. `outcome` is `None` for a read, which gives the sealed value.
+    Sealed {
+        payload: Bytes,
+        outcome: Option<Box<Outcome>>,
     },
 }
 
@@ -94,7 +103,7 @@ impl Quorum {
             ToReplica::SealDecision { phase, sealed_value, payload } => {
                 (Stage::SealDecision { phase, payload: payload.into() }, sealed_value)
             }
-            ToReplica::Unfreeze { .. } => return None,
+            ToReplica::Watch { .. } => return None,
         };
         env.table(key.table)?;
         Some(Quorum { as_coordinator: true, ..Quorum::new(env, key.table, key.key.into(), stage, facts.to_facts()) })
@@ -104,11 +113,19 @@ impl Quorum {
         self.shard
     }
 
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    pub fn coordinator(&self) -> Option<NodeId> {
+        self.coordinator
+    }
+
     pub fn bytes(&self) -> usize {
         self.facts.view().bytes().len()
     }
 
-    pub fn begin(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
+    pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
         self.first_incarnations
             .iter_mut()
             .zip(env.replicas(self.shard))
@@ -120,8 +137,11 @@ impl Quorum {
                 .outbox
                 .send(coordinator, &Message::Forward(correlation_id, Forwarded::Quorum(key, self.request())));
         }
+        let present = peers.present(env, self.shard);
         let replica_mask = match self.stage {
             Stage::Read => peers.readers(env, self.shard, correlation_id.rpc as usize),
+            // A replica that is never sent the merge need not say that the key is full. Anti-entropy will reach it.
+            Stage::Merge { .. } if present.count_ones() < env.replicas(self.shard).len() as u32 => present,
             _ => u8::MAX,
         };
         self.send(env, correlation_id, replica_mask);
@@ -143,6 +163,7 @@ impl Quorum {
                 .filter(|(replica_index, _)| silent & 1 << replica_index != 0)
                 .for_each(|(_, &node)| peers.lagged(env, node));
         }
+        self.frozen = 0;
         self.send(env, correlation_id, !self.votes);
     }
 
@@ -153,8 +174,14 @@ impl Quorum {
             Stage::ReadRepair => ToReplica::Merge { facts, repair: true },
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => ToReplica::Fence { token },
+            &Stage::FenceRepair { token } => {
+                ToReplica::SealDecision { phase: Phase::frozen(token), sealed_value: facts, payload: &[] }
+            }
             Stage::SealDecision { phase, payload } => {
                 ToReplica::SealDecision { phase: *phase, sealed_value: facts, payload }
+            }
+            Stage::Sealed { payload, .. } => {
+                ToReplica::SealDecision { phase: Phase::SEALED, sealed_value: facts, payload }
             }
         }
     }
@@ -180,31 +207,40 @@ impl Quorum {
         from: &Responder,
         reply: FromReplica,
     ) -> SubRequestStatus {
-        // Only a logged commit seals a replica, so one is enough, and from any incarnation.
-        if let FromReplica::Final(facts, payload) = reply {
-            return self.handle_sealed(facts, payload);
-        }
         if !self.learn_incarnations(from) {
             covered("reply from an ended incarnation");
             return SubRequestStatus::Waiting;
         }
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
+            (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            (FromReplica::Changed | FromReplica::Waiting, _)
+            | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. }) => {
+                return SubRequestStatus::Waiting;
+            }
+            (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
+            (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
+            (FromReplica::Final(facts, payload), _) => {
+                let unsealed = (self.votes | self.frozen | self.flagged) & !voter;
+                self.handle_sealed(voter, facts, payload);
+                self.write_seal_back(env, correlation_id, unsealed);
+            }
             (FromReplica::Frozen(phase), _) => {
                 self.frozen |= voter;
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
-                self.learn_phase(phase, voter);
+                self.learn_phase(phase);
                 self.votes |= voter;
             }
+            (FromReplica::Stored(_), Stage::FenceRepair { .. }) => self.votes |= voter,
             (FromReplica::Full(phase), Stage::Merge { .. }) => {
-                self.learn_phase(phase, voter);
+                self.learn_phase(phase);
                 self.flagged |= voter;
             }
             (FromReplica::Facts(phase, facts), Stage::Read | Stage::Fence { .. }) => {
-                self.learn_phase(phase, voter);
+                self.learn_phase(phase);
                 self.gather(voter, facts);
             }
             _ => return SubRequestStatus::Waiting,
@@ -212,13 +248,21 @@ impl Quorum {
         self.judge(env, correlation_id)
     }
 
-    fn handle_sealed(&mut self, facts: FactsRef, payload: &[u8]) -> SubRequestStatus {
-        SubRequestStatus::Done(match self.stage {
-            Stage::Merge { .. } if facts.covers(self.facts.view()) => Outcome::Done,
-            Stage::Merge { .. } | Stage::Fence { .. } => Outcome::Sealed,
-            Stage::Read | Stage::ReadRepair => Outcome::Final { facts: facts.to_facts(), payload: payload.into() },
-            Stage::SealDecision { .. } => return SubRequestStatus::Waiting,
-        })
+    fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {
+        let outcome = match self.stage {
+            Stage::Merge { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
+            Stage::Merge { .. } | Stage::Fence { .. } => Some(Outcome::Sealed),
+            _ => None,
+        };
+        self.stage = Stage::Sealed { payload: payload.into(), outcome: outcome.map(Box::new) };
+        (self.facts, self.votes, self.flagged, self.frozen) = (facts.to_facts(), voter, 0, 0);
+    }
+
+    fn write_seal_back(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
+        if replica_mask & !self.votes != 0 {
+            covered("seal written back");
+            self.send(env, correlation_id, replica_mask & !self.votes);
+        }
     }
 
     /// Records the incarnations in a reply's header, and drops the votes of those that have ended. Returns whether the
@@ -236,9 +280,9 @@ impl Quorum {
         from.header.incarnations[from.replica_index] == self.incarnations[from.replica_index]
     }
 
-    fn learn_phase(&mut self, phase: Phase, voter: u8) {
+    fn learn_phase(&mut self, phase: Phase) {
         if phase.is_open() {
-            self.open = self.open.max((phase, voter));
+            self.open = self.open.max(phase);
         }
     }
 
@@ -258,9 +302,23 @@ impl Quorum {
         let replicas = env.replicas(self.shard).len() as u32;
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
         let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
+        let silent = self.asked & !self.flagged & ((1 << replicas) - 1);
+        let all_are_full = majority(self.flagged) && (silent == 0 || planted(Bug::FullIgnoresASilentReplica));
         match self.stage {
+            Stage::Sealed { ref mut payload, ref mut outcome } if enough => {
+                let read =
+                    || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: std::mem::take(payload) };
+                return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
+            }
             Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
-            Stage::Fence { .. } if enough => {
+            Stage::Fence { token }
+                if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
+            {
+                covered("sealed value written back");
+                (self.stage, self.votes) = (Stage::FenceRepair { token }, self.flagged);
+                self.send(env, correlation_id, !self.votes);
+            }
+            Stage::Fence { .. } | Stage::FenceRepair { .. } if enough => {
                 return SubRequestStatus::Done(Outcome::SealedValue(std::mem::take(&mut self.facts)));
             }
             Stage::Read if enough && !majority(self.flagged) && !planted(Bug::ReadWithoutRepair) => {
@@ -273,10 +331,10 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
             }
             Stage::Merge { .. } if self.as_coordinator => {}
-            // `Full` needs every replica to be full, or a late copy could still land. It also needs the same
-            // incarnations throughout: one that has ended may have stored the facts, and shown them to a read that is
-            // about to write them back.
-            Stage::Merge { repair: false } if self.flagged.count_ones() == replicas && !self.outlived() => {
+            // `Full` needs every replica that was sent the merge to be full, or a late copy could still land. It also
+            // needs the same incarnations throughout: one that has ended may have stored the facts, and shown them to a
+            // read that is about to write them back.
+            Stage::Merge { repair: false } if all_are_full && !self.outlived() => {
                 return SubRequestStatus::Done(Outcome::Full);
             }
             Stage::Merge { .. } if self.flagged != 0 && planted(Bug::FullOnOneReplica) => {
@@ -293,15 +351,18 @@ impl Quorum {
     }
 
     fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
-        if self.frozen != 0 && self.open.0 > self.frozen_at {
+        if self.frozen != 0 && self.open > self.frozen_at {
             covered("unfroze a replica that missed a release");
-            let replica_mask = std::mem::take(&mut self.frozen);
-            self.post(env, correlation_id, self.open.1, ToReplica::Unfreeze { replica_mask });
-            return SubRequestStatus::RetryIn(HEDGE);
+            // The replica then says that the key has changed. Its reply to this must not pass for a vote.
+            let reopen = ToReplica::SealDecision { phase: self.open, sealed_value: FactsRef::default(), payload: &[] };
+            self.post(env, CorrelationId { sub_request: u32::MAX, ..correlation_id }, self.frozen, reopen);
+            return SubRequestStatus::RetryIn(RESEND_DELAY);
         }
+        let replicas = env.replicas(self.shard).len() as u32;
         match self.stage {
-            _ if self.frozen != 0 => SubRequestStatus::RetryIn(FROZEN_POLL),
-            Stage::Read if self.asked != u8::MAX => SubRequestStatus::RetryIn(HEDGE),
+            // No majority can be had until some replica thaws, and says so.
+            _ if replicas - self.frozen.count_ones() <= replicas / 2 => SubRequestStatus::Parked,
+            Stage::Read | Stage::Sealed { .. } if self.asked != u8::MAX => SubRequestStatus::RetryIn(HEDGE),
             _ => SubRequestStatus::Waiting,
         }
     }
@@ -322,6 +383,7 @@ impl Quorum {
         match self.stage {
             Stage::Merge { .. } => planted(Bug::AckOnOneCopy),
             Stage::Fence { .. } => planted(Bug::SealFromOneReplica),
+            Stage::Sealed { .. } => planted(Bug::OneSealedReplicaSuffices),
             _ => false,
         }
     }

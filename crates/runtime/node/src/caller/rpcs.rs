@@ -1,12 +1,16 @@
-//! The RPCs in flight, and when each is next due.
+//! The RPCs in flight, and when each of their sub-requests is next due.
 //!
 //! Nearly every RPC is over in a few milliseconds, long before it is due. So an RPC goes in the table entry that was
 //! last freed, which is still in the CPU's cache, and those that are due at the same moment share one timer.
 
 use std::collections::BTreeMap;
 
+use super::work::SubRequest;
 use super::{Rpc, RpcId};
 use crate::Time;
+use crate::env::Env;
+use crate::flow_control::Holder;
+use crate::wire::CorrelationId;
 
 /// An RPC's id is a serial number, followed by this many low bits for its index in the table.
 const INDEX_BITS: u32 = 24;
@@ -17,41 +21,31 @@ pub struct Rpcs {
     entries: Vec<Option<Rpc>>,
     free: Vec<usize>,
     pub serial: u64,
-    /// The sum of the `buffered_bytes` of all RPCs in flight.
-    pub buffered_bytes: isize,
-    /// The RPCs that are due at each time. An entry is stale unless it matches its RPC's `retry_at`.
-    timers: BTreeMap<Time, Vec<RpcId>>,
+    /// The sub-requests that are due at each time. An entry is stale unless it matches its sub-request's `due`.
+    timers: BTreeMap<Time, Vec<CorrelationId>>,
 }
 
 impl Rpcs {
     /// `serial` is random, so that replies to an earlier process match nothing.
     pub fn new(serial: u64) -> Rpcs {
-        Rpcs {
-            ids: Vec::new(),
-            entries: Vec::new(),
-            free: Vec::new(),
-            serial,
-            buffered_bytes: 0,
-            timers: BTreeMap::new(),
-        }
+        Rpcs { ids: Vec::new(), entries: Vec::new(), free: Vec::new(), serial, timers: BTreeMap::new() }
     }
 
     /// The id that the next RPC will get.
-    pub fn next_id(&self) -> RpcId {
+    fn next_id(&self) -> RpcId {
         self.serial << INDEX_BITS | self.free.last().copied().unwrap_or(self.ids.len()) as u64
     }
 
-    pub fn insert(&mut self, rpc: Rpc) {
-        let id = self.next_id();
-        self.serial = self.serial.wrapping_add(1);
-        self.remind(rpc.retry_at, id);
+    pub fn insert(&mut self, rpc: Rpc) -> RpcId {
+        let id = self.spend_id();
         if let Some(index) = self.free.pop() {
             (self.ids[index], self.entries[index]) = (Some(id), Some(rpc));
         } else {
-            assert!(self.ids.len() < 1 << INDEX_BITS, "the limits on requests and workflows allow far fewer RPCs");
+            assert!(self.ids.len() < 1 << INDEX_BITS, "the budget of memory allows far fewer RPCs");
             self.ids.push(Some(id));
             self.entries.push(Some(rpc));
         }
+        id
     }
 
     /// Uses up an id, for work that is finished at once and so never enters the table.
@@ -70,33 +64,48 @@ impl Rpcs {
         self.index(id).and_then(|index| self.entries[index].as_mut())
     }
 
-    pub fn remove(&mut self, id: RpcId) -> Option<Rpc> {
-        let index = self.index(id)?;
+    pub fn sub_request(&mut self, id: CorrelationId) -> Option<&mut SubRequest> {
+        self.get(id.rpc)?.work.sub_requests.get_mut(id.sub_request as usize)
+    }
+
+    pub fn remove(&mut self, env: &mut Env, id: RpcId) -> Rpc {
+        let index = self.index(id).expect("it is in flight");
         self.ids[index] = None;
         self.free.push(index);
-        self.entries[index].take().inspect(|rpc| self.buffered_bytes -= rpc.buffered_bytes)
+        let rpc = self.entries[index].take().expect("each id has an entry");
+        env.memory.update(Holder::Reads, rpc.buffered_bytes, 0);
+        rpc
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&Rpc) -> bool) {
-        for index in 0..self.ids.len() {
-            if let Some(id) = self.ids[index].filter(|_| self.entries[index].as_ref().is_some_and(|rpc| !keep(rpc))) {
-                self.remove(id);
-            }
-        }
+    pub fn iter(&mut self) -> impl Iterator<Item = (RpcId, &mut Rpc)> {
+        self.ids.iter().zip(&mut self.entries).filter_map(|(id, rpc)| id.zip(rpc.as_mut()))
     }
 
-    /// Sets the timer of an RPC whose `retry_at` has just been set to `at`.
-    pub fn remind(&mut self, at: Time, id: RpcId) {
-        self.timers.entry(at).or_default().push(id);
+    /// Finds sub-requests among all that are in flight.
+    pub fn select(&mut self, is_wanted: impl Fn(&SubRequest) -> bool) -> Vec<CorrelationId> {
+        let all = self.iter().flat_map(|(rpc, it)| {
+            it.work
+                .sub_requests
+                .iter_mut()
+                .zip(0..)
+                .map(move |(it, sub_request)| (it, CorrelationId { rpc, sub_request }))
+        });
+        all.filter_map(|(sub_request, id)| is_wanted(sub_request).then_some(id)).collect()
     }
 
-    /// Takes the next RPC that is due, if any. Stale timers before the first live one are dropped, so that
+    /// Sets a sub-request's timer, in place of any that it had.
+    pub fn schedule(&mut self, id: CorrelationId, due: Time) {
+        self.sub_request(id).expect("it is in flight").sending.due = due;
+        self.timers.entry(due).or_default().push(id);
+    }
+
+    /// Takes the next sub-request that is due, if any. Stale timers before the first live one are dropped, so that
     /// [`Rpcs::next_timer`] wakes nobody in vain.
-    pub fn take_due(&mut self, now: Time) -> Option<RpcId> {
+    pub fn take_due(&mut self, now: Time) -> Option<CorrelationId> {
         loop {
             let (at, mut ids) = self.timers.pop_first()?;
             while let Some(&id) = ids.last() {
-                if self.get(id).is_some_and(|rpc| rpc.retry_at == at) {
+                if self.sub_request(id).is_some_and(|it| it.sending.due == at) {
                     let due = ids.pop_if(|_| at <= now);
                     self.timers.insert(at, ids);
                     return due;

@@ -35,11 +35,6 @@ impl CatchUp {
         }
     }
 
-    /// Whether this bucket has been pulled from at least one peer.
-    pub(super) fn has_pulled(&self, bucket: u32) -> bool {
-        self.peer > 0 || bucket < self.bucket
-    }
-
     pub fn awaits(&self, lifecycle: &Lifecycle, replica_index: usize, first: u32) -> bool {
         lifecycle.peers[self.peer].0 == replica_index && first == self.bucket
     }

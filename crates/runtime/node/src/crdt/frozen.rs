@@ -3,6 +3,10 @@
 //! A leader may send a fence and lose its place before the fence's intent is committed. No workflow then holds the key,
 //! and none will reopen it. A replica cannot tell, so it reports each key that stays frozen to the group that decides
 //! its seals, whose leader can.
+//!
+//! A frozen key takes no new fact, so what it holds is what its fence was told, and the replica can go on acknowledging
+//! that. The exceptions are catching up, and a fence's write-back. A replica that may have taken a fact in one of those
+//! ways is *mute* for the key until its phase changes. After a restart it cannot tell, and so is mute.
 
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
@@ -18,15 +22,20 @@ const SWEEPS_BEFORE_REPORT: u32 = 3;
 const REPORTS_PER_SWEEP: usize = 2000;
 
 pub struct FrozenKeys {
-    /// Each stored key, with the number of sweeps that it has been through.
-    keys: HashMap<Key, u32>,
+    keys: HashMap<Key, Frozen>,
     sweep_at: Time,
+}
+
+struct Frozen {
+    /// The number of sweeps that the key has been through.
+    sweeps: u32,
+    is_mute: bool,
 }
 
 impl FrozenKeys {
     pub fn recover(env: &Env, disk: &Disk) -> FrozenKeys {
         let (saved, mut keys): (Vec<Bytes>, _) = (disk.meta(Meta::FrozenKeys).unwrap_or_default(), env.new_map());
-        keys.extend(saved.iter().map(|key| (Key::from_slice(key), 0)));
+        keys.extend(saved.iter().map(|key| (Key::from_slice(key), Frozen { sweeps: 0, is_mute: true })));
         FrozenKeys { keys, sweep_at: env.now }
     }
 
@@ -35,12 +44,24 @@ impl FrozenKeys {
     }
 
     /// Records that a key has moved to a later phase.
-    pub fn moved(&mut self, key: &[u8], phase: Phase) {
+    pub fn moved(&mut self, key: &[u8], phase: Phase, is_replayed: bool) {
         if phase.is_open() || phase == Phase::SEALED {
             self.keys.remove(key);
         } else {
-            self.keys.insert(Key::from_slice(key), 0);
+            self.keys.insert(Key::from_slice(key), Frozen { sweeps: 0, is_mute: is_replayed });
         }
+    }
+
+    pub fn mute(&mut self, key: &[u8]) {
+        self.keys.get_mut(key).into_iter().for_each(|frozen| frozen.is_mute = true);
+    }
+
+    pub fn mute_all(&mut self) {
+        self.keys.values_mut().for_each(|frozen| frozen.is_mute = true);
+    }
+
+    pub fn is_mute(&self, key: &[u8]) -> bool {
+        self.keys.get(key).is_none_or(|frozen| frozen.is_mute) && !planted(Bug::NoMute)
     }
 
     pub fn fire_timers(&mut self, env: &mut Env) {
@@ -48,9 +69,9 @@ impl FrozenKeys {
             return;
         }
         self.sweep_at = env.now + SWEEP_EVERY;
-        let overdue = self.keys.values().filter(|&&sweeps| sweeps >= SWEEPS_BEFORE_REPORT).count();
+        let overdue = self.keys.values().filter(|frozen| frozen.sweeps >= SWEEPS_BEFORE_REPORT).count();
         let turns = overdue.div_ceil(REPORTS_PER_SWEEP) as u32;
-        for (key, sweeps) in &mut self.keys {
+        for (key, Frozen { sweeps, .. }) in &mut self.keys {
             if *sweeps >= SWEEPS_BEFORE_REPORT && sweeps.wrapping_add(hash_of(key)).is_multiple_of(turns) {
                 report(env, key);
             }

@@ -193,19 +193,6 @@ impl Replica {
     }
 }
 
-/// Repairs one key now, on the replicas in a mask of replica indexes. No push has the number 0, so the receipt is
-/// ignored.
-pub(super) fn repair_key(env: &mut Env, disk: &mut Disk, key: &[u8], replica_mask: u8) {
-    let (shard, own) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
-    let entries = vec![(key.into(), disk.cache.get(key).into())];
-    let repair = Message::Peer(PeerMessage::Repair { number: 0, entries });
-    for (replica_index, &node) in env.config.layout.replicas(shard).iter().enumerate() {
-        if replica_mask & 1 << replica_index != 0 && replica_index != own {
-            env.outbox.send_durably(node, &repair);
-        }
-    }
-}
-
 impl PeerBacklog {
     fn new(buckets: usize) -> PeerBacklog {
         PeerBacklog {

@@ -53,6 +53,11 @@ impl Memory {
         self.budget.saturating_sub(taken).max(self.budget / (count + 1))
     }
 
+    /// Whether this holder may take so many more bytes. One that has none always may, or nothing large could be done.
+    pub fn has_room(&self, holder: Holder, bytes: usize) -> bool {
+        self.held(holder) == 0 || self.held(holder) + bytes <= self.allowance(holder)
+    }
+
     pub fn is_over(&self, holder: Holder) -> bool {
         self.held(holder) > self.allowance(holder)
     }

@@ -4,8 +4,11 @@
 //! a shard's credits. Whatever has begun is charged to one account of [`Memory`]. Both serve the smallest share first,
 //! and drop from the largest.
 
+mod grant;
 mod memory;
 mod queue;
 
+pub use grant::Credits;
+pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
-pub use queue::Queue;
+pub use queue::{LONGEST_WAIT, Queue};

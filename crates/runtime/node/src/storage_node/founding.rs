@@ -25,12 +25,13 @@ impl StorageNode {
         self.lifecycle.handle_term(&mut self.disk, after_term);
         self.lifecycle.found(env, &mut self.disk, &progress);
         self.catch_up = None;
+        self.replica.frozen.mute_all();
         let delegated = self.lifecycle.identity.delegated;
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
             None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
         });
-        (0..env.groups as u8).for_each(|group| caller.cancel_workflows(group));
+        (0..env.groups as u8).for_each(|group| caller.cancel_workflows(env, group));
         self.follow_leadership(env, caller);
     }
 

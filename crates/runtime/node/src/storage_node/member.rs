@@ -68,7 +68,7 @@ impl Member {
         let (term, index) = (self.group.leading_term().filter(|_| may_lead), self.group.id.index);
         if self.leader.take_if(|leader| Some(leader.term) != term).is_some() {
             parts.env.notice(format!("no longer leads group {index}"));
-            parts.caller.cancel_workflows(index);
+            parts.caller.cancel_workflows(parts.env, index);
         }
         if let (None, Some(term)) = (&self.leader, term) {
             parts.env.notice(format!("leads group {index} in term {term}"));

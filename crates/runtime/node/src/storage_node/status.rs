@@ -12,6 +12,7 @@ impl StorageNode {
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
+            credits: env.grant.credits,
             overloaded: self.disk.is_overloaded()
                 || self.lifecycle.most_are_low_on_space(&self.disk)
                 || self.replica.evaluator.is_overloaded(),
@@ -23,7 +24,6 @@ impl StorageNode {
         for (index, Member { group, leader }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {
             header.leaders[index] = group.leader();
             let Some(leader) = leader else { continue };
-            header.overloaded_groups |= u8::from(leader.is_overloaded()) << index;
             header.workflow_backpressure |= u8::from(leader.has_workflow_backpressure(env)) << index;
         }
         header

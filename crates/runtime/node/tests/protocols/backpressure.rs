@@ -60,7 +60,8 @@ fn a_write_on_an_idle_node_is_one_batch_of_its_log() {
 
 #[test]
 fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
-    let mut cluster = crate::stocked(1);
+    let mut cluster = Cluster::tuned(crate::without_credits);
+    assert_eq!(cluster.ask("increment u 0"), "Done");
     let [leader, peers @ ..] = UNITS;
     cluster.disconnect(&peers, &[leader]);
     (0..12).for_each(|n| _ = cluster.send(&format!("increment u {n}{}", "x".repeat(1_000_000))));
@@ -76,7 +77,7 @@ fn a_leader_that_cannot_commit_takes_on_only_a_few_mib() {
 
 #[test]
 fn a_leader_that_cannot_reach_its_peers_holds_only_a_few_mib_of_reads() {
-    let mut cluster = Cluster::new();
+    let mut cluster = Cluster::tuned(crate::without_credits);
     let [leader, peers @ ..] = UNITS;
     cluster.disconnect(&peers, &[leader]);
     (0..12).for_each(|n| _ = cluster.send(&format!("count {n}{}", "x".repeat(1_000_000))));
@@ -87,7 +88,7 @@ fn a_leader_that_cannot_reach_its_peers_holds_only_a_few_mib_of_reads() {
 
 #[test]
 fn a_shard_is_full_with_20_mib_of_journals_in_memory_until_their_workflows_end() {
-    let mut cluster = Cluster::tuned(|tuning| (tuning.max_requests, tuning.log_bytes) = (100, 1 << 30));
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 30);
     let leader = cluster.leader(FLOWS);
     cluster.disconnect(&FLOWS, &SETS);
     for (workflows, is_full) in [(0..19, false), (19..21, true)] {

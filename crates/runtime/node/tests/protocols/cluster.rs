@@ -155,8 +155,7 @@ impl Cluster {
         let role = layout.shard_and_index(node).map_or(ROLES.len(), |(shard, _)| shard.role as usize);
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
-        let tuning =
-            Tuning { coordinator_from_shards: if self.coordinators { 1 } else { 2 }, max_requests: 20, ..tuning };
+        let tuning = Tuning { coordinator_from_shards: if self.coordinators { 1 } else { 2 }, ..tuning };
         let mut tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
         self.tune.iter().for_each(|tune| tune(&mut tuning));
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));

@@ -38,21 +38,24 @@ fn the_counters_tell_refused_requests_from_unknown_ones() {
 }
 
 #[test]
-fn heavy_requests_are_refused_while_there_is_still_room_for_light_ones() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 3 * 10_000);
-    let mut ship = |n: usize, bytes: usize| cluster.send(&format!("ship k{n} {}", "x".repeat(bytes)));
-    let heavy: Vec<_> = (0..10).map(|n| ship(n, 2000)).collect();
-    let light = ship(10, 100);
-    cluster.ask("pay k10");
-    assert_eq!(cluster.answer(light), "open paid");
-    let refused = heavy.into_iter().filter(|&request| cluster.answer(request) == "503").count();
-    assert_eq!(refused, 8);
+fn repeats_of_one_request_are_dropped_for_memory_and_other_requests_keep_their_room() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 20_000);
+    let early = cluster.send("ship early");
+    for bytes in [2000, 200, 0] {
+        (0..20).for_each(|_| _ = cluster.send(&format!("ship greedy {}", "x".repeat(bytes))));
+        assert!(cluster.figure(GATE, "flow_bytes") <= 20_000);
+    }
+    let late = cluster.send("ship late");
+    assert_eq!([cluster.ask("pay early"), cluster.ask("pay late")], ["Done"; 2]);
+    assert_eq!([cluster.answer(early), cluster.answer(late)], ["open paid"; 2]);
+    cluster.wait(10 * SECOND);
     assert_eq!(cluster.ask(&format!("pay k {}", "x".repeat(20_000))), "Done", "alone, any request fits");
 }
 
 #[test]
 fn reads_that_wait_for_a_second_replica_hold_only_so_much() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 100_000);
+    // The requests themselves take 20 KB of this.
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 41_000);
     cluster.ask(&format!("add large {}", "x".repeat(10_000)));
     cluster.cut_off.extend(&SETS[1..]);
     let reads: Vec<_> = (0..10).map(|_| cluster.send("read large")).collect();

@@ -143,6 +143,9 @@ fn a_replica_that_is_catching_up_does_not_take_one_peers_answer_for_the_others()
 #[test]
 fn a_fence_of_a_round_that_is_over_gets_no_answer() {
     let mut cluster = Cluster::new();
+    // A leader pings replicas that it has not heard from, and only its fences are wanted here.
+    cluster.ask("pay j");
+    cluster.drain();
     cluster.disconnect(&FLOWS, &SETS);
     let buy = cluster.send("buy k 1");
     cluster.drain();
@@ -156,7 +159,7 @@ fn a_fence_of_a_round_that_is_over_gets_no_answer() {
 }
 
 #[test]
-fn a_replica_that_is_catching_up_takes_new_facts_but_none_that_its_last_incarnation_refused() {
+fn a_replica_that_is_catching_up_takes_no_fact_that_its_last_incarnation_refused() {
     let mut cluster = Cluster::new();
     let [new, first, second] = SETS;
     let keys = Vec::from_iter((0..50).map(|n| format!("k{n}"))).join(",");
@@ -175,6 +178,8 @@ fn a_replica_that_is_catching_up_takes_new_facts_but_none_that_its_last_incarnat
     assert_eq!((cluster.status(new).digest, cluster.status(new).ready), (digest, false));
 
     assert_eq!(cluster.ask("add j a"), "Done");
-    cluster.drain();
+    cluster.cut_links.clear();
+    cluster.quiesce();
     assert_eq!(cluster.status(new).digest, cluster.status(first).digest);
+    assert_eq!(cluster.ask("read k0"), "open abc");
 }

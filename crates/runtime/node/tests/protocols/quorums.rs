@@ -130,7 +130,7 @@ fn a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_that_needs_i
         cluster.kill(dead);
         let began = cluster.now;
         assert_eq!(cluster.ask("add k b"), "Done");
-        assert!((MILLISECOND..10 * MILLISECOND).contains(&(cluster.now - began)));
+        assert!(cluster.now - began < MILLISECOND);
         assert_eq!(cluster.status(frozen).digest, cluster.status(open).digest);
     }
 }
@@ -152,7 +152,14 @@ fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_sealed_value_misse
     separate_the_replicas(&mut cluster);
     cluster.cut_from_gateway.extend(&SETS[..2]);
     assert_eq!(cluster.ask("add k b"), "504");
-    assert_eq!([cluster.ask("buy k 1"), cluster.ask("read k")], ["sealed a"; 2]);
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    // The read needs a majority, and a replica that has the fact is one of the two.
+    cluster.cut_from_gateway.remove(&SETS[1]);
+    assert_eq!(cluster.ask("read k"), "sealed a");
+    cluster.cut_from_gateway.clear();
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert!(SETS.iter().all(|&node| cluster.status(node).digest == cluster.status(SETS[0]).digest));
 }
 
 #[test]

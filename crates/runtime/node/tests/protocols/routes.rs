@@ -86,7 +86,7 @@ fn one_read_goes_around_a_dead_replica_in_a_few_milliseconds_and_the_next_ones_a
 }
 
 #[test]
-fn a_request_that_lacks_a_majority_backs_off_and_one_for_a_frozen_key_polls() {
+fn a_request_that_lacks_a_majority_backs_off_and_one_for_a_frozen_key_waits_to_be_woken() {
     let resends_in_a_second = |mut cluster: Cluster, request| {
         let before = cluster.figure(GATE, "resends");
         cluster.send(request);
@@ -104,7 +104,7 @@ fn a_request_that_lacks_a_majority_backs_off_and_one_for_a_frozen_key_polls() {
         cluster.stuck = Some("k");
         cluster.send("buy k 1");
         cluster.wait(SECOND);
-        assert!((25..=40).contains(&resends_in_a_second(cluster, request)), "{request}");
+        assert!(resends_in_a_second(cluster, request) <= 2, "one lease each for the buy and for {request}");
     }
 }
 
@@ -142,24 +142,26 @@ fn replies_that_resolve_nothing_do_not_put_off_a_resend() {
     cluster.stuck = Some("k");
     cluster.send("buy k 1");
     cluster.wait(SECOND / 2);
-    cluster.disconnect(&[SETS[0]], &[GATE]);
+    cluster.disconnect(&SETS, &[GATE]);
     cluster.send("add k a");
     cluster.drain();
     let (from, _, frozen) = cluster.lost.pop().unwrap();
     let before = cluster.figure(GATE, "resends");
     for _ in 0..2 {
-        cluster.now += 20 * MILLISECOND;
+        cluster.now += 60 * MILLISECOND;
         cluster.input(GATE, Input::Packet { from, bytes: &frozen });
     }
-    assert_eq!(cluster.figure(GATE, "resends"), before + 1, "a frozen key is polled every 30 ms");
+    assert_eq!(cluster.figure(GATE, "resends"), before + 1, "the other two replicas are asked again after 100 ms");
 }
 
 #[test]
-fn a_leader_that_has_been_replaced_names_the_new_one_and_so_saves_a_resend() {
+fn a_leader_that_has_been_replaced_names_the_new_one_and_so_saves_a_wait() {
     let mut cluster = crate::stocked(1);
     let old = cluster.leader(UNITS);
     cluster.pause(old, |cluster| cluster.wait(3 * SECOND));
     cluster.wait(SECOND);
     assert_ne!(cluster.leader(UNITS), old);
-    assert_eq!((cluster.ask("count u"), cluster.figure(GATE, "resends")), ("Units([1])".into(), 0));
+    let asked_at = cluster.now;
+    assert_eq!(cluster.ask("count u"), "Units([1])");
+    assert!(cluster.now < asked_at + MILLISECOND, "it waited for no timer");
 }

@@ -10,7 +10,7 @@ use crate::stocked;
 /// With room for eight workflows in memory.
 fn cramped(units: usize) -> Cluster {
     let mut cluster = stocked(units);
-    cluster.tune = Some(|tuning| (tuning.max_workflows, tuning.max_requests) = (8, 1000));
+    cluster.tune = Some(|tuning| tuning.max_workflows = 8);
     cluster.start(GATE);
     run(&mut cluster, None);
     cluster
@@ -44,8 +44,8 @@ fn what_would_wake_the_waiting_is_admitted() {
 }
 
 #[test]
-fn waiting_on_a_large_key_is_paced_by_its_size_and_holds_up_nobody_else() {
-    let mut cluster = Cluster::tuned(|tuning| (tuning.max_requests, tuning.flow_bytes) = (1000, 1 << 30));
+fn waiting_on_a_large_key_that_does_not_change_reads_little_and_holds_up_nobody_else() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
     cluster.ask(&format!("add large {}", "x".repeat(1 << 20)));
     (0..100).for_each(|n| _ = cluster.send(&format!("ship large {n}")));
     cluster.wait(SECOND);
@@ -64,7 +64,7 @@ fn waiting_on_a_large_key_is_paced_by_its_size_and_holds_up_nobody_else() {
         }
         // Each poll is a read at two replicas.
         let megabytes_a_second = (reads(&cluster) - before) / 2 / 15;
-        assert!((1..=32).contains(&megabytes_a_second), "{megabytes_a_second}");
+        assert!(megabytes_a_second <= 32, "{megabytes_a_second}");
     }
     assert_eq!(suspended(&cluster), 100);
 }
@@ -144,7 +144,7 @@ fn stuck_calls_keep_their_holds_through_restarts_and_each_takes_effect_once() {
 #[test]
 fn retries_that_no_client_asked_for_share_a_window() {
     let mut cluster = stocked(50);
-    cluster.tune = Some(|tuning| (tuning.max_workflows, tuning.max_requests) = (1024, 1000));
+    cluster.tune = Some(|tuning| tuning.max_workflows = 1024);
     cluster.start(GATE);
     run(&mut cluster, None);
     cluster.stuck = Some("stuck");
@@ -217,12 +217,10 @@ fn a_workflow_that_has_called_is_not_cancelled_wherever_it_waits_afterwards() {
 #[test]
 fn a_shard_that_is_full_of_work_says_so_and_refuses_more() {
     let mut cluster = cramped(0);
-    cluster.ask("pay early");
     cluster.cut_off.extend(SETS);
     (0..8).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
     cluster.wait(SECOND);
     assert!(cluster.status(cluster.leader(FLOWS)).full);
-    assert_eq!(cluster.ask("pay early"), "Done", "with this answer the gateway hears of it");
     assert_eq!(cluster.ask("pay j"), "503");
     cluster.cut_off.clear();
     cluster.quiesce();

@@ -43,7 +43,10 @@ fn a_leader_whose_log_hangs_gives_way() {
 
 #[test]
 fn writes_are_refused_while_16_mib_wait_for_a_sync_and_are_taken_again_afterwards() {
-    let mut cluster = Cluster::tuned(|tuning| (tuning.log_bytes, tuning.max_requests) = (1 << 30, 100));
+    let mut cluster = Cluster::tuned(|tuning| {
+        crate::without_credits(tuning);
+        tuning.log_bytes = 1 << 30
+    });
     let fact = "x".repeat(1 << 20);
     assert_eq!(cluster.ask("add k a"), "Done");
     SETS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());

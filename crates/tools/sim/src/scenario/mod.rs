@@ -235,7 +235,7 @@ fn tuning(random: &mut Random) -> Tuning {
         retained_bytes: random.pick(&[0, 500, usual.retained_bytes]),
         bucket_bits: random.pick(&[1, 2, 5, 9]),
         chunk_bytes: random.pick(&[16, 200, usual.chunk_bytes]),
-        max_requests: if random.chance(0.05) { 3 } else { usual.max_requests },
+        credits: if random.chance(0.05) { 1..=3 } else { usual.credits.clone() },
         max_workflows: if random.chance(0.05) { 2 } else { usual.max_workflows },
         coordinator_from_shards: random.pick(&[1, usual.coordinator_from_shards]),
         ..usual

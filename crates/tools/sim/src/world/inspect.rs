@@ -45,7 +45,7 @@ impl World<'_> {
         self.start_with(gateway, inspector);
         self.wait("a new gateway becomes ready", 10 * SECOND, |world| world.unready([gateway]))?;
         let mut outcomes = Vec::new();
-        for some in keys.chunks(self.scenario.tuning.max_requests) {
+        for some in keys.chunks(if self.scenario.tuning.flow_bytes < 1 << 20 { 1 } else { 64 }) {
             let first = self.clients.attempts + 1 + outcomes.len() as u64;
             for ((table, key), id) in some.iter().zip(first..) {
                 let is_lattice = matches!(declared(table).kind, TableKind::Lattice { .. });

@@ -8,7 +8,7 @@ use crate::consensus::Resident;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::workflow::Footprint;
-use crate::{MILLISECOND, Micros, SECOND, Time, WorkflowId};
+use crate::{MILLISECOND, Micros, Time, WorkflowId};
 
 /// The limit on the total size of resident journals, which are copied whole into each checkpoint and each snapshot's
 /// metadata.
@@ -25,9 +25,6 @@ const SCAN_PAUSE: Micros = 10 * MILLISECOND;
 /// The retry scan also waits while this many workflows are resumed, which bounds the retries in flight at a slow
 /// service.
 const MAX_RESUMED: usize = 1024;
-/// Workflows that wait at thresholds read this many bytes a second between them: those in memory, and those resumed by
-/// the retry scan.
-const POLL_RATE: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct Paging {
@@ -74,17 +71,6 @@ impl Scheduler {
         if cx.env.now >= self.next_scan() {
             self.paging.scan_at = cx.env.now + SCAN_PAUSE;
             self.retry_scan(cx);
-        }
-    }
-
-    /// Sets the least pause before a workflow that has just read `bytes` may poll again. Workflows in memory get equal
-    /// shares of `POLL_RATE`, so waiting on a large key holds up none that waits on a small one.
-    pub(super) fn throttle_reads(&mut self, now: Time, id: WorkflowId, bytes: usize) {
-        let (time, sharers) = (bytes as u64 * SECOND / POLL_RATE, self.running.len() as u64);
-        let Some(workflow) = self.running.get_mut(&id).filter(|_| time > 0) else { return };
-        workflow.wait.least_pause = time * sharers;
-        if workflow.journal.suspended {
-            self.paging.scan_at = self.paging.scan_at.max(now) + time;
         }
     }
 

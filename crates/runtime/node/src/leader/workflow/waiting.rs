@@ -3,6 +3,7 @@
 use super::call::{Attempt, idempotency_key};
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
+use crate::caller::WAIT_LEASE;
 use crate::consensus::Name;
 use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
@@ -16,8 +17,6 @@ pub struct WaitHistory {
     pub since: Time,
     /// The number of attempts that have failed since then.
     failures: u32,
-    /// The shortest pause before the next attempt, which grows with the size of the workflow's last large read.
-    pub least_pause: Micros,
     /// Whether the call's next retry is exempt from the shard's retry window, as it is when a client has asked.
     pub(super) has_earned_retry: bool,
 }
@@ -30,14 +29,14 @@ const TIME_TO_READ: Micros = 3 * SECOND;
 impl WaitHistory {
     pub(super) fn new(now: Time, is_long: bool) -> WaitHistory {
         let failures = if is_long { MANY_FAILURES } else { 0 };
-        WaitHistory { since: now, failures, least_pause: 0, has_earned_retry: !is_long }
+        WaitHistory { since: now, failures, has_earned_retry: !is_long }
     }
 
     /// Counts a failure, and returns the pause before the next attempt, by exponential backoff.
     pub(super) fn next_pause(&mut self, first: Micros, longest: Micros) -> Micros {
         let pause = (first << self.failures).min(longest);
         self.failures = MANY_FAILURES.min(self.failures + 1);
-        pause.max(self.least_pause)
+        pause
     }
 }
 
@@ -50,7 +49,7 @@ impl Workflow {
     pub fn may_be_suspended(&self, now: Time) -> bool {
         let only_waits = match &self.state {
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
-            State::BetweenPolls { .. } | State::Blocked => true,
+            State::Watching { .. } | State::Blocked => true,
             State::Working { give_up_at: None, .. } => {
                 self.obligations.pending.is_none() && now >= self.wait.since + TIME_TO_READ
             }
@@ -67,7 +66,7 @@ impl Workflow {
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
             State::Calling(_, calling) => matches!(calling.attempt, Attempt::BackingOff { .. }),
-            state => matches!(state, State::BetweenPolls { .. } | State::Blocked),
+            state => matches!(state, State::Watching { .. } | State::Blocked),
         };
         between_attempts && self.waiters.is_empty()
     }
@@ -77,12 +76,17 @@ impl Workflow {
     pub fn suspend(&self, cx: &mut Context, shared: &mut SchedulerState, journal: Option<&[u8]>) {
         assert!(self.may_be_suspended(cx.env.now) && self.journal.suspended == journal.is_none());
         self.stop_work(cx);
-        self.obligations.frozen().for_each(|fence| _ = shared.locks.remove(&fence.lock_key()));
+        self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key()));
         if let Some(journal) = journal {
             covered("workflow suspended");
             shared.suspended.put(cx, self.id, &self.name, journal, self.obligations.frozen());
         }
-        let retry_at = if let State::Working { .. } = self.state { cx.env.now } else { self.wake_at() };
+        let retry_at = match self.state {
+            State::Working { .. } => cx.env.now,
+            // The next look is a whole read, so a large key is looked at less often.
+            State::Watching { .. } => cx.env.now + WAIT_LEASE * (1 + (self.body.memory_estimate() as u64 >> 18)),
+            _ => self.wake_at(),
+        };
         shared.suspended.expect(cx.env, retry_at, self.summary(cx.env, cx.env.now));
     }
 
@@ -100,7 +104,7 @@ impl Workflow {
     fn may_be_cancelled(&self) -> bool {
         let is_waiting = matches!(
             self.state,
-            State::Working { .. } | State::Queued { .. } | State::BetweenPolls { .. } | State::Blocked
+            State::Working { .. } | State::Queued { .. } | State::Watching { .. } | State::Blocked
         );
         is_waiting && self.has_nothing_to_finish()
     }
@@ -136,7 +140,7 @@ impl Workflow {
             State::Logging(Some((_, Op::Call { .. }))) => (WaitsFor::Call, None),
             _ if matches!(self.body, Body::Errored) => (WaitsFor::Operator, None),
             State::Blocked => (WaitsFor::Program, None),
-            State::BetweenPolls { .. } => (WaitsFor::Data, None),
+            State::Watching { .. } => (WaitsFor::Data, None),
             State::Working { .. } if self.obligations.pending.is_none() => (WaitsFor::Data, None),
             _ => (WaitsFor::Shard, None),
         };

@@ -1,0 +1,51 @@
+//! What a flow's last read saw. If that falls short of a threshold, the flow waits for it to change.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Bytes, Facts, FactsRef, Op, TableId};
+
+#[derive(Default)]
+pub struct LastRead {
+    pub table: TableId,
+    pub seen: Vec<Seen>,
+    /// How many times in a row the read has been made again, and has seen the same.
+    pub repeats: u32,
+}
+
+/// What a read saw under one key.
+#[derive(Clone)]
+pub struct Seen {
+    pub key: Bytes,
+    pub digest: u64,
+}
+
+impl Seen {
+    pub fn digest(facts: FactsRef, is_sealed: bool) -> u64 {
+        xxh3_64_with_seed(facts.bytes(), is_sealed.into())
+    }
+}
+
+impl LastRead {
+    /// Notes the flow's next operation.
+    pub fn go_on_to(&mut self, op: &Op) {
+        match op {
+            Op::Poll => {}
+            Op::Read { table, keys, .. } if *table == self.table && self.seen.iter().map(|it| &it.key).eq(keys) => {}
+            Op::Read { table, keys, .. } => {
+                let seen = keys.iter().map(|key| Seen { key: key.clone(), digest: 0 }).collect();
+                *self = LastRead { table: *table, seen, repeats: 0 }
+            }
+            _ => *self = LastRead::default(),
+        }
+    }
+
+    pub fn saw(&mut self, values: &[Facts], is_sealed: bool) {
+        self.repeats = self.repeats.saturating_add(1);
+        for (seen, facts) in self.seen.iter_mut().zip(values) {
+            let digest = Seen::digest(facts.view(), is_sealed);
+            if std::mem::replace(&mut seen.digest, digest) != digest {
+                self.repeats = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What keys have cost lately, so that a window is shared fairly between them.
+//!
+//! A key runs up a debt when it is expensive, or asks while there is a queue. Debts halve every second. Other keys have
+//! no entry, so an ordinary request pays only for a look into an empty table.
+
+use super::window::ORDINARY;
+use crate::env::{Env, HashMap};
+use crate::flow_control::Credits;
+use crate::sim_hooks::{Bug, planted};
+use crate::{SECOND, Time};
+
+/// Work that costs less than this is ordinary. Each doubling beyond it is one class further back in the queue.
+pub const EXPENSIVE: Credits = 32;
+
+/// A hash of a key, with its role and whether it is a workflow's.
+pub type Account = u64;
+
+pub struct Debts {
+    accounts: HashMap<Account, Debt>,
+    halve_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Debt {
+    pub owed: Credits,
+    /// What the key's last expensive request cost, which is the estimate for its next.
+    pub last_cost: Credits,
+}
+
+impl Debts {
+    pub fn new(env: &Env) -> Debts {
+        Debts { accounts: env.new_map(), halve_at: env.now }
+    }
+
+    pub fn of(&self, account: Account) -> Debt {
+        self.accounts.get(&account).copied().filter(|_| !planted(Bug::NoDebts)).unwrap_or_default()
+    }
+
+    pub fn charge(&mut self, account: Account, cost: Credits) {
+        let debt = self.accounts.entry(account).or_default();
+        debt.owed = debt.owed.saturating_add(cost);
+        if cost >= EXPENSIVE {
+            debt.last_cost = cost;
+        }
+    }
+
+    pub fn forgive(&mut self, now: Time) {
+        if now >= self.halve_at {
+            let halvings = 1 + (now - self.halve_at) / SECOND;
+            self.halve_at = now + SECOND;
+            self.accounts.retain(|_, debt| {
+                debt.owed = debt.owed.unbounded_shr(halvings.min(Credits::BITS.into()) as u32);
+                debt.owed > 0
+            });
+            self.accounts.shrink_to(2 * self.accounts.len());
+        }
+    }
+}
+
+/// The class in a queue of work that costs or owes this much.
+pub fn class_of(credits: Credits) -> usize {
+    ORDINARY + (credits / EXPENSIVE).checked_ilog2().map_or(0, |doublings| 1 + doublings as usize)
+}

@@ -1,0 +1,183 @@
+//! When each sub-request is sent, and sent again.
+//!
+//! A sub-request takes credits when it is sent. It gives them back when it is answered, is told to wait, or is due to be
+//! resent. So credits are leases: nothing that is lost or ignored can keep them, and resends are bounded like all else.
+
+use super::debts::class_of;
+use super::work::{Exchange, SubRequest};
+use super::{Caller, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
+use crate::env::Env;
+use crate::flow_control::Credits;
+use crate::sim_hooks::covered;
+use crate::wire::CorrelationId;
+use crate::{Micros, Outcome, Time};
+
+/// Resends back off to this.
+const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;
+
+/// Where a sub-request stands with its window and its timer.
+#[derive(Clone, Copy)]
+pub struct Sending {
+    /// The credits that it holds. It has some exactly while it awaits an answer to a send.
+    pub credits: Credits,
+    /// When it was last sent, if it ever was.
+    pub sent_at: Option<Time>,
+    /// When it is next offered to its window, or `Time::MAX` while it is in the window's queue, or over.
+    pub due: Time,
+    pub is_queued: bool,
+    pub backoff: Micros,
+}
+
+impl Sending {
+    pub const NEW: Sending =
+        Sending { credits: 0, sent_at: None, due: Time::MAX, is_queued: false, backoff: RESEND_DELAY };
+}
+
+impl Caller {
+    /// Sends a sub-request if its window has room, and otherwise queues it.
+    pub(super) fn offer(&mut self, env: &mut Env, id: CorrelationId) {
+        let Some(rpc) = self.rpcs.get(id.rpc) else { return };
+        let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
+        let (debt, window) = (self.debts.of(sub_request.account), self.windows.of(sub_request.target));
+        window.give_back(std::mem::take(&mut sub_request.sending.credits));
+        let class = match rpc.owner {
+            // A coordinator works under its owner's credits.
+            Some(Owner::Coordinator(..)) => return self.send(env, id),
+            Some(Owner::Settlement { .. }) => 0,
+            Some(Owner::Request(_)) => class_of(rpc.cost.max(debt.last_cost).saturating_add(debt.owed)),
+            // Work that has begun is not held to account for a key, since others made that key popular.
+            _ => class_of(rpc.cost.max(debt.last_cost)),
+        };
+        if window.admits(class) {
+            return self.send(env, id);
+        }
+        covered("queued for credits");
+        env.counts.queued += 1;
+        (sub_request.sending.is_queued, sub_request.sending.due) = (true, Time::MAX);
+        if let Some(Owner::Request(_)) = rpc.owner {
+            self.debts.charge(sub_request.account, sub_request.cost);
+        }
+        self.windows.enqueue(env.now, sub_request.target, class, id);
+    }
+
+    fn send(&mut self, env: &mut Env, id: CorrelationId) {
+        let SubRequest { exchange, target, account, cost, sending } =
+            self.rpcs.sub_request(id).expect("it is in flight");
+        let is_first = sending.sent_at.replace(env.now).is_none();
+        match exchange {
+            Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),
+            Exchange::Quorum(quorum) => quorum.retry(env, &mut self.peers, id),
+            Exchange::Leader(exchange) => exchange.send(env, &self.peers, id),
+            Exchange::Watch(watch) => watch.send(env, id),
+            Exchange::Done(_) => unreachable!("what is done is neither queued nor offered"),
+        }
+        env.counts.resends += u64::from(!is_first);
+        sending.credits = self.windows.of(*target).take(self.debts.of(*account).last_cost.max(*cost));
+        let due = env.now + sending.backoff;
+        if !is_first {
+            sending.backoff = (2 * sending.backoff).min(LONGEST_BACKOFF);
+        }
+        self.rpcs.schedule(id, due);
+    }
+
+    /// Ends a sub-request's wait for an answer, and gives back its credits.
+    pub(super) fn stop_sending(&mut self, now: Time, id: CorrelationId) {
+        let SubRequest { target, sending, .. } = self.rpcs.sub_request(id).expect("it is in flight");
+        if let Some(sent_at) = sending.sent_at.filter(|_| sending.credits > 0) {
+            self.windows.of(*target).give_back(sending.credits);
+            self.windows.of(*target).answered(sent_at, now);
+        }
+        *sending = Sending { sent_at: sending.sent_at, ..Sending::NEW };
+    }
+
+    /// Leaves a sub-request alone until it is woken, or its lease ends.
+    pub(super) fn park(&mut self, now: Time, id: CorrelationId) {
+        self.stop_sending(now, id);
+        self.rpcs.schedule(id, now + WAIT_LEASE);
+    }
+
+    /// Resends at once what has been sent and is `affected` by some news.
+    pub(super) fn resend(&mut self, env: &mut Env, affected: impl Fn(&SubRequest) -> bool) {
+        for id in self.rpcs.select(|it| it.sending.sent_at.is_some() && affected(it) && !it.sending.is_queued) {
+            self.offer(env, id);
+        }
+    }
+
+    pub fn fire_timers(&mut self, env: &mut Env) {
+        self.debts.forgive(env.now);
+        while let Some(id) = self.rpcs.take_due(env.now) {
+            self.handle_timer(env, id);
+        }
+        for target in std::mem::take(&mut self.windows.backlogged) {
+            while self.windows.of(target).may_dequeue()
+                && let Some((_, id)) = self.windows.of(target).queue.pop(env.now)
+            {
+                if self.dequeue(id) {
+                    self.send(env, id);
+                }
+            }
+            if !self.windows.of(target).queue.is_empty() {
+                self.windows.backlogged.push(target);
+            }
+            while let Some((_, id)) = self.windows.of(target).queue.pop_expired(env.now) {
+                if self.dequeue(id) {
+                    self.handle_expiry(env, id);
+                }
+            }
+        }
+    }
+
+    /// Takes a sub-request out of its queue. Returns false if its entry was stale.
+    fn dequeue(&mut self, id: CorrelationId) -> bool {
+        self.rpcs.sub_request(id).is_some_and(|it| std::mem::take(&mut it.sending.is_queued))
+    }
+
+    /// Refuses a client's request that has waited too long with nothing sent. Anything else queues again.
+    fn handle_expiry(&mut self, env: &mut Env, id: CorrelationId) {
+        let owner = self.rpcs.get(id.rpc).and_then(|rpc| rpc.owner);
+        match owner {
+            Some(Owner::Request(_)) if !self.was_sent(id.rpc) => self.end_early(env, id.rpc, Outcome::Unavailable),
+            _ => self.offer(env, id),
+        }
+    }
+
+    fn handle_timer(&mut self, env: &mut Env, id: CorrelationId) {
+        let rpc = self.rpcs.get(id.rpc).expect("it is in flight");
+        let SubRequest { target, sending, .. } = rpc.work.sub_requests[id.sub_request as usize];
+        let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
+        let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
+        match rpc.owner {
+            _ if late_until > env.now => self.rpcs.schedule(id, late_until),
+            None => self.end_cancelled(env, id),
+            // By now the coordinator's owner is asking the replicas itself.
+            Some(Owner::Coordinator(..)) if sent_at.is_none() || sending.backoff == LONGEST_BACKOFF => {
+                self.cancel(env, id.rpc);
+                self.end_cancelled(env, id);
+            }
+            Some(_) => self.offer(env, id),
+        }
+    }
+
+    /// Gives back the credits of a cancelled RPC's sub-request, which has been answered or never will be.
+    pub(super) fn end_cancelled(&mut self, env: &mut Env, id: CorrelationId) {
+        let Some(SubRequest { target, sending, .. }) = self.rpcs.sub_request(id).filter(|it| it.sending.credits > 0)
+        else {
+            return;
+        };
+        self.windows.of(*target).give_back(std::mem::replace(sending, Sending::NEW).credits);
+        let rpc = self.rpcs.get(id.rpc).expect("it is in flight");
+        rpc.unfinished -= 1;
+        if rpc.unfinished == 0 {
+            self.rpcs.remove(env, id.rpc);
+        }
+    }
+
+    /// Whether any part of an RPC may have left this node.
+    pub fn was_sent(&mut self, rpc: RpcId) -> bool {
+        self.rpcs.get(rpc).is_none_or(|rpc| rpc.work.sub_requests.iter().any(|it| it.sending.sent_at.is_some()))
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.rpcs.next_timer().min(self.windows.next_timer())
+    }
+}

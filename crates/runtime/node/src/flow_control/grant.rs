@@ -1,0 +1,62 @@
+//! How many credits a node grants each of its callers.
+//!
+//! The node handles all of its input in each iteration, so an iteration's length is how long a message waits for it. The
+//! grant shrinks while that is over a target, and otherwise grows back, as in Breakwater (Cho et al., OSDI 2020). The
+//! excess then waits at the callers, where it can still be put in order, or refused for nothing.
+
+use std::ops::RangeInclusive;
+
+use crate::sim_hooks::{Bug, planted};
+use crate::{MILLISECOND, Micros, Time};
+
+const TARGET_DELAY: Micros = 8 * MILLISECOND;
+
+/// The unit in which work is counted. One credit is an ordinary request to one replica, or some microseconds of a core.
+pub type Credits = u32;
+
+/// What handling this many bytes costs, beyond the request that they belong to.
+pub fn credits_for(bytes: usize) -> Credits {
+    (bytes >> 10) as Credits
+}
+
+pub struct Grant {
+    pub credits: Credits,
+    range: RangeInclusive<Credits>,
+    changed_at: Time,
+}
+
+impl Grant {
+    /// A node begins with its greatest grant, so that a burst after a quiet time is not held back.
+    pub fn new(range: RangeInclusive<Credits>) -> Grant {
+        Grant { credits: *range.end(), range, changed_at: Time::MIN }
+    }
+
+    pub fn report_delay(&mut self, now: Time, delay: Micros) {
+        let credits = Micros::from(self.credits);
+        let wanted = match delay > TARGET_DELAY && !planted(Bug::GrantIgnoresDelay) {
+            // One long stall says little about the load, so it takes away at most half.
+            true => (credits * TARGET_DELAY / delay).max(credits / 2),
+            false if now >= self.changed_at + TARGET_DELAY => credits + credits.div_ceil(8),
+            false => return,
+        };
+        (self.credits, self.changed_at) = ((wanted as Credits).clamp(*self.range.start(), *self.range.end()), now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_grant_settles_where_an_iteration_takes_about_the_target() {
+        let (mut grant, mut now) = (Grant::new(16..=4096), Time::MIN);
+        for turn in 0..200 {
+            let delay = 50 * Micros::from(grant.credits);
+            now += delay;
+            grant.report_delay(now, delay);
+            assert!(turn < 10 || (TARGET_DELAY / 2..2 * TARGET_DELAY).contains(&delay));
+        }
+        (0..500).for_each(|turn| grant.report_delay(now + turn * MILLISECOND, 100));
+        assert_eq!(grant.credits, 4096);
+    }
+}

@@ -1,0 +1,179 @@
+//! Waiters are woken, work beyond a shard's credits waits at its caller, and no key or shard holds up another.
+
+use becalm_node::{Input, MILLISECOND, SECOND};
+
+use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::stocked;
+
+/// A cluster in which the key `k`, with the fact `a`, is frozen by a workflow whose call hangs.
+fn with_a_frozen_key() -> Cluster {
+    let mut cluster = stocked(1);
+    cluster.ask("add k a");
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 10);
+    cluster
+}
+
+fn resolve_the_call(cluster: &mut Cluster) {
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader).remove(0);
+    cluster.resolve_by_hand(leader, workflow.workflow, workflow.calls[0].clone());
+}
+
+#[test]
+fn a_frozen_key_is_read_at_once_and_acknowledges_what_it_holds() {
+    let mut cluster = with_a_frozen_key();
+    let began = cluster.now;
+    assert_eq!([cluster.ask("read k"), cluster.ask("add k a")], ["open a", "Done"]);
+    assert!(cluster.now < began + MILLISECOND);
+    assert_eq!(cluster.ask("add k b"), "504");
+}
+
+#[test]
+fn a_merge_at_a_frozen_key_sends_nothing_until_it_is_woken() {
+    let mut cluster = with_a_frozen_key();
+    let add = cluster.send("add k b");
+    cluster.drain();
+    cluster.history.clear();
+    cluster.wait(SECOND / 2);
+    assert_eq!(cluster.packets(&[GATE], &SETS), []);
+    resolve_the_call(&mut cluster);
+    let began = cluster.now;
+    assert_eq!(cluster.answer(add), "Sealed");
+    assert!(cluster.now < began + MILLISECOND);
+}
+
+#[test]
+fn a_waiter_whose_wake_up_is_lost_asks_again_when_its_lease_ends() {
+    let mut cluster = with_a_frozen_key();
+    let add = cluster.send("add k b");
+    cluster.drain();
+    cluster.disconnect(&SETS, &[GATE]);
+    resolve_the_call(&mut cluster);
+    cluster.wait(SECOND / 10);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(add), "Sealed");
+}
+
+#[test]
+fn a_workflow_at_a_threshold_reads_again_only_when_the_key_changes() {
+    let mut cluster = Cluster::new();
+    let reads = |cluster: &Cluster| SETS.iter().map(|&node| cluster.figure(node, "reads")).sum::<u64>();
+    let ship = cluster.send("ship k");
+    cluster.wait(5 * SECOND + SECOND / 2);
+    assert_eq!(reads(&cluster), 2);
+    cluster.ask("add k a");
+    let began = cluster.now;
+    assert_eq!(cluster.answer(ship), "open a");
+    assert!(cluster.now < began + MILLISECOND);
+}
+
+#[test]
+fn a_client_that_hangs_up_frees_its_wait_and_its_merge_is_not_sent_again() {
+    let mut cluster = with_a_frozen_key();
+    let id = cluster.send("add k b");
+    cluster.drain();
+    let before = cluster.figure(GATE, "requests_in_flight");
+    cluster.input(GATE, Input::HungUp { id });
+    assert_eq!(cluster.figure(GATE, "requests_in_flight"), before - 1);
+    cluster.history.clear();
+    resolve_the_call(&mut cluster);
+    cluster.wait(2 * SECOND);
+    assert_eq!(cluster.packets(&[GATE], &SETS), []);
+}
+
+fn with_four_credits() -> Cluster {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 4..=4);
+    cluster.ask("add j a");
+    cluster.ask("count u");
+    cluster
+}
+
+#[test]
+fn a_silent_shard_is_sent_only_its_credits_and_holds_up_no_other() {
+    let mut cluster = with_four_credits();
+    cluster.disconnect(&[GATE], &SETS);
+    let adds: Vec<_> = (0..200).map(|n| cluster.send(&format!("add k{n} a"))).collect();
+    cluster.drain();
+    assert_eq!(cluster.lost.len(), 4 * SETS.len());
+    let began = cluster.now;
+    assert_eq!(cluster.ask("count u"), "Units([0])");
+    assert!(cluster.now < began + MILLISECOND);
+
+    let unknown: Vec<_> = (0..200).filter(|&n| cluster.answer(adds[n]) == "504").collect();
+    assert!((4..=40).contains(&unknown.len()), "{unknown:?}");
+    cluster.cut_links.clear();
+    let late = std::mem::take(&mut cluster.lost);
+    cluster.deliver_again(late);
+    let stored: Vec<_> = (0..200).filter(|n| cluster.ask(&format!("read k{n}")) == "open a").collect();
+    assert_eq!(stored, unknown, "what was refused had never been sent");
+}
+
+#[test]
+fn hanging_up_gives_no_credits_back() {
+    let mut cluster = with_four_credits();
+    cluster.disconnect(&[GATE], &SETS);
+    for n in 0..20 {
+        let id = cluster.send(&format!("add k{n} a"));
+        cluster.input(GATE, Input::HungUp { id });
+    }
+    cluster.drain();
+    assert_eq!(cluster.lost.len(), 4 * SETS.len());
+}
+
+#[test]
+fn a_key_that_floods_the_queue_goes_behind_the_others() {
+    let mut cluster = with_four_credits();
+    (0..1000).for_each(|_| _ = cluster.send("count greedy"));
+    let modest = cluster.send("count modest");
+    assert_eq!(cluster.answer(modest), "Units([0])");
+    assert!(cluster.figure(GATE, "requests_in_flight") > 900);
+}
+
+#[test]
+fn workflows_that_wait_hold_no_credits() {
+    let mut cluster = with_four_credits();
+    let ships: Vec<_> = (0..50).map(|n| cluster.send(&format!("ship k {n}"))).collect();
+    cluster.wait(SECOND / 2);
+    assert_eq!(cluster.ask("pay k"), "Done");
+    ships.into_iter().for_each(|ship| assert_eq!(cluster.answer(ship), "open paid"));
+}
+
+#[test]
+fn a_full_key_says_so_while_a_replica_is_away() {
+    for away in SETS {
+        let mut cluster = Cluster::new();
+        cluster.ask("add k a,b,c");
+        cluster.quiesce();
+        cluster.cut_off.insert(away);
+        for _ in 0..25 {
+            cluster.ask("add j a");
+            cluster.wait(SECOND / 10);
+        }
+        assert_eq!(cluster.ask("add k d"), "Full");
+    }
+}
+
+#[test]
+fn a_merge_that_was_sent_to_a_silent_replica_is_not_called_full() {
+    let mut cluster = Cluster::new();
+    cluster.ask("add k a,b,c");
+    cluster.cut_off.insert(SETS[2]);
+    assert_eq!(cluster.ask("add k d"), "504");
+}
+
+#[test]
+fn a_parked_request_follows_a_new_leader_as_soon_as_the_gateway_hears_of_it() {
+    let mut cluster = Cluster::new();
+    let ship = cluster.send("ship k");
+    cluster.wait(SECOND / 10);
+    let leader = cluster.leader(FLOWS);
+    cluster.kill(leader);
+    cluster.input(GATE, Input::Disconnected { peer: leader });
+    cluster.run_until(|cluster| FLOWS.iter().any(|&node| node != leader && cluster.status(node).leader));
+    cluster.ask("pay k");
+    let began = cluster.now;
+    assert_eq!(cluster.answer(ship), "open paid");
+    assert!(cluster.now < began + 50 * MILLISECOND);
+}
