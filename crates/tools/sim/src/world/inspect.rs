@@ -45,7 +45,9 @@ impl World<'_> {
         self.start_with(gateway, inspector);
         self.wait("a new gateway becomes ready", 10 * SECOND, |world| world.unready([gateway]))?;
         let mut outcomes = Vec::new();
-        for some in keys.chunks(if self.scenario.tuning.flow_bytes < 1 << 20 { 1 } else { 64 }) {
+        // No read may be refused, so they go a few at a time if credits or memory are short.
+        let tuning = &self.scenario.tuning;
+        for some in keys.chunks((*tuning.credits.start() as usize).min(tuning.flow_bytes.div_ceil(10_000))) {
             let first = self.clients.attempts + 1 + outcomes.len() as u64;
             for ((table, key), id) in some.iter().zip(first..) {
                 let is_lattice = matches!(declared(table).kind, TableKind::Lattice { .. });
