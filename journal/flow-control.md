@@ -9,24 +9,25 @@ under a tenth of the standard one.
 ### Waiting
 1. **A replica remembers who waits.** When it answers `Frozen`, it keeps the caller's node and correlation id under the key, in memory. When the key's phase next changes, it sends each of them `Changed`
    and forgets them. The caller then asks again. It does not keep the request, so one that was cancelled meanwhile never lands.
-2. **A threshold is a watch.** After a read that falls short, the caller sends the key's replicas a digest of the facts that it saw. One whose facts differ, or that is sealed, says `Changed` at once. Any other
-   says `Waiting`, and remembers the caller as in rule 1 until the key changes. One `Changed` ends the wait. There is no race between the read and the watch, since the digest carries what was seen.
+2. **A threshold is a watch.** After a read that falls short, the caller sends the key's replicas a digest of the facts that it saw. One whose facts differ says `Changed` at once. Any other
+   says `Waiting`, and remembers the caller as in rule 1. One `Changed` ends the wait. There is no race between the read and the watch, since the digest carries what was seen. The watch begins after
+   20 ms, and that doubles whenever a read finds nothing new.
 3. **A leader says `Waiting`** once an event's admission is committed, and at once to a repeat, which joins the same workflow. A caller that learns of a new leader sends it everything that the old one had.
 4. **A wait is a lease.** A waiter asks again every second, and a replica forgets one after two to four. So a lost `Changed` or a restart costs a second, and a waiter that has gone costs nothing for long.
 5. A seal that meets a changing lock queues on the lock, and is woken when the lock changes.
 
 ### Reading a frozen key
 6. **A frozen replica acknowledges what it already holds**: it gives its facts to a read, and says `Stored` to a merge that adds nothing. It takes no new fact, as before. Facts that a majority holds are in every
-   sealed value, since a fence reads a majority too.
-7. **Except if it is mute.** A replica that catches up takes facts even into a frozen key, so it may hold one that the fence did not see. It acknowledges nothing for a frozen key unless this very process
-   saw the key enter its present phase, after it had caught up.
+   sealed value, since a fence reads a majority too. A fence whose replies differ writes their union back before the workflow sees it, so the sealed value is on a majority as well.
+7. **Except if it is mute.** Catching up and that write-back put facts into a frozen key, which a fence may not have seen. A replica that may have taken a fact while frozen acknowledges nothing until
+   the key's phase changes. After a restart it cannot tell, and is mute.
 8. **"Sealed" needs a majority.** Otherwise one read could say "sealed", and a later one, from the two replicas that are still frozen, "open". A caller that hears `Final` from one replica writes the seal back to
    those that say anything else, and answers once a majority has said `Final` or acknowledged the seal.
 
 ### Credits
 9. **Every send needs credits.** A caller has a window for each shard's replicas, and one for each group's leader. A sub-request takes credits when it is sent or resent, and gives them back when it is answered, is told to
    wait, or is due to be resent. So credits are leases, and nothing that is lost or ignored can keep them. A cancelled sub-request keeps them just as long. A coordinator works under its owner's credits.
-10. **The receiver sets the window**, in every packet's header. It shrinks the grant while an iteration of its loop takes over 10 ms, since that is how long a message waits for it, and otherwise grows it back.
+10. **The receiver sets the window**, in every packet's header. It shrinks the grant while an iteration of its loop takes over 8 ms, since that is how long a message waits for it, and otherwise grows it back.
     A majority's window is that of the middle replica, so one slow replica slows nobody.
 11. **What has no credits waits at the caller**, in the one `Queue`: cheapest class first, and newest first once a queue stands. A client's request that has waited 0.9 s and was never sent is refused. Anything else queues
     again. Settlements are the first class, and Raft needs no credits.
@@ -34,8 +35,28 @@ under a tenth of the standard one.
     runs up a debt that drains with time, and its debt is its class. Those in debt may use only half of a window.
 
 ### Memory
-13. **One account.** Sockets, requests, reads, workflows and rules share one budget, fairly. A gateway that is over its share drops the requests whose key has the most bytes for the longest. That is 503 if they wrote nothing, and otherwise 504.
+13. **One account.** Sockets, requests, reads, workflows and rules share one budget, fairly. A gateway that is over its share drops the requests whose key has the most bytes, weighted by the seconds that each has waited. That is 503 if they wrote nothing, and otherwise 504.
 
 ### A full key
 14. A merge is not sent to a replica that has left this caller unanswered for a second, as long as a majority remains. `full` needs every replica *that this attempt was ever sent to* to say so, and they must be a majority.
     No copy of the attempt is on its way to any other.
+
+## What the reading on paper found
+- **A read could show less than the seal saw.** A fact is on one replica only, the fence reads it there, and the workflow acts on it. A read of the other two then agrees on a value without it. Hence the
+  write-back of rule 6. It paid for itself: a release no longer carries the sealed value, and the `Unfreeze` message is gone, since any caller that has seen the open phase can now pass it on. See [held keys](held-keys.md).
+- **Rule 14 broke catching up.** A replica trusted its limit again once it had one peer's copy, but that peer may now be the one that was never asked. It takes no new fact for a limited key until it has caught up.
+- A coordinator passed one replica's `Final` on under its own name, which would have counted twice.
+- A watch would spin for as long as one replica differed from the majority, which for a frozen key can be hours. Hence the doubling pause.
+- A stranger could put a popular key in debt, and so starve the workflows that read it. A workflow's steps are therefore ranked only by their size.
+
+## What the simulator found
+- **Dropping the oldest request is a livelock.** With room for five requests and clients that came straight back, each was dropped for a newcomer just before its answer. Among equals the newest now goes.
+- **A resend must add nothing to the log.** Every `Waiting` first waited for a commit, and counted towards its entry's size. A slow group then fell further behind with each resend. Only an admission's waits now.
+
+## Options not built
+| | |
+| --- | --- |
+| Replicas keep the waiting request, and run it at the thaw | It saves two hops, but a replica would hold bodies, and land merges whose clients have gone. |
+| A gateway joins repeats of a request to one RPC | Repeats already share the workflow at its leader, and cost one message a second each. A client that tries again goes to another gateway, having hung up on the first. |
+| A fixed window | One that lets a leader carry 40,000 workflows a second on a slow network is a queue of 400 ms at a leader that can do 10,000. |
+| A window set by the caller from round trips, as in TCP Vegas | Each caller must guess the round trip of an idle shard. The receiver knows its own delay. |

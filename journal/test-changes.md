@@ -347,3 +347,19 @@ two replicas, while the third is down or missed the fence, is thawed unnoticed. 
 The check at quiescence compares numbers of keys, and not the keys. Asking that no *majority* be frozen would close the first gap, but needs an excuse for disks that were rolled back, and was not tried.
 The audit's `answered_then_killed` checks the same promise from outside, with no node left to thaw.
 After this review, `cargo test` was made to run every one of its seeds in the unoptimised build as well, under the old rule in full. The gap remains for the optimised build.
+
+## Waiters and credits
+These changed because the behaviour that they pinned was replaced ([flow control](flow-control.md)).
+
+| Test | Change |
+| --- | --- |
+| Three that send a receiver many MiB, in `backpressure.rs` and `syncs.rs` | Credits would now hold those requests at the caller. The tests grant unlimited credits, and assert what they did. |
+| `a_lone_coordinator_…`, `a_seal_drops_a_fact_…` | One replica can no longer say "sealed". The first expects 503, and the second reads from a majority and compares digests. |
+| `…_one_for_a_frozen_key_polls`, `replies_that_resolve_nothing_…`, `waiting_on_a_large_key_…` | They asked for a rate of polls. They now bound it from above, or check the ordinary resend. |
+| `a_leader_that_has_been_replaced_…` | Following a new leader now counts as a resend. The test asks that no time passes. |
+| `a_replica_that_is_catching_up_takes_…` | Such a replica now takes no new fact for a limited key. What was refused must still never appear. |
+| `a_fence_of_a_round_that_is_over_…` | A leader now pings replicas that it has not heard from, so the test lets it hear from them first. |
+| `a_replica_that_missed_a_release_…` | It takes no timer now, and the bound is tighter. |
+| `a_shard_that_is_full_of_work_…` | The gateway hears of it from `Waiting`, so the request that used to bring the news is gone. |
+| `heavy_requests_are_refused_…`, `reads_that_wait_…` | The bulkheads are gone. The first now floods one key, and the second has the same bound under the shared budget. |
+| The simulator's `max_requests` of 3 | It is a grant of 1 to 3 credits, in the same seeds. |
