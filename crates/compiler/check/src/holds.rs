@@ -153,7 +153,7 @@ impl Checker<'_> {
         for hold in path.holds.iter().filter(|hold| hold.fate == Fate::Held) {
             let name = self.variable_name(hold.name);
             let explanation = if hold.is_seal {
-                "The key would stay frozen for ever, and its writers and readers would wait for ever."
+                "The key would stay frozen for ever, and its writers would wait for ever."
             } else {
                 "The units would be neither taken nor free, for ever."
             };

@@ -105,15 +105,29 @@ fn a_full_or_sealed_key_accepts_only_what_it_has() {
 }
 
 #[test]
-fn writers_and_readers_wait_for_a_held_key_which_a_fault_releases() {
+fn a_new_fact_waits_for_a_held_key_which_a_fault_releases() {
     let mut machine = operators();
     let [faulty, writer, reader, rival] =
         ["POST /shut/0/0", "POST /enter/0/1", "GET /gate/0", "POST /shut/0/2"].map(|it| machine.start(it).unwrap());
     assert!([faulty, faulty, rival, rival].map(|event| machine.step(event)) == [true; 4]);
-    assert!(!machine.step(writer) && !machine.step(reader));
+    assert!(!machine.step(writer));
     machine.settle();
     let answers = [faulty, writer, reader, rival].map(|event| machine.answer(event));
     assert_eq!(answers, ["422 out_of_range", "200 {}", r#"200 {"inside":[1]}"#, "409 busy"]);
+}
+
+#[test]
+fn a_held_key_is_open_to_a_read_and_accepts_what_it_has() {
+    let mut machine = operators();
+    check(&mut machine, &[("POST /enter/0/1", "200 {}")]);
+    let [holder, writer, repeat, reader] =
+        ["POST /shut/0/2", "POST /enter/0/2", "POST /enter/0/1", "GET /gate/0"].map(|it| machine.start(it).unwrap());
+    assert!([holder, holder, repeat, reader, reader].map(|event| machine.step(event)) == [true; 5]);
+    assert!(!machine.step(writer));
+    assert_eq!([repeat, reader].map(|event| machine.answer(event)), ["200 {}", r#"200 {"inside":[1]}"#]);
+    machine.settle();
+    assert_eq!([holder, writer].map(|event| machine.answer(event)), [r#"200 {"sealed":[1]}"#, "409 sealed"]);
+    check(&mut machine, &[("GET /gate/0", r#"200 {"inside":[1],"note":5}"#)]);
 }
 
 #[test]

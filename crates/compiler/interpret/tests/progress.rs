@@ -96,8 +96,7 @@ proptest! {
             let holder = |other: usize| {
                 requests[other].contains("shut") && matches!(op(&machine, other), Some(Op::Commit { .. } | Op::Release { .. }))
             };
-            let on_the_gate = requests[event].contains("enter") || requests[event].contains("gate");
-            let for_a_seal = on_the_gate && (0..requests.len()).any(holder);
+            let for_a_seal = requests[event].contains("enter") && (0..requests.len()).any(holder);
             let excused = |op: &Op| for_input(op) || for_a_seal || matches!(op, Op::Once { .. });
             prop_assert!(op(&machine, event).is_none_or(excused), "{} waits", requests[event]);
         }

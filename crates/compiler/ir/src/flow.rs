@@ -112,7 +112,8 @@ pub enum Op {
     /// `once a, b at Role[key]`: of the events with one key and identity only the first goes on. It runs to its end
     /// whatever fails, and its answer is given to all of them, for ever. At most one on a path.
     Once { identity: Vec<Expr>, role: RoleId, key: Key },
-    /// `seal state[key] as name`: a hold on the key, and its contents. Writers and readers wait while it is held.
+    /// `seal state[key] as name`: a hold on the key, and its contents. While it is held, a merge of a new fact
+    /// waits, and a read gives those contents, as of a key that is open.
     /// Arms: `busy` (another event holds it), `sealed`, `unavailable`.
     Seal { state: StateId, key: Key, name: VarId },
     /// `take amount from state[key] [for …] as name`: a hold on all of the units, or none. Amounts for one key add

@@ -80,14 +80,11 @@ impl World<'_> {
         }
     }
 
-    /// Writers and readers wait for a key that a seal holds.
+    /// A new fact waits for a key that a seal holds. Nothing else does: what the key has, it keeps whatever is decided.
     pub(super) fn must_wait(&self, part: &Part) -> bool {
-        let is_held = |address| self.stored_value(address).phase == Phase::Held;
-        match part {
-            Part::Merge(address, facts) => is_held(address) && !self.stored_value(address).facts.covers(facts),
-            Part::BeginRead(address) | Part::EndRead(address) => is_held(address),
-            Part::Look(_) | Part::Reserve(_) | Part::Unlock(..) => false,
-        }
+        let Part::Merge(address, facts) = part else { return false };
+        let stored_value = self.stored_value(address);
+        stored_value.phase == Phase::Held && !stored_value.facts.covers(facts)
     }
 
     pub(super) fn do_part(&mut self, id: u64, step: &mut InFlight, part: Part, schedule: &mut dyn Schedule) {

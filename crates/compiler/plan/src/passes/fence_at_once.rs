@@ -1,6 +1,7 @@
 //! Sends a seal's fence while its intent is being committed, and not afterwards.
 //!
-//! **Why it keeps the meaning.** Nobody can observe a freeze except as a delay, since requests at a frozen key wait.
+//! **Why it keeps the meaning.** Nobody can observe a freeze except as a delay, since a frozen key answers as an open
+//! one would, or makes the request wait.
 //! `busy` comes from the group's locks, and every later effect and answer still waits for a commit that includes the
 //! intent. So a fence whose intent is never committed changes no answer. It only leaves a frozen key that no workflow
 //! holds.

@@ -1,4 +1,5 @@
-//! Counts steps on several keys, and the signs that they were not atomic. All are allowed, and tests ask to see each.
+//! Counts steps on several keys, the signs that they were not atomic, and answers from a key that a seal held. All are
+//! allowed, and tests ask to see each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +7,7 @@ use becalm_node::Op;
 
 use super::Judge;
 use super::counters::may_be_busy;
-use super::ledger::{Ledger, Read, StateKey, Taking, Write};
+use super::ledger::{Fate, LatticeLog, Ledger, Read, Seal, Sealing, Span, StateKey, Taking, Write};
 use crate::Counts;
 
 pub fn take(ledger: &Ledger, counts: &mut Counts) {
@@ -20,6 +21,10 @@ pub fn take(ledger: &Ledger, counts: &mut Counts) {
     let mut steps = BTreeMap::<_, Vec<_>>::new();
     for (state_key, log) in &ledger.lattices {
         counts.add("one key: two reads each showed a fact that the other lacked", reads_disagree(&log.reads).into());
+        let reads = log.reads.iter().filter(|read| is_within_a_hold(log, read.span));
+        counts.add("one key: read while a seal held it", reads.count() as u64);
+        let merges = log.writes.iter().filter(|it| it.fate == Fate::Acknowledged && is_within_a_hold(log, it.span));
+        counts.add("one key: merge acknowledged while a seal held it", merges.count() as u64);
         log.reads
             .iter()
             .for_each(|read| steps.entry((read.span.began, state_key.0)).or_default().push((state_key, read)));
@@ -31,6 +36,11 @@ pub fn take(ledger: &Ledger, counts: &mut Counts) {
             counts.add(format!("several keys: {what}"), 1);
         }
     }
+}
+
+fn is_within_a_hold(log: &LatticeLog, span: Span) -> bool {
+    let surrounds = |seal: &Seal| seal.span.ended < span.began && span.ended < seal.ending.span.began;
+    log.seals.iter().any(|seal| matches!(seal.outcome, Sealing::SealedValue(_)) && surrounds(seal))
 }
 
 fn reads_disagree(reads: &[Read]) -> bool {

@@ -20,9 +20,10 @@ pub fn check(judge: &Judge, ledger: &Ledger, derivable: &Derivable) -> Result<()
 }
 
 /// A merge that is turned away does not say by which of its keys. This finds those that may have, and there must be
-/// one. Every other key has taken its facts, just as if the merge had been acknowledged.
+/// one. Every other key has taken its facts, just as if the merge had been acknowledged. If only one key may have said
+/// `sealed`, then the merge has seen that key sealed.
 pub fn attribute_rejections(judge: &Judge, ledger: &mut Ledger, derivable: &Derivable) -> Result<(), Violation> {
-    let mut fates = Vec::new();
+    let (mut fates, mut seen_sealed) = (Vec::new(), Vec::new());
     for (span, rejection, writes) in &ledger.rejections {
         let may = |rejection, (state_key, facts): &(StateKey, FactMap)| {
             Key::new(judge, ledger, derivable, state_key).may_reject(rejection, *span, facts)
@@ -34,6 +35,10 @@ pub fn attribute_rejections(judge: &Judge, ledger: &mut Ledger, derivable: &Deri
             let fate = match (may(*rejection, write), may(Rejection::Full, write)) {
                 (false, false) => Fate::Acknowledged,
                 (true, _) if *rejection == Rejection::Full && suspects == 1 => Fate::Refused,
+                (true, _) if suspects == 1 => {
+                    seen_sealed.push((write.0.clone(), span.ended));
+                    continue;
+                }
                 _ => continue,
             };
             fates.push((write.0.clone(), *span, fate));
@@ -42,6 +47,9 @@ pub fn attribute_rejections(judge: &Judge, ledger: &mut Ledger, derivable: &Deri
     for (state_key, span, fate) in fates {
         let writes = &mut ledger.lattices.entry(state_key).or_default().writes;
         writes.iter_mut().filter(|write| write.span == span).for_each(|write| write.fate = fate);
+    }
+    for (state_key, moment) in seen_sealed {
+        ledger.lattices.entry(state_key).or_default().said_sealed.push(moment);
     }
     Ok(())
 }
@@ -79,6 +87,7 @@ impl<'l> Key<'l> {
         let rejected =
             ledger.rejections.iter().filter(|(_, rejection, writes)| *rejection == Rejection::Sealed && alone(writes));
         let seen_sealed = (rejected.map(|(span, ..)| span.ended))
+            .chain(log.said_sealed.iter().copied())
             .chain(log.reads.iter().filter(|read| read.payload.is_some()).map(|read| read.span.ended))
             .chain(log.seals.iter().filter(|seal| seal.outcome == Sealing::Sealed).map(|seal| seal.span.ended))
             .chain(committed.map(|(seal, _)| seal.ending.span.ended));

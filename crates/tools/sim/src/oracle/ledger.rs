@@ -50,6 +50,8 @@ pub struct LatticeLog {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub seals: Vec<Seal>,
+    /// When merges were told `sealed`, which of all their keys only this one can have said.
+    pub said_sealed: Vec<Moment>,
 }
 
 #[derive(Debug)]
