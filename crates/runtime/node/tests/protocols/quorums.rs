@@ -6,10 +6,10 @@ use becalm_node::{MILLISECOND, NodeId, SECOND};
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
 
-const ROTATIONS: [[NodeId; 3]; 3] = [SETS, [SETS[1], SETS[2], SETS[0]], [SETS[2], SETS[0], SETS[1]]];
+pub const ROTATIONS: [[NodeId; 3]; 3] = [SETS, [SETS[1], SETS[2], SETS[0]], [SETS[2], SETS[0], SETS[1]]];
 
 /// Keeps anti-entropy from doing what the caller should.
-fn separate_the_replicas(cluster: &mut Cluster) {
+pub fn separate_the_replicas(cluster: &mut Cluster) {
     cluster.cut_links.extend(SETS.into_iter().flat_map(|from| SETS.map(|to| (from, to))));
 }
 
@@ -20,7 +20,7 @@ fn add_without(cluster: &mut Cluster, absent: NodeId, request: &str) {
     cluster.cut_off.clear();
 }
 
-fn lose_the_disk(cluster: &mut Cluster, node: NodeId) {
+pub fn lose_the_disk(cluster: &mut Cluster, node: NodeId) {
     let incarnation = cluster.anchors[&node].incarnation;
     cluster.restart_with(node, Data::default());
     cluster.wait(300 * MILLISECOND);
@@ -172,4 +172,33 @@ fn merges_that_wait_at_a_full_key_do_not_pass_its_limit_when_a_replica_is_replac
     lose_the_disk(&mut cluster, SETS[2]);
     assert_eq!(waiting.map(|add| cluster.answer(add)), ["504"; 3]);
     assert_eq!([cluster.ask("read k"), cluster.ask("add k d")], ["open abc", "Full"]);
+}
+
+/// The replica that was away has room, so its copy must not be taken for proof that the key has.
+#[test]
+fn a_merge_that_was_told_full_does_not_land_on_a_replica_that_has_half_caught_up() {
+    let [loser, away, other] = SETS;
+    let mut cluster = Cluster::new();
+    separate_the_replicas(&mut cluster);
+    cluster.cut_from_gateway.insert(away);
+    for _ in 0..3 {
+        assert_eq!(cluster.ask("add k a,b,c"), "Done");
+        cluster.wait(SECOND);
+    }
+    cluster.history.clear();
+    assert_eq!(cluster.ask("add k d"), "Full");
+    let late: Vec<_> = cluster.history.iter().filter(|it| (it.0, it.1) == (GATE, loser)).cloned().collect();
+
+    let incarnation = cluster.anchors[&loser].incarnation;
+    cluster.cut_links.retain(|&(from, to)| from != loser && to != loser);
+    cluster.restart_with(loser, Data::default());
+    cluster.run_until(|cluster| cluster.anchors[&loser].incarnation > incarnation);
+    cluster.disconnect(&[loser], &[other]);
+    cluster.wait(SECOND);
+    cluster.deliver_again(late);
+    assert!(!cluster.status(loser).ready, "it has pulled from only one of its peers");
+
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "open abc");
 }
