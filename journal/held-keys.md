@@ -43,3 +43,5 @@ It has three replicas, and no limit on a key's size. It says nothing of waiting,
 - **The simulator's oracle** needed no loosening: it never asked that a read wait, and it already counted a sealed value as known from the end of its seal step. It now also counts
   a key as seen sealed when a merge of several keys is told `sealed` and only that key can have said so.
 - **Quillmart's history checker and the audit** needed nothing. Both already report "open" after "sealed", and a line that was shown but is not in the order.
+- **The simulator's schedules** did need something. They caught the three planted bugs of rule 7 within 140 seeds, but `OneSealedReplicaSuffices` in none of 20,000. A new theme lets a
+  decision reach only one replica, and catches it in about one seed of 2,000. The four are also scripted, in `protocols/held.rs`.

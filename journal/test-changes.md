@@ -363,3 +363,16 @@ These changed because the behaviour that they pinned was replaced ([flow control
 | `a_shard_that_is_full_of_work_…` | The gateway hears of it from `Waiting`, so the request that used to bring the news is gone. |
 | `heavy_requests_are_refused_…`, `reads_that_wait_…` | The bulkheads are gone. The first now floods one key, and the second has the same bound under the shared budget. |
 | The simulator's `max_requests` of 3 | It is a grant of 1 to 3 credits, in the same seeds. |
+
+## Reading a held key
+These are the author's own account of the changes that [go with it](held-keys.md).
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `writers_and_readers_wait_for_a_held_key_…` no longer asks that the reader wait | Obsolete: the language now answers it. | Yes. The writer must still wait, and a new test pins what the reader is given during the hold. |
+| `an_event_waits_only_for_bounded_input_…` no longer excuses a read of a held key | Obsolete | **Stricter.** |
+| The snapshot of a leaked seal's error no longer says that readers wait | Obsolete | Yes. |
+| The oracle counts a merge of several keys as having seen one of them sealed | Too loose | **Stricter.** |
+| The theme `decide_at_one_replica` | New | It takes only seeds that had no second fault phase. |
+| The model drops its two cases in which a frozen replica only fences, and `release-drops-sealed-value` | Obsolete: that variant is not built, and since the fence's write-back that mistake is none. | **Stricter.** Every release in the model now drops the sealed value, which is promised from the end of the fence. |
+| `orphans.rs` ignores the end of a workflow at a leader that gave up its seal after a successor had begun that seal | Yes. In seed 8,018,329 a paused leader woke and ended a workflow, in an entry that could never be committed, while the successor's run of it held the key. | It excuses only that one ending. The check at quiescence, and the last reads, still apply to the key. |

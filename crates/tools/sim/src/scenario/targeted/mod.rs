@@ -35,12 +35,13 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bo
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
     let is_spare = random.chance(0.4) && !roll_out;
-    // Three themes take shares of the seeds that the others leave, so that theirs stay as they were.
+    // Four themes take shares of the seeds that the others leave, so that theirs stay as they were.
     let has = |step| !steps::shards_with(scenario, step).is_empty();
     let spare_theme: Option<fn(&mut _)> = match scenario.seed % 4 {
         0 => Some(Builder::cancel_and_fill_disks),
         1 if has(StepKind::Seal) => Some(Builder::lose_a_leader_at_a_fence),
         2 if has(StepKind::Settle) => Some(Builder::lose_a_leader_at_a_decision),
+        3 if has(StepKind::Seal) => Some(Builder::decide_at_one_replica),
         _ => None,
     };
     if shards.is_empty() || is_spare && spare_theme.is_none() {

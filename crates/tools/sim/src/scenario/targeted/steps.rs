@@ -1,4 +1,4 @@
-//! Themes that strike a leader just as it begins a step at which the optimiser lets it wait for less.
+//! Themes that strike just as a leader begins a fence or a decision.
 
 use becalm_ir::{Op, Step};
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard};
@@ -52,6 +52,25 @@ impl Builder<'_> {
         };
         let repeats: Vec<_> = self.fault_phase.requests.iter().map(again).collect();
         self.fault_phase.requests.extend(repeats);
+    }
+
+    /// A seal's decision reaches only one of the key's replicas, which cannot tell the others. Clients go on reading, so
+    /// some ask that one and some only those that are still frozen.
+    pub(super) fn decide_at_one_replica(&mut self) {
+        for (at, trigger) in self.triggers(StepKind::Settle) {
+            for shard in self.shards.clone().into_iter().filter(|&shard| shard != trigger.shard) {
+                let mut unaware = self.scenario.layout.replicas(shard).to_vec();
+                let aware = unaware.swap_remove(self.random.below(unaware.len()));
+                for &node in self.scenario.layout.replicas(trigger.shard).iter().chain([&aware]) {
+                    self.block(at, trigger, Victim::Node(node), unaware.clone(), true);
+                }
+            }
+        }
+        let reads: Vec<_> = self.fault_phase.requests.iter().filter(|it| it.http.method == "GET").cloned().collect();
+        for read in reads.iter().cycle().take(3 * reads.len()) {
+            let at = self.random.between(read.at, self.fault_phase.lasts);
+            self.fault_phase.requests.push(Request { at, ..read.clone() });
+        }
     }
 
     /// Draws the requests, and one or two times from which each shard that has such steps waits for the next.
