@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Bytes, NodeId, Op, Run, StepId, TableId, Trace};
+use becalm_node::{Bytes, NodeId, Op, Outcome, Run, StepId, TableId, Trace};
 
 use super::World;
 use crate::Violation;
@@ -23,13 +23,34 @@ impl World<'_> {
             }
             Trace::Finished { run } => {
                 let keys = self.sealing.remove(run).unwrap_or_default();
-                if let Some((_, key)) = keys.iter().find(|key| self.is_left_frozen(key)) {
+                if let Some((_, key)) = keys.iter().find(|key| self.is_left_frozen(key))
+                    && !self.gave_up_behind_a_successor(*run)
+                {
                     let detail = format!("{} is over, and {key:?} is frozen at every replica", name(*run));
                     self.violation = Some(Violation::new("no hold is left", detail));
                 }
             }
             _ => {}
         }
+    }
+
+    /// Whether the workflow's last step was a seal that gave up at one leader, after another had begun that seal too. The
+    /// first was deposed, so its ending is never committed, and the workflow may well hold the key.
+    fn gave_up_behind_a_successor(&self, workflow: Run) -> bool {
+        let mut traces = self.history.iter().rev().filter_map(|(_, entry)| match entry {
+            Entry::Traced(process, trace @ (Trace::Began { run, .. } | Trace::Ended { run, .. }))
+                if *run == workflow =>
+            {
+                Some((process, trace))
+            }
+            _ => None,
+        });
+        let Some((deposed, Trace::Ended { step: given_up, outcome: Outcome::Unavailable, .. })) = traces.next() else {
+            return false;
+        };
+        let last_try =
+            traces.find(|(_, it)| matches!(it, Trace::Began { step, op: Op::Seal { .. }, .. } if step == given_up));
+        last_try.is_some_and(|(process, _)| process != deposed)
     }
 
     fn is_left_frozen(&self, state_key @ (table, key): &(TableId, Bytes)) -> bool {
