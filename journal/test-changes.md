@@ -363,3 +363,13 @@ These changed because the behaviour that they pinned was replaced ([flow control
 | `a_shard_that_is_full_of_work_…` | The gateway hears of it from `Waiting`, so the request that used to bring the news is gone. |
 | `heavy_requests_are_refused_…`, `reads_that_wait_…` | The bulkheads are gone. The first now floods one key, and the second has the same bound under the shared budget. |
 | The simulator's `max_requests` of 3 | It is a grant of 1 to 3 credits, in the same seeds. |
+
+## Long waits and calls
+`Tuning::max_workflows` is gone, so whatever set it sets something else. No assertion changed. These have yet to be checked by someone else.
+
+| Change | Why |
+| --- | --- |
+| `cramped`, in `suspension.rs`, sets `flow_bytes` to 8 × 4 KB and not `max_workflows` to 8 | That is room for seven, since each is charged a little over 4 KB. |
+| `retries_that_no_client_asked_for_share_a_window` sets `max_calls` to 160 | That gives the same 16 places for background retries. |
+| The simulator's seeds with `max_workflows` of 2 have `flow_bytes` of 10,000 | The same draw, and room for two. Some seeds also get two places for calls, or one job in an iteration. |
+| `world/limits.rs` no longer excuses a request whose group is full of merges that wait | They can now be suspended. This is stricter. |

@@ -1,7 +1,7 @@
 //! The limit on the size of one piece of code, which makes the budget a bound on time.
 //!
-//! The budget charges the same for each turn of a loop and each call of a function, whatever is in them. A loop lies
-//! within one step, answer, function, rule, service or initial value, so limiting those limits what one charge buys.
+//! The budget charges each turn of a loop and each call of a function by its size. The code around them is free, and
+//! this is what bounds that.
 
 use becalm_ir::{End, Expr, Flow, Span, StateKind};
 use becalm_syntax::Diagnostic;
@@ -37,7 +37,7 @@ impl Checker<'_> {
     }
 
     fn size<'e>(&mut self, what: &str, span: Span, exprs: impl IntoIterator<Item = &'e Expr>) {
-        let nodes = exprs.into_iter().flat_map(Expr::subexpressions).count();
+        let nodes = Expr::size_of(exprs);
         if nodes > MAX_NODES {
             let label = format!("it has {nodes} names, literals and operations, and may have {MAX_NODES}");
             let error = Diagnostic::new(format!("this {what} is too large"), span, label)

@@ -1,11 +1,12 @@
 //! The operations that read state, hold it, hand the event to another role, or call an external service.
 
-use becalm_ir::{Expr, Key, Lattice, Outcome, PathPart, RoleId, Service, ServiceId, StateId, StateKind, VarId};
+use becalm_ir::{Clause, Expr, Key, Lattice, Outcome, PathPart, RoleId, Service, ServiceId, StateId, StateKind, VarId};
 use becalm_plan::{Action, Hold, Operation, Place, Read, Verdict, Workflow};
 use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::Emitter;
+use crate::expr::turn;
 use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
@@ -31,7 +32,9 @@ impl Emitter<'_> {
         let (method, keys) = if clauses.is_empty() {
             (quote!(read), self.sent(&key.value))
         } else {
-            let keys = self.gather("keys", clauses, &mut |this| this.sent_owned(&key.value));
+            let keys = self.gather("keys", clauses, Clause::size_of_loop(clauses, &[&key.value]), &mut |this| {
+                this.sent_owned(&key.value)
+            });
             (quote!(read_each), quote!(&Set::from(#keys)))
         };
         let is_ordered = matches!(self.program.states[state].kind, StateKind::Ordered { .. });
@@ -72,8 +75,9 @@ impl Emitter<'_> {
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
             let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
             let each = this.block_scope(|this| {
+                let turn = turn(Expr::size_of([identity]));
                 let (item, identity) = (this.bind(item, Kind::Reference), this.owned(identity));
-                quote!(for #item in #set { turn()?; #identified.push((kept(#identity)?, #item.clone())); })
+                quote!(for #item in #set { #turn #identified.push((kept(#identity)?, #item.clone())); })
             });
             let manifest = this.borrowed(manifest);
             let conflict = this.case(operation, Outcome::Conflict, quote!(Closing::Conflict), false);

@@ -5,12 +5,21 @@ use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::Emitter;
-use crate::print::int;
+use crate::print::{int, number};
 use crate::scope::{Code, Input, Kind};
 use crate::types::{Named, is_copy};
 
 /// Writes what is done for each combination of values that some clauses bind.
 pub type Body<'b, 'a> = &'b mut dyn FnMut(&mut Emitter<'a>) -> TokenStream;
+
+/// Loops and functions with up to this many names, literals and operations all cost the same.
+const SHORT: usize = 32;
+
+/// The statement that pays for one turn of a loop, or one call of a function, of this size.
+pub fn turn(size: usize) -> TokenStream {
+    let size = (size > SHORT).then(|| number(size));
+    size.map_or(quote!(turn()?;), |size| quote!(long_turn(#size)?;))
+}
 
 impl<'a> Emitter<'a> {
     pub fn owned(&mut self, expr: &Expr) -> TokenStream {
@@ -264,12 +273,13 @@ impl<'a> Emitter<'a> {
     }
 
     fn comprehension(&mut self, item: &Expr, clauses: &[Clause]) -> TokenStream {
-        if let [Clause::Each(variable, source)] = clauses {
+        let size = Clause::size_of_loop(clauses, &[item]);
+        if let ([Clause::Each(variable, source)], ..=SHORT) = (clauses, size) {
             let source = self.receiver(source);
             let (name, item) = self.block_scope(|this| (this.bind(*variable, Kind::Reference), this.owned(item)));
             return quote!(List::of_each(#source.iter(), |#name| Ok(#item))?);
         }
-        let items = self.gather("found", clauses, &mut |this| this.kept(item));
+        let items = self.gather("found", clauses, size, &mut |this| this.kept(item));
         quote!(List::from(#items))
     }
 
@@ -282,21 +292,21 @@ impl<'a> Emitter<'a> {
         clauses: &[Clause],
         paid: fn(&mut Self, &Expr) -> TokenStream,
     ) -> TokenStream {
-        self.gather(name, clauses, &mut |this| {
+        self.gather(name, clauses, Clause::size_of_loop(clauses, &[first, second]), &mut |this| {
             let (first, second) = (paid(this, first), paid(this, second));
             quote!((#first, #second))
         })
     }
 
-    /// A `Vec` with one item for each combination of values that the clauses bind.
-    pub fn gather(&mut self, name: &str, clauses: &[Clause], item: Body<'_, 'a>) -> TokenStream {
+    /// A `Vec` with one item for each combination of values that the clauses bind. `size` is that of the whole loop.
+    pub fn gather(&mut self, name: &str, clauses: &[Clause], size: usize, item: Body<'_, 'a>) -> TokenStream {
         if clauses.is_empty() {
             let item = item(self);
             return quote!(Vec::from([#item]));
         }
         self.block_scope(|this| {
             let name = this.temporary(name);
-            let loops = this.clauses(clauses, false, &mut |this| {
+            let loops = this.clauses(clauses, size, false, &mut |this| {
                 let item = item(this);
                 quote!(#name.push(#item);)
             });
@@ -305,17 +315,17 @@ impl<'a> Emitter<'a> {
     }
 
     /// Nested loops around `body`. If they are `forgiving`, a number out of range ends only the turn of the innermost.
-    pub fn clauses(&mut self, clauses: &[Clause], forgiving: bool, body: Body<'_, 'a>) -> TokenStream {
+    pub fn clauses(&mut self, clauses: &[Clause], size: usize, forgiving: bool, body: Body<'_, 'a>) -> TokenStream {
         let Some((clause, rest)) = clauses.split_first() else { return body(self) };
         self.block_scope(|this| {
             let (source, names) = match clause {
                 Clause::If(condition) => {
-                    let (condition, rest) = (this.owned(condition), this.clauses(rest, forgiving, body));
+                    let (condition, rest) = (this.owned(condition), this.clauses(rest, size, forgiving, body));
                     return quote!(if #condition { #rest });
                 }
                 Clause::Let(variable, value) => {
                     let (value, name) = (this.owned(value), this.bind(*variable, Kind::Place));
-                    let rest = this.clauses(rest, forgiving, body);
+                    let rest = this.clauses(rest, size, forgiving, body);
                     return quote!(let #name = #value; #rest);
                 }
                 Clause::Each(item, source) => (this.receiver(source), vec![*item]),
@@ -323,9 +333,10 @@ impl<'a> Emitter<'a> {
             };
             let names: Vec<_> = names.into_iter().map(|name| this.bind(name, Kind::Reference)).collect();
             let pattern = if let [name] = names.as_slice() { quote!(#name) } else { quote!((#(#names),*)) };
-            let rest = this.clauses(rest, forgiving, body);
+            let rest = this.clauses(rest, size, forgiving, body);
             let rest = if forgiving { quote!(flow::derive(|| { #rest Ok(()) })?;) } else { rest };
-            quote!(for #pattern in #source.iter() { turn()?; #rest })
+            let turn = turn(size);
+            quote!(for #pattern in #source.iter() { #turn #rest })
         })
     }
 }

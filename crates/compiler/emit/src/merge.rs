@@ -1,6 +1,6 @@
 //! `merge`, in a flow and in a rule.
 
-use becalm_ir::{Lattice, Merge, Outcome, PathPart, StateKind};
+use becalm_ir::{Expr, Lattice, Merge, Outcome, PathPart, StateKind};
 use becalm_plan::{Operation, RuleInput, Watch};
 use proc_macro2::TokenStream;
 use quote::quote;
@@ -16,7 +16,7 @@ impl Emitter<'_> {
             let write = self.write(merge);
             quote!([#write])
         } else {
-            self.gather("writes", &merge.clauses, &mut |this| this.write(merge))
+            self.gather("writes", &merge.clauses, Expr::size_of(merge.expressions()), &mut |this| this.write(merge))
         };
         let cases = vec![
             self.case(operation, Outcome::Sealed, quote!(Merged::Sealed), false),
@@ -75,7 +75,7 @@ impl Emitter<'_> {
         let item = self.function_scope(Some(quote!(settings)), |this| {
             let (key, value) = (this.parameter(Input::Variable(rule.key)), this.bind(rule.name, Kind::Place));
             let (bytes, facts, writes) = (this.temporary("key"), this.temporary("facts"), this.temporary("writes"));
-            let loops = this.clauses(&rule.merge.clauses, true, &mut |this| {
+            let loops = this.clauses(&rule.merge.clauses, Expr::size_of(rule.merge.expressions()), true, &mut |this| {
                 let write = this.write(&rule.merge);
                 quote!(#writes.push(#write);)
             });

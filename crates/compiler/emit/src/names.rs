@@ -17,14 +17,14 @@ const FROM_NODE: &str = "Bytes Cx Derived Facts Flow Part Program Reply Role Sch
     StepId Table TableKind Verdict";
 /// What emitted code takes from Rust's prelude, or declares whatever the program.
 const ALSO_USED: &str = "Clone Debug Default Eq Err From None Ok Option Ord PartialEq PartialOrd Result Some Vec \
-    PROGRAM ROUTE ROUTES SCHEMA compare cx is_in kept main response sent settings turn";
+    PROGRAM ROUTE ROUTES SCHEMA compare cx is_in kept long_turn main response sent settings turn";
 
 /// Brings in every name that emitted code uses unqualified.
 pub fn imports() -> TokenStream {
     let idents = |names: &'static str| names.split_whitespace().map(|name| format_ident!("{name}"));
     let (data, node) = (idents(FROM_DATA), idents(FROM_NODE));
     quote! {
-        pub use becalm_data::budget::{compare, kept, sent, turn};
+        pub use becalm_data::budget::{compare, kept, long_turn, sent, turn};
         pub use becalm_data::{#(#data,)* flow, int, is_in};
         pub use becalm_node::{#(#node),*};
     }

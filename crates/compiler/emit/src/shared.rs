@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Answer, Encoding, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
+use becalm_ir::{Answer, Encoding, Expr, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
+use crate::expr::turn;
 use crate::names::{Case, Namespace, imports};
 use crate::print::{hexadecimal, number, option};
 use crate::scope::{Input, Kind};
@@ -124,7 +125,8 @@ impl<'a> Emitter<'a> {
             let params = settings.into_iter().chain(function.params.iter().copied().map(Input::Variable));
             let params: Vec<_> = params.map(|it| this.lent_parameter(it)).collect();
             let (statements, value) = this.statements(&function.body);
-            quote!(#heading pub fn #name(#(#params),*) -> Result<#result, Fault> { turn()?; #statements Ok(#value) })
+            let turn = turn(Expr::size_of([&function.body]));
+            quote!(#heading pub fn #name(#(#params),*) -> Result<#result, Fault> { #turn #statements Ok(#value) })
         })
     }
 
@@ -138,6 +140,7 @@ impl<'a> Emitter<'a> {
             let (url, fields) = (this.sent_owned(&service.url), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
+            let declared = &service.name;
             let bearer =
                 option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
             let send = match service.encoding {
@@ -150,7 +153,7 @@ impl<'a> Emitter<'a> {
             quote! {
                 #heading
                 pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
-                    let #target = Service { method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
+                    let #target = Service { name: #declared, method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
                     sent(&#body)?;
                     Ok(#target.checked()?.#send.await)

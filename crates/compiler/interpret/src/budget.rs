@@ -8,8 +8,6 @@ use crate::{Fault, Scope, Value};
 
 pub const EVENT_BUDGET: usize = 8 * 1024 * 1024;
 pub const RULE_BUDGET: usize = 128 * 1024 * 1024;
-/// The cost of a call of a function, and of a turn of a `for`.
-pub(crate) const TURN: usize = 32;
 
 impl Value {
     pub fn size(&self) -> usize {
@@ -50,6 +48,11 @@ impl Scope<'_> {
         let left = self.budget.checked_sub(cost);
         self.budget = left.unwrap_or(0);
         left.map(drop).ok_or(Fault::OverBudget)
+    }
+
+    /// Pays for a call of a function, or a turn of a loop, that has this many names, literals and operations.
+    pub(crate) fn turn(&mut self, size: usize) -> Result<(), Fault> {
+        self.spend(size.max(32))
     }
 
     /// Evaluates something that is put into a collection.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Pattern, Type, VarId};
 
-use crate::budget::{TURN, builtin_cost, comparison_cost, total_size};
+use crate::budget::{builtin_cost, comparison_cost, total_size};
 use crate::{Context, EVENT_BUDGET, Value};
 
 /// The only ways in which an expression or a step gives no value.
@@ -95,7 +95,7 @@ impl<'p> Scope<'p> {
             ExprKind::Call(id, args) => {
                 let function = &self.context.program.functions[*id];
                 self.pass(&function.params, args)?;
-                self.spend(TURN)?;
+                self.turn(Expr::size_of([&function.body]))?;
                 self.eval(&function.body)?
             }
             ExprKind::Builtin(which, args) => {
@@ -103,7 +103,9 @@ impl<'p> Scope<'p> {
                 self.spend(builtin_cost(*which, &args))?;
                 builtin(*which, &args, &expr.ty)?
             }
-            ExprKind::ListOf(item, clauses) => Value::List(self.collect(clauses, |scope| scope.keep(item))?),
+            ExprKind::ListOf(item, clauses) => {
+                Value::List(self.collect(clauses, Clause::size_of_loop(clauses, &[item]), |scope| scope.keep(item))?)
+            }
             ExprKind::MapOf(key, value, clauses) => {
                 let mut entries = self.entries(key, value, clauses)?;
                 // Of two entries with one key a map keeps the later, which is now the greater.
@@ -141,10 +143,11 @@ impl<'p> Scope<'p> {
     pub(crate) fn collect<T>(
         &mut self,
         clauses: &[Clause],
+        size: usize,
         mut item: impl FnMut(&mut Scope<'p>) -> Result<T, Fault>,
     ) -> Result<Vec<T>, Fault> {
         let mut items = Vec::new();
-        self.visit(clauses, &mut |scope| {
+        self.visit(clauses, size, &mut |scope| {
             items.push(item(scope?)?);
             Ok(())
         })?;
@@ -152,11 +155,16 @@ impl<'p> Scope<'p> {
     }
 
     fn entries(&mut self, key: &Expr, value: &Expr, of: &[Clause]) -> Result<Vec<(Value, Value)>, Fault> {
-        self.collect(of, |scope| Ok((scope.keep(key)?, scope.keep(value)?)))
+        self.collect(of, Clause::size_of_loop(of, &[key, value]), |scope| Ok((scope.keep(key)?, scope.keep(value)?)))
     }
 
-    /// Goes on for as long as the visitor succeeds.
-    pub(crate) fn visit(&mut self, clauses: &[Clause], visitor: &mut Visitor<'_, 'p>) -> Result<(), Fault> {
+    /// Goes on for as long as the visitor succeeds. `size` is that of the whole loop.
+    pub(crate) fn visit(
+        &mut self,
+        clauses: &[Clause],
+        size: usize,
+        visitor: &mut Visitor<'_, 'p>,
+    ) -> Result<(), Fault> {
         let Some((clause, rest)) = clauses.split_first() else { return visitor(Ok(self)) };
         let value = match self.eval(clause.input()) {
             Ok(value) => value,
@@ -164,21 +172,21 @@ impl<'p> Scope<'p> {
         };
         match clause {
             Clause::Each(name, _) => value.elements().into_iter().try_for_each(|element| {
-                self.spend(TURN)?;
+                self.turn(size)?;
                 self.bind(*name, element.clone());
-                self.visit(rest, visitor)
+                self.visit(rest, size, visitor)
             }),
             Clause::EachEntry(key_name, value_name, _) => value.map().iter().try_for_each(|(key, value)| {
-                self.spend(TURN)?;
+                self.turn(size)?;
                 self.bind(*key_name, key.clone());
                 self.bind(*value_name, value.clone());
-                self.visit(rest, visitor)
+                self.visit(rest, size, visitor)
             }),
-            Clause::If(_) if value.bool() => self.visit(rest, visitor),
+            Clause::If(_) if value.bool() => self.visit(rest, size, visitor),
             Clause::If(_) => Ok(()),
             Clause::Let(name, _) => {
                 self.bind(*name, value);
-                self.visit(rest, visitor)
+                self.visit(rest, size, visitor)
             }
         }
     }

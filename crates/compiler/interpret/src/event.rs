@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{self as ir, End, Flow, Op, Step, StepId, VarId};
 
-use crate::budget::{TURN, gathered};
+use crate::budget::gathered;
 use crate::eval::tally;
 use crate::facts::by_key;
 use crate::{Action, Answer, Context, EVENT_BUDGET, ExternalCall, Fault, Held, Outcome, Place, Routed, Scope, Value};
@@ -177,11 +177,13 @@ impl<'p> Event<'p> {
             }
             Op::If { condition } => return Ok(divert(scope.eval(condition)?.bool())),
             Op::Merge(merge) => {
-                let facts = scope.collect(&merge.clauses, |scope| scope.fact(merge))?;
+                let facts =
+                    scope.collect(&merge.clauses, ir::Expr::size_of(merge.expressions()), |scope| scope.fact(merge))?;
                 Action::Merge { state: merge.state, facts: by_key(facts.into_iter().flatten()) }
             }
             Op::Read { state, key, clauses, .. } => {
-                let keys = scope.collect(clauses, |scope| scope.send(&key.value))?;
+                let size = ir::Clause::size_of_loop(clauses, &[&key.value]);
+                let keys = scope.collect(clauses, size, |scope| scope.send(&key.value))?;
                 Action::Read { state: *state, keys: keys.into_iter().collect() }
             }
             Op::Close { state, key, .. } => Action::Read { state: *state, keys: [scope.send(&key.value)?].into() },
@@ -193,7 +195,9 @@ impl<'p> Event<'p> {
             }
             Op::Seal { state, key, .. } => Action::Seal { state: *state, key: scope.send(&key.value)? },
             Op::Take { amount, state, key, clauses, .. } => {
-                let amounts = scope.collect(clauses, |scope| Ok((scope.send(&key.value)?, scope.send(amount)?)))?;
+                let size = ir::Clause::size_of_loop(clauses, &[&key.value, amount]);
+                let amounts =
+                    scope.collect(clauses, size, |scope| Ok((scope.send(&key.value)?, scope.send(amount)?)))?;
                 if amounts.iter().any(|(_, amount)| amount.int() < 0) {
                     return Err(Fault::NegativeAmount);
                 }
@@ -281,7 +285,7 @@ impl<'p> Event<'p> {
                 let manifest = manifest.elements();
                 let (mut found, mut named) = (BTreeSet::new(), BTreeSet::new());
                 for element in elements_at(&only(values), &path) {
-                    scope.spend(TURN)?;
+                    scope.turn(ir::Expr::size_of([identity]))?;
                     scope.bind(*item, element.clone());
                     let identity = scope.keep(identity)?;
                     if manifest.contains(&&identity) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Rule, StateKind};
+use becalm_ir::{Expr, Rule, StateKind};
 
 use crate::facts::by_key;
 use crate::{Context, Facts, Fault, RULE_BUDGET, Scope, Value};
@@ -23,7 +23,7 @@ pub fn derive(context: Context, rule: &Rule, key: &Value, facts: &Facts) -> BTre
     scope.bind(rule.key, key.clone());
     scope.bind(rule.name, facts.value(lattice));
     let mut derived = Vec::new();
-    let visited = scope.visit(&rule.merge.clauses, &mut |scope| {
+    let visited = scope.visit(&rule.merge.clauses, Expr::size_of(rule.merge.expressions()), &mut |scope| {
         match scope.and_then(|scope| scope.fact(&rule.merge)) {
             Ok(fact) => derived.extend(fact),
             Err(Fault::OverBudget) => return Err(Fault::OverBudget),

@@ -25,6 +25,11 @@ impl Expr {
         std::iter::from_fn(move || pending.pop().inspect(|expr| pending.extend(expr.children())))
     }
 
+    /// The number of names, literals and operations in some expressions.
+    pub fn size_of<'e>(exprs: impl IntoIterator<Item = &'e Expr>) -> usize {
+        exprs.into_iter().flat_map(Expr::subexpressions).count()
+    }
+
     /// Every use of a variable, whether or not it is bound inside this expression.
     pub fn variables(&self) -> impl Iterator<Item = VarId> {
         self.subexpressions().filter_map(|expr| if let ExprKind::Var(id) = expr.kind { Some(id) } else { None })
@@ -32,6 +37,11 @@ impl Expr {
 }
 
 impl Clause {
+    /// The size of a whole loop: its clauses, and the expressions that it evaluates for each combination of their values.
+    pub fn size_of_loop(clauses: &[Clause], body: &[&Expr]) -> usize {
+        Expr::size_of(clauses.iter().map(Clause::input).chain(body.iter().copied()))
+    }
+
     /// The expression that it evaluates.
     pub fn input(&self) -> &Expr {
         let (Clause::Each(_, expr) | Clause::EachEntry(_, _, expr) | Clause::If(expr) | Clause::Let(_, expr)) = self;

@@ -16,7 +16,7 @@ pub const EVENT: usize = 8 << 20;
 /// The budget for one rule on one key. A rule has no client to tell of a runtime error, so only a runaway is stopped.
 pub const RULE: usize = 16 * EVENT;
 
-/// The size of a value apart from its contents, and the cost of a call or of one iteration of a loop.
+/// The size of a value apart from its contents, and the least cost of a call or of one iteration of a loop.
 pub const UNIT: usize = 32;
 /// What leaves an event is also encoded, copied and logged.
 const SENDING: usize = 4;
@@ -33,9 +33,18 @@ pub(crate) fn renew(budget: usize) {
 
 /// Runs `work` on a budget of its own.
 pub(crate) fn apart<T>(work: impl FnOnce() -> T) -> T {
-    let outer = LEFT.replace(EVENT as i64);
-    let result = work();
+    let outer = LEFT.get();
+    let result = afresh(work);
     LEFT.set(outer);
+    result
+}
+
+/// Runs `work` on a new budget, and tells the node what it has spent, so that the node knows how busy it is.
+#[inline]
+pub(crate) fn afresh<T>(work: impl FnOnce() -> T) -> T {
+    renew(EVENT);
+    let result = work();
+    becalm_node::count_work(EVENT.saturating_sub(left().unwrap_or(0)));
     result
 }
 
@@ -55,6 +64,12 @@ pub(crate) fn spend(cost: usize) -> Result<(), Fault> {
 #[inline]
 pub fn turn() -> Result<(), Fault> {
     spend(UNIT)
+}
+
+/// The same, for a function or a loop with more names, literals and operations than [`UNIT`].
+#[inline]
+pub fn long_turn(size: usize) -> Result<(), Fault> {
+    spend(size)
 }
 
 /// Pays for a value that is put into a collection.

@@ -198,9 +198,10 @@ impl<K: Value, V: Value> Ordered<K, V> {
 
     /// The other end of [`fold`](Ordered::fold), at the role that keeps the state.
     pub fn apply(&self, stored: Option<&[u8]>, update: impl FnOnce(V) -> Result<V, Fault>) -> Option<Bytes> {
-        budget::renew(budget::EVENT);
-        let after = self.value(stored).and_then(update).ok()?;
-        Some(budget::sent(&after).ok()?.to_bytes())
+        budget::afresh(|| {
+            let after = self.value(stored).and_then(update).ok()?;
+            Some(budget::sent(&after).ok()?.to_bytes())
+        })
     }
 }
 

@@ -1,10 +1,12 @@
-//! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own.
+//! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own. The node decides how
+//! many there may be.
 
+use std::collections::HashMap;
 use std::error::Error;
 use std::io;
 use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -19,7 +21,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tower_service::Service;
 
 use crate::mailbox::{Mailbox, Report};
@@ -29,8 +31,6 @@ const TIME_LIMIT: Duration = Duration::from_secs(30);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 const MAX_RESPONSE: usize = 256 << 10;
-/// The most calls that are in flight at once. Further calls wait, and the wait counts towards their time limit.
-const MAX_IN_FLIGHT: usize = 50_000;
 
 type Client = hyper_util::client::legacy::Client<HttpsConnector<Abrupt>, Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
@@ -45,17 +45,18 @@ struct CallsState {
     /// The client for services on loopback. It connects from the node's own address if that is on loopback too.
     local: Client,
     remote: Client,
-    in_flight: Semaphore,
+    /// A way to abandon each call that is in flight, which is to drop it.
+    in_flight: Mutex<HashMap<CallId, oneshot::Sender<()>>>,
     mailbox: Mailbox,
     last_warning: Mutex<Option<Instant>>,
 }
 
 impl Calls {
-    pub fn new(own_ip: IpAddr, files: usize, mailbox: Mailbox) -> Calls {
+    pub fn new(own_ip: IpAddr, mailbox: Mailbox) -> Calls {
         let shared = CallsState {
             local: client(own_ip.is_loopback().then_some(own_ip)),
             remote: client(None),
-            in_flight: Semaphore::new(files.min(MAX_IN_FLIGHT)),
+            in_flight: Mutex::default(),
             mailbox,
             last_warning: Mutex::new(None),
         };
@@ -67,20 +68,34 @@ impl Calls {
             Some(runtime) => runtime,
             None => self.runtime.insert(start_runtime()?),
         };
-        let shared = self.shared.clone();
+        let (shared, (keep, abandoned)) = (self.shared.clone(), oneshot::channel());
+        shared.in_flight().insert(id, keep);
         runtime.spawn(async move {
-            let outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call)).await;
-            let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            let response = outcome.map_err(|failure| shared.warn(&*failure)).ok();
+            let response = tokio::select! {
+                outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call)) => {
+                    let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
+                    outcome.map_err(|failure| shared.warn(&*failure)).ok()
+                }
+                _ = abandoned => None,
+            };
+            shared.in_flight().remove(&id);
             shared.mailbox.post(Report::Called(id, response));
         });
         Ok(())
     }
+
+    /// Ends a call at once, as if it had reached its time limit.
+    pub fn abandon(&self, id: CallId) {
+        self.shared.in_flight().remove(&id);
+    }
 }
 
 impl CallsState {
+    fn in_flight(&self) -> MutexGuard<'_, HashMap<CallId, oneshot::Sender<()>>> {
+        self.in_flight.lock().expect("no holder panics")
+    }
+
     async fn exchange(&self, key: String, call: Call) -> Result<(u16, Vec<u8>), Failure> {
-        let _permit = self.in_flight.acquire().await?;
         let mut request = hyper::Request::builder()
             .method(call.method)
             .uri(call.url)
@@ -168,11 +183,18 @@ mod tests {
 
     fn calls() -> (Calls, Receiver<Report>) {
         let (mailbox, reports) = Mailbox::new(mio::Poll::new().unwrap().registry()).unwrap();
-        (Calls::new([127, 0, 0, 1].into(), 10, mailbox), reports)
+        (Calls::new([127, 0, 0, 1].into(), mailbox), reports)
     }
 
     fn call_to(url: String) -> Call {
-        Call { method: "POST", url, bearer: None, content_type: "text/plain", body: Default::default() }
+        Call {
+            service: "test",
+            method: "POST",
+            url,
+            bearer: None,
+            content_type: "text/plain",
+            body: Default::default(),
+        }
     }
 
     #[test]
@@ -184,6 +206,18 @@ mod tests {
         // A paused clock jumps to the next timer, so the test does not wait for the limit.
         calls.runtime.as_ref().unwrap().spawn(async { tokio::time::pause() });
         assert_eq!(reports.recv_timeout(2 * TIME_LIMIT), Ok(Report::Called(7, None)));
+    }
+
+    #[test]
+    fn a_call_that_is_abandoned_is_reported_and_its_connection_is_closed() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        let (mut service, _) = listener.accept().unwrap();
+        service.read_exact(&mut [0; 4]).unwrap();
+        calls.abandon(7);
+        assert_eq!(reports.recv_timeout(TIME_LIMIT / 2), Ok(Report::Called(7, None)));
+        service.set_read_timeout(Some(TIME_LIMIT / 2)).unwrap();
+        assert_eq!(service.read_to_end(&mut Vec::new()).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }
 
     /// The checker leaves a client only the path and the query, which is enough as long as neither can become a host.

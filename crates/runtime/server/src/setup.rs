@@ -117,7 +117,8 @@ impl NodeSetup {
         if self.node().is_front() { budget / 2 } else { budget }
     }
 
-    pub fn config(&self) -> Config {
+    /// `sockets` is how many files the process has for its clients and its external calls.
+    pub fn config(&self, sockets: usize) -> Config {
         // The default sizes suit the default budget.
         let scale = |size: usize| (size as u128 * self.memory as u128 / u128::from(DEFAULT_MEMORY)) as usize;
         let default = Tuning::default();
@@ -126,7 +127,7 @@ impl NodeSetup {
             cache_bytes: scale(default.cache_bytes),
             log_bytes: shrink(default.log_bytes),
             retained_bytes: shrink(default.retained_bytes),
-            max_workflows: scale(default.max_workflows),
+            max_calls: shrink(default.max_calls).min(self.for_clients(sockets)),
             // Requests and workflows each have this much, and a front runs both.
             flow_bytes: self.for_clients(scale(default.flow_bytes)),
             ..default

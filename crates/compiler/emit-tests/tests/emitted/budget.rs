@@ -46,6 +46,16 @@ fn a_costly_request_faults_from_the_same_size_in_both_forms() {
 }
 
 #[test]
+fn a_turn_or_a_call_costs_as_much_as_there_is_in_it_in_both_forms() {
+    // A square of 360 is within the budget at 64 for each turn, and one of 480 at 32.
+    for (target, too_many) in [("/grinds", 360), ("/churns", 480)] {
+        let status = |count| twins!(costs).post(target, numbers(count)).status;
+        let least = first_to_fail(1..600, |count| status(count) == 200);
+        assert_eq!((status(least - 1), status(least), least < too_many), (200, 422, true), "{target}");
+    }
+}
+
+#[test]
 fn an_event_that_is_too_large_to_finish_faults_before_its_call_in_both_forms() {
     let status_and_calls = |count| {
         let mut twins = twins!(costs);

@@ -7,6 +7,7 @@ mod numbers;
 mod op;
 mod program;
 mod status;
+mod work;
 
 pub use host::*;
 pub(crate) use last_read::{LastRead, Seen};
@@ -15,3 +16,4 @@ pub use numbers::*;
 pub use op::*;
 pub use program::*;
 pub use status::*;
+pub use work::*;

@@ -118,6 +118,9 @@ pub enum Verdict {
 /// A request to an external service.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Call {
+    /// The name of the service, which has a window of its own.
+    #[serde(skip)]
+    pub service: &'static str,
     pub method: &'static str,
     pub url: String,
     /// The bearer token. It is a secret, so it is never logged, and it may be changed while a call is in flight.
@@ -262,7 +265,9 @@ impl Coroutine {
 
     /// Runs to the next operation or the end. There is no outcome the first time.
     pub fn resume(&mut self, outcome: Option<Outcome>) -> Next {
-        self.cx.may_hold(DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read));
+        let decoded = DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read);
+        self.cx.may_hold(decoded);
+        crate::count_work(decoded);
         match &outcome {
             Some(Outcome::Facts(values)) => self.last_read.saw(values, false),
             Some(Outcome::Final { facts, .. }) => self.last_read.saw(std::slice::from_ref(facts), true),

@@ -23,7 +23,8 @@ pub enum Change<'a> {
     End(WorkflowId),
     Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
     Watermark(GroupId, Watermark),
-    Suspended(SuspendedSize),
+    Suspended(u64),
+    Calendar(CalendarState),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -32,14 +33,20 @@ pub enum Change<'a> {
 pub struct Resident {
     pub journals: BTreeMap<WorkflowId, Bytes>,
     pub dedup_records: DedupTable,
-    pub suspended: SuspendedSize,
+    /// How many workflows have left memory for the store.
+    pub suspended: u64,
+    pub calendar: CalendarState,
 }
 
-/// The size of the suspended set: the workflows that have left memory for the store.
+/// Where the group's calendar stands.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct SuspendedSize {
-    pub indexes: u64,
-    pub workflows: u64,
+pub struct CalendarState {
+    /// The last second that has begun.
+    pub now: u64,
+    /// The cursor: a second, and the number of its first entry that has not been taken.
+    pub second: u64,
+    pub next: u32,
+    pub entries: u64,
 }
 
 /// What has been done for other workflows' operation ids, kept until their senders say that they have ended.
@@ -67,6 +74,7 @@ impl Resident {
                 Change::Dedup(operation_id, dedup_record) => self.dedup_records.set(operation_id, dedup_record),
                 Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
                 Change::Suspended(size) => self.suspended = size,
+                Change::Calendar(state) => self.calendar = state,
             }
         }
     }

@@ -25,9 +25,12 @@ pub enum Name<'a> {
     /// A suspended workflow's journal, and a key that it has frozen, in the partition of its answer.
     Journal(#[serde(skip)] Partition, WorkflowId),
     Lock(#[serde(skip)] Partition, &'a Bytes),
-    /// The two indexes of the suspended set, which are in the group's first partition. They follow from the journals.
-    SuspendedAt(#[serde(skip)] Partition, u64),
-    PartitionOf(#[serde(skip)] Partition, WorkflowId),
+    /// A suspended workflow's entry in the directory, which gives its partition. This and the calendar are in the group's
+    /// first partition, and follow from the journals.
+    Suspended(#[serde(skip)] Partition, WorkflowId),
+    /// An entry of the calendar, by its second and its number; and how many entries a second has.
+    Due(#[serde(skip)] Partition, u64, u32),
+    DueCount(#[serde(skip)] Partition, u64),
 }
 
 /// What is stored under [`Name::Answer`].
@@ -43,7 +46,7 @@ impl Name<'_> {
     pub const ANSWER: u8 = 2;
     pub const HOLD: u8 = 3;
     pub const JOURNAL: u8 = 4;
-    pub const PARTITION_OF: u8 = 7;
+    pub const SUSPENDED: u8 = 6;
 
     pub fn key(&self, disk: &Disk, table: TableId) -> Key {
         let partition = match *self {
@@ -53,8 +56,9 @@ impl Name<'_> {
             | Name::Hold(_, key) => disk.keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
-            | Name::SuspendedAt(partition, _)
-            | Name::PartitionOf(partition, _) => partition,
+            | Name::Suspended(partition, _)
+            | Name::Due(partition, ..)
+            | Name::DueCount(partition, _) => partition,
         };
         disk.keys.of_group(partition, table, &encode(self))
     }
@@ -64,6 +68,11 @@ impl Name<'_> {
         let (_, name) = split(Space::Group, stored).expect("it is one of the group's keys");
         let (_, _, key, identity): (u8, StepId, _, _) = decode(name);
         (key, identity)
+    }
+
+    /// The workflow that a stored key is for, if it is a key of [`Name::Suspended`].
+    pub fn of_suspended(stored: &[u8]) -> Option<WorkflowId> {
+        postcard::from_bytes(split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED])?).ok()
     }
 }
 

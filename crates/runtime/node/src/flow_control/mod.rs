@@ -7,6 +7,7 @@
 mod grant;
 mod memory;
 mod queue;
+pub(crate) mod services;
 
 pub use grant::Credits;
 pub(crate) use grant::{Grant, credits_for};

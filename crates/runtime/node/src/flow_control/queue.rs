@@ -65,6 +65,10 @@ impl<T> Queue<T> {
         self.len
     }
 
+    pub fn len_of(&self, class: usize) -> usize {
+        self.classes.get(class).map_or(0, VecDeque::len)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }

@@ -1,59 +1,78 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
-//! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, for a client that asks again, and
-//! so does an *index*, for the retry scan that tries each of them in turn. The keys that it holds frozen are stored
-//! too. Indexes are numbered densely: the retry scan fills one whose workflow has left with the last.
+//! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, for a client
+//! that asks again, and so does one [`Reminder`] in the calendar. The keys that it holds frozen are stored too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use super::Context;
+use super::calendar::Calendar;
+use crate::api::BITS_IN_PARTITION;
 use crate::consensus::journal::Fence;
-use crate::consensus::{Answer, Change, Name, SuspendedSize};
-use crate::env::Env;
-use crate::storage::key::{Key, partition_of};
-use crate::{Bytes, Micros, Partition, SECOND, TableId, Time, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::consensus::{Answer, Change, Name, Resident};
+use crate::storage::key::{Key, hash_of, hashes, partition_of};
+use crate::{Bytes, Partition, TableId, WaitsFor, WorkflowId, WorkflowSummary};
 
-/// However little is due, the retry scan comes round this often, which keeps `troubled` up to date.
-const LONGEST_PAUSE: Micros = 30 * SECOND;
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
+/// The least work that it takes to look at a suspended workflow: its lookups, its writes, and a read or a call.
+pub const WORK_OF_A_LOOK: usize = 100_000;
+/// There is no need to back off any further than keeps a group to this many ordinary looks a second.
+const FEW_LOOKS: u64 = 100;
 
 pub struct SuspendedSet {
-    /// The group's first partition, which has the set's indexes.
+    /// The group's first partition, which has the set's directory.
     home: Partition,
     /// The size of the set, with this leader's uncommitted changes.
-    pub size: SuspendedSize,
-    /// The next index that the retry scan will look at, while a scan is in progress.
-    cursor: Option<u64>,
-    /// When the first of the workflows that this retry scan has passed wants its next attempt.
-    due_at: Time,
+    len: u64,
+    pub calendar: Calendar,
     /// Up to 1,000 of the suspended workflows that are awaiting their version, errored or stuck at a call, as they were
     /// last seen.
     pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
 }
 
+/// An entry of the calendar, which says that it is time to look at a suspended workflow again.
+#[derive(Serialize, Deserialize)]
+pub struct Reminder {
+    pub workflow: WorkflowId,
+    /// A journal grows between one suspension and the next, so its size tells a stale reminder.
+    pub journal_bytes: usize,
+    /// An estimate of the work that a look takes.
+    pub work: usize,
+    pub is_calling: bool,
+    /// The seconds for which the workflow has made no progress.
+    pub waited: u64,
+}
+
 impl SuspendedSet {
-    pub fn new(home: Partition, size: SuspendedSize) -> SuspendedSet {
-        SuspendedSet { home, size, cursor: None, due_at: Time::MIN, troubled: BTreeMap::new() }
+    pub fn new(home: Partition, from: &Resident) -> SuspendedSet {
+        SuspendedSet {
+            home,
+            len: from.suspended,
+            calendar: Calendar::new(home, from.calendar),
+            troubled: BTreeMap::new(),
+        }
     }
 
     /// Suspends a workflow: moves its journal from the group's memory to the store.
     pub fn put<'a>(
         &mut self,
         cx: &mut Context,
-        id: WorkflowId,
+        reminder: Reminder,
         name: &Key,
         journal: &[u8],
         frozen: impl Iterator<Item = &'a Fence>,
     ) {
-        let partition = partition_of(name);
-        cx.proposer.put(Name::PartitionOf(self.home, id).key(cx.disk, 0), &partition);
+        let (id, partition) = (reminder.workflow, partition_of(name));
+        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &(partition, reminder.work));
         cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &Bytes::from(journal));
-        cx.proposer.put(Name::SuspendedAt(self.home, self.size.indexes).key(cx.disk, 0), &id);
         cx.proposer.put(name.clone(), &Answer::Suspended(id));
         frozen.for_each(|fence| cx.proposer.put(Name::Lock(partition, &fence.key).key(cx.disk, fence.table), &id));
         cx.proposer.change(&Change::End(id));
-        self.resize(cx, SuspendedSize { indexes: self.size.indexes + 1, workflows: self.size.workflows + 1 });
+        self.resize(cx, self.len.saturating_add(1));
+        self.remind(cx, reminder);
     }
 
     /// Moves a suspended workflow's journal from the store back into memory. Its answer key still says "suspended"
@@ -63,22 +82,42 @@ impl SuspendedSet {
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
         cx.proposer.change(&Change::Journal(id, &journal));
         cx.proposer.remove(Name::Journal(partition, id).key(cx.disk, 0));
-        cx.proposer.remove(Name::PartitionOf(self.home, id).key(cx.disk, 0));
+        cx.proposer.remove(Name::Suspended(self.home, id).key(cx.disk, 0));
         frozen.for_each(|fence| cx.proposer.remove(Name::Lock(partition, &fence.key).key(cx.disk, fence.table)));
         self.troubled.remove(&id);
-        let workflows = self.size.workflows.saturating_sub(1);
-        self.resize(cx, SuspendedSize { indexes: if workflows == 0 { 0 } else { self.size.indexes }, workflows });
+        self.resize(cx, self.len.saturating_sub(1));
     }
 
-    fn resize(&mut self, cx: &mut Context, size: SuspendedSize) {
-        self.size = size;
-        cx.proposer.change(&Change::Suspended(size));
+    fn resize(&mut self, cx: &mut Context, len: u64) {
+        self.len = len;
+        cx.proposer.change(&Change::Suspended(len));
     }
 
-    /// Records that a workflow has left memory, and wants its next attempt at `retry_at`. It is listed in `troubled` if
-    /// an operator should hear of it.
-    pub fn expect(&mut self, env: &Env, retry_at: Time, summary: WorkflowSummary) {
-        self.due_at = self.due_at.min(retry_at).min(env.now + LONGEST_PAUSE);
+    /// Takes the next reminder that is due, and gives its workflow and journal unless it is stale. The following
+    /// reminder is written at once, so the workflow has one whatever becomes of this look, or of this leader.
+    pub fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, Bytes)> {
+        let reminder: Reminder = self.calendar.pop(cx)?;
+        let id = reminder.workflow;
+        let journal = self.journal(cx, id).filter(|journal| journal.len() == reminder.journal_bytes)?;
+        self.remind(cx, reminder);
+        Some((id, journal))
+    }
+
+    /// Schedules the next look. The pause grows with the wait so far and with the work of a look, but only as far as
+    /// the size of the set makes that worthwhile. A call's grows in any case, for the sake of its service.
+    fn remind(&mut self, cx: &mut Context, mut reminder: Reminder) {
+        let weight = (1 + reminder.work / WORK_OF_A_LOOK) as u64;
+        let by_age = reminder.waited.saturating_mul(weight) / 30;
+        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).max(1);
+        let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
+        // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
+        let pause = pause - cx.env.random() % (pause / 2 + 1);
+        reminder.waited = reminder.waited.saturating_add(pause);
+        self.calendar.push(cx, pause, &reminder);
+    }
+
+    /// Lists a workflow that is leaving memory in `troubled`, if an operator should hear of it.
+    pub fn note(&mut self, summary: WorkflowSummary) {
         let id = WorkflowId(summary.workflow);
         self.troubled.remove(&id);
         if self.troubled.len() < MAX_REPORTED
@@ -89,12 +128,32 @@ impl SuspendedSet {
     }
 
     pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<Bytes> {
-        let partition = self.read(cx, Name::PartitionOf(self.home, id), 0)?;
-        self.read(cx, Name::Journal(partition, id), 0)
+        self.read(cx, Name::Journal(self.locate(cx, id)?.0, id), 0)
     }
 
-    pub fn at_index(&self, cx: &Context, index: u64) -> Option<WorkflowId> {
-        self.read(cx, Name::SuspendedAt(self.home, index), 0)
+    /// Whether a look at this workflow takes much more work than most do.
+    pub fn is_expensive(&self, cx: &Context, id: WorkflowId) -> bool {
+        self.locate(cx, id).is_some_and(|(_, work)| work > WORK_OF_A_LOOK)
+    }
+
+    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<(Partition, usize)> {
+        self.read(cx, Name::Suspended(self.home, id), 0)
+    }
+
+    /// Lists the set from a position in its directory, whose order is that of the store, so that none ever moves. Gives
+    /// some workflows with their positions, and the position that follows them, if there is one.
+    pub fn list(&self, cx: &Context, from: u64, bytes: usize) -> (BTreeSet<(u64, WorkflowId)>, Option<u64>) {
+        let home = hashes(&(self.home..self.home + 1));
+        if self.len == 0 || from >= 1 << BITS_IN_PARTITION {
+            return (BTreeSet::new(), None);
+        }
+        let (stored, end) = cx.disk.cache.scan_groups(home.start + from..home.end, bytes);
+        let keys = stored.iter().map(|(key, _)| &key[..]).chain(cx.proposer.uncommitted_keys());
+        let found = keys.filter_map(|key| {
+            let hash = Some(u64::from(hash_of(key))).filter(|hash| (home.start + from..end).contains(hash))?;
+            Some((hash - home.start, Name::of_suspended(key)?))
+        });
+        (found.collect(), (end < home.end).then_some(end - home.start))
     }
 
     /// Whether a suspended workflow holds this key frozen. The checker sees to it that all workflows which seal a key
@@ -104,34 +163,6 @@ impl SuspendedSet {
     }
 
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
-        (self.size.workflows > 0).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
-    }
-
-    /// When the retry scan next has something to do.
-    pub fn scan_due_at(&self) -> Time {
-        match self.cursor {
-            _ if self.size.indexes == 0 => Time::MAX,
-            Some(_) => Time::MIN,
-            None => self.due_at,
-        }
-    }
-
-    /// Moves the retry scan on by one index, and gives what is in it.
-    pub fn scan_next(&mut self, cx: &mut Context) -> Option<(WorkflowId, Bytes)> {
-        let index = self.cursor.unwrap_or_else(|| {
-            self.due_at = cx.env.now + LONGEST_PAUSE;
-            0
-        });
-        let found = self.at_index(cx, index).filter(|_| index < self.size.indexes);
-        let found = found.and_then(|id| Some((id, self.journal(cx, id)?)));
-        if found.is_none() && index < self.size.indexes {
-            let last = self.size.indexes - 1;
-            self.at_index(cx, last)
-                .into_iter()
-                .for_each(|id| cx.proposer.put(Name::SuspendedAt(self.home, index).key(cx.disk, 0), &id));
-            self.resize(cx, SuspendedSize { indexes: last, ..self.size });
-        }
-        self.cursor = Some(index + u64::from(found.is_some())).filter(|&next| next < self.size.indexes);
-        found
+        (self.len > 0).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
     }
 }

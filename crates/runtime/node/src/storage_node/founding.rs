@@ -31,7 +31,10 @@ impl StorageNode {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
             None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
         });
-        (0..env.groups as u8).for_each(|group| caller.cancel_workflows(env, group));
+        for group in 0..env.groups as u8 {
+            caller.cancel_workflows(env, group);
+            env.services.give_back_all(group);
+        }
         self.follow_leadership(env, caller);
     }
 

@@ -69,6 +69,7 @@ impl Member {
         if self.leader.take_if(|leader| Some(leader.term) != term).is_some() {
             parts.env.notice(format!("no longer leads group {index}"));
             parts.caller.cancel_workflows(parts.env, index);
+            parts.env.services.give_back_all(index);
         }
         if let (None, Some(term)) = (&self.leader, term) {
             parts.env.notice(format!("leads group {index} in term {term}"));
@@ -85,7 +86,7 @@ impl Member {
     }
 
     pub fn has_workflows(&self) -> bool {
-        !self.group.resident.journals.is_empty() || self.group.resident.suspended.workflows > 0
+        !self.group.resident.journals.is_empty() || self.group.resident.suspended > 0
     }
 
     pub fn next_timer(&self) -> Time {

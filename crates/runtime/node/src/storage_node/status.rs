@@ -3,6 +3,7 @@
 use super::{Member, StorageNode};
 use crate::consensus::Group;
 use crate::env::Env;
+use crate::flow_control::Holder;
 use crate::leader::Leader;
 use crate::wire::Header;
 use crate::{Status, Time};
@@ -34,7 +35,7 @@ impl StorageNode {
         let groups = || self.members.iter().map(|member| &member.group);
         let leaders = || self.members.iter().filter_map(|member| member.leader.as_ref());
         let total = |size: fn(&Group) -> usize| groups().map(size).sum::<usize>();
-        let suspended = total(|group| group.resident.suspended.workflows as usize);
+        let suspended = total(|group| group.resident.suspended as usize);
         let gauges = [
             ("cache_bytes", self.disk.cache.bytes()),
             ("unconfirmed_buckets", replica.repair.backlog()),
@@ -44,6 +45,8 @@ impl StorageNode {
             ("workflows_suspended", suspended),
             ("log_entries", total(Group::entries_in_memory)),
             ("index_bytes", self.disk.cache.store().index_bytes()),
+            ("calls_in_flight", env.services.in_flight()),
+            ("workflow_bytes", env.memory.held(Holder::Workflows)),
             ("frozen_keys", self.replica.frozen.len()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));

@@ -96,6 +96,10 @@ pub struct Cluster {
     pub stuck: Option<&'static str>,
     /// Stuck calls stay in flight permanently, where otherwise they fail at once.
     pub hangs: bool,
+    hanging: BTreeSet<(NodeId, CallId)>,
+    /// The most work that any node has done in one iteration, or for one page of a listing.
+    pub most_work: usize,
+    work_so_far: usize,
     /// May change each packet on its way.
     pub tamper: Option<Tamper>,
 }
@@ -236,13 +240,27 @@ impl Cluster {
 
     /// All of a leader's workflows.
     pub fn workflows(&mut self, node: NodeId) -> Vec<WorkflowSummary> {
-        let (now, mut all, mut next) = (self.clock(node), Vec::new(), Some(0));
+        let (mut all, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
-            let page = self.nodes.get_mut(&node).unwrap().workflows(now, from, 7).unwrap();
+            let page = self.page_of_workflows(node, from);
             all.extend(page.workflows);
             next = page.next;
         }
         all
+    }
+
+    pub fn page_of_workflows(&mut self, node: NodeId, from: u64) -> WorkflowPage {
+        let now = self.clock(node);
+        let (page, work) = metered(|| self.nodes.get_mut(&node).unwrap().workflows(now, from, 7));
+        self.most_work = self.most_work.max(work);
+        page.unwrap()
+    }
+
+    /// Ends the calls that hang, as their time limit would.
+    pub fn time_out_calls(&mut self) {
+        for (node, id) in std::mem::take(&mut self.hanging) {
+            self.input(node, Input::Called { id, response: None });
+        }
     }
 
     pub fn leader(&self, shard: [NodeId; 3]) -> NodeId {
@@ -338,14 +356,15 @@ impl Cluster {
     pub fn input(&mut self, node: NodeId, input: Input) {
         let now = self.clock(node);
         if let Some(running) = self.nodes.get_mut(&node) {
-            running.handle(now, input);
+            self.work_so_far = metered(|| running.handle(now, input)).1;
             self.flush(node);
         }
     }
 
     fn flush(&mut self, node: NodeId) {
         let now = self.clock(node);
-        self.nodes.get_mut(&node).unwrap().flush(now);
+        let ((), work) = metered(|| self.nodes.get_mut(&node).unwrap().flush(now));
+        self.most_work = self.most_work.max(std::mem::take(&mut self.work_so_far) + work);
         while let Some(effect) = self.nodes.get_mut(&node).unwrap().poll_effect() {
             let disk = self.disks[&node].0.clone();
             match effect {
@@ -378,7 +397,13 @@ impl Cluster {
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {
                         self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
+                    } else {
+                        self.hanging.insert((node, id));
                     }
+                }
+                Effect::Abandon(id) => {
+                    self.hanging.remove(&(node, id));
+                    self.input(node, Input::Called { id, response: None });
                 }
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(text) => self.notices.push((node, text)),

@@ -24,7 +24,14 @@ fn try_out(cx: Cx, event: &[u8]) -> Flow {
         cx.schedule(Schedule { fence_at_once: true, ..Schedule::default() });
         assert!(matches!(cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await, Outcome::SealedValue(_)));
         assert_eq!(cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await, Outcome::Done);
-        let call = Box::new(Call { method: "POST", url: String::new(), bearer: None, content_type: "", body: key });
+        let call = Box::new(Call {
+            service: "bank",
+            method: "POST",
+            url: String::new(),
+            bearer: None,
+            content_type: "",
+            body: key,
+        });
         cx.perform(3, Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }).await;
         cx.schedule(Schedule { answer_with_decision: true, ..Schedule::default() });
         cx.perform(4, Op::Settle { holds: vec![(1, Verdict::Release), (2, Verdict::Release)] }).await;

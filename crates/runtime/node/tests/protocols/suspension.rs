@@ -7,17 +7,17 @@ use crate::edits::run;
 use crate::program::HASTY;
 use crate::stocked;
 
-/// With room for eight workflows in memory.
-fn cramped(units: usize) -> Cluster {
+/// With room for about eight workflows in memory.
+pub fn cramped(units: usize) -> Cluster {
     let mut cluster = stocked(units);
-    cluster.tune = Some(|tuning| tuning.max_workflows = 8);
+    cluster.tune = Some(|tuning| tuning.flow_bytes = 8 * 4096);
     cluster.start(GATE);
     run(&mut cluster, None);
     cluster
 }
 
 /// Leaves them waiting, with their clients gone.
-fn begin(cluster: &mut Cluster, requests: impl Iterator<Item = String>) {
+pub fn begin(cluster: &mut Cluster, requests: impl Iterator<Item = String>) {
     for request in requests {
         cluster.send(&request);
         cluster.wait(50 * MILLISECOND);
@@ -25,7 +25,7 @@ fn begin(cluster: &mut Cluster, requests: impl Iterator<Item = String>) {
     cluster.wait(50 * SECOND);
 }
 
-fn suspended(cluster: &Cluster) -> u64 {
+pub fn suspended(cluster: &Cluster) -> u64 {
     cluster.figure(FLOWS[2], "workflows_suspended")
 }
 
@@ -96,7 +96,7 @@ fn the_wait_is_counted_from_the_last_step() {
 }
 
 #[test]
-fn clients_that_keep_asking_do_not_stop_the_retry_scan() {
+fn clients_that_keep_asking_do_not_stop_the_looks_at_others() {
     let mut cluster = cramped(0);
     begin(&mut cluster, (0..5).map(|n| format!("ship k{n}")));
     (0..4).for_each(|n| _ = cluster.send(&format!("ship k{n}")));
@@ -144,7 +144,7 @@ fn stuck_calls_keep_their_holds_through_restarts_and_each_takes_effect_once() {
 #[test]
 fn retries_that_no_client_asked_for_share_a_window() {
     let mut cluster = stocked(50);
-    cluster.tune = Some(|tuning| tuning.max_workflows = 1024);
+    cluster.tune = Some(|tuning| tuning.max_calls = 160);
     cluster.start(GATE);
     run(&mut cluster, None);
     cluster.stuck = Some("stuck");

@@ -236,7 +236,8 @@ fn tuning(random: &mut Random) -> Tuning {
         bucket_bits: random.pick(&[1, 2, 5, 9]),
         chunk_bytes: random.pick(&[16, 200, usual.chunk_bytes]),
         credits: if random.chance(0.05) { 1..=3 } else { usual.credits.clone() },
-        max_workflows: if random.chance(0.05) { 2 } else { usual.max_workflows },
+        // This much has room for two workflows.
+        flow_bytes: if random.chance(0.05) { 10_000 } else { usual.flow_bytes },
         coordinator_from_shards: random.pick(&[1, usual.coordinator_from_shards]),
         ..usual
     };
@@ -244,8 +245,18 @@ fn tuning(random: &mut Random) -> Tuning {
     let suspend_after =
         if drawn.retained_bytes == 500 { usual.suspend_after } else { drawn.bucket_bits as Micros * 30_000 };
     let is_tight = (drawn.cache_bytes, drawn.log_bytes, drawn.chunk_bytes) == (600, 200, 16);
-    let flow_bytes = if is_tight { 10_000 } else { usual.flow_bytes };
-    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, suspend_after, ..drawn }
+    let flow_bytes = if is_tight { 10_000 } else { drawn.flow_bytes };
+    let max_calls = if drawn.bucket_bits == 2 { 2 } else { usual.max_calls };
+    let work_per_iteration =
+        if drawn.log_bytes == 3000 && drawn.bucket_bits < 5 { 1 } else { usual.work_per_iteration };
+    Tuning {
+        large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5),
+        flow_bytes,
+        max_calls,
+        work_per_iteration,
+        suspend_after,
+        ..drawn
+    }
 }
 
 /// The layout, and the nodes that take requests.

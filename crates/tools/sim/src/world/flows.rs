@@ -101,7 +101,7 @@ impl Flows {
     }
 
     pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
-        self.limits.is_exempt(attempt, scenario, isolated, |run| self.waiting.contains_key(&run))
+        self.limits.is_exempt(attempt, scenario, isolated)
     }
 
     pub fn waiting_at(&self, shard: Shard) -> u64 {

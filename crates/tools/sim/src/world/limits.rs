@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, StepId, TableId, TableKind, Trace, Verdict};
 
-use super::flows::group_of;
 use crate::scenario::Scenario;
 
 type StateKey = (TableId, Bytes);
@@ -91,34 +90,16 @@ impl Limits {
         facts.iter().for_each(|(path, _)| change(paths.entry(path.to_vec()).or_default()));
     }
 
-    /// `waits` says whether a workflow is at a threshold.
-    pub fn is_exempt(
-        &self,
-        attempt: RequestId,
-        scenario: &Scenario,
-        isolated: &BTreeSet<NodeId>,
-        waits: impl Fn(Run) -> bool,
-    ) -> bool {
+    pub fn is_exempt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
         let at_limit = |run: Run| self.is_at_limit(run, scenario, isolated);
         let frozen = |state_key: StateKey| {
             self.sealing.iter().any(|((sealer, _), held)| *held == state_key && at_limit(*sealer))
         };
         let stuck = |run: Run| at_limit(run) || self.state_keys(run).into_iter().any(frozen);
-        let Some((step, Op::Once { role, key, identity, .. })) = self.doing.get(&Run::Request(attempt)) else {
+        let Some((step, Op::Once { key, identity, .. })) = self.doing.get(&Run::Request(attempt)) else {
             return stuck(Run::Request(attempt));
         };
-        if let Some(&workflow) = self.workflows.get(&(*step, key.clone(), identity.clone()))
-            && stuck(workflow)
-        {
-            return true;
-        }
-        // Or there is no room for it, even once all that can finish have.
-        let home = scenario.layout.group_of(*role, key);
-        let room = scenario.tuning.max_workflows.div_ceil(scenario.layout.groups(home.shard).count());
-        let there = |run: &Run| group_of(*run) == Some(home);
-        let in_flight = self.workflows.values().copied().filter(|run| there(run) && self.doing.contains_key(run));
-        let mut staying = in_flight.filter(|&run| stuck(run) || waits(run));
-        staying.clone().count() >= room && staying.any(stuck)
+        self.workflows.get(&(*step, key.clone(), identity.clone())).is_some_and(|&workflow| stuck(workflow))
     }
 
     /// Whether a reachable node is merging a new path for it into an unsealed key that may be full, and that has a

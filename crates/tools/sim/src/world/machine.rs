@@ -253,6 +253,8 @@ impl World<'_> {
                     self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
                 }
                 Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
+                // Every simulated call ends within a few seconds anyway.
+                Effect::Abandon(_) => {}
                 Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
                 Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
                 Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {

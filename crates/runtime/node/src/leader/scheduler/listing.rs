@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 
 use super::Scheduler;
+use crate::api::BITS_IN_PARTITION;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::suspended::MAX_REPORTED;
 use crate::leader::workflow::NUMBER_STEP;
-use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowPage};
+use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowPage, metered};
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
 const LACK_SHOWN_FOR: Micros = 5 * SECOND;
+/// About what a suspended workflow has in the group's first partition: its entry in the directory, and its reminder.
+const BYTES_PER_LISTED: usize = 50;
 
 impl Scheduler {
     pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
@@ -24,24 +27,31 @@ impl Scheduler {
         let lacked = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.lacks_version = status.lacks_version.or(lacked);
         status.stuck_calls.extend(troubled.into_values().filter_map(|it| it.stuck_call));
-        status.full |= self.is_full(env, 100);
+        status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);
         status.errored.truncate(MAX_REPORTED);
         status.stuck_calls.truncate(MAX_REPORTED);
     }
 
-    /// Lists up to `limit` workflows. The position `from` is an index of the suspended set or, after those, the id of a
+    /// Lists about `limit` workflows. The position `from` is one in the suspended set or, after those, the id of a
     /// workflow in memory, which is far greater. Both have the group's index in their low bits.
     pub fn list(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
         let (suspended, now) = (&self.shared.suspended, cx.env.now);
-        let first = from / NUMBER_STEP;
-        if first < suspended.size.indexes {
-            let end = suspended.size.indexes.min(first + limit as u64);
-            let summaries = (first..end).filter_map(|index| {
-                let id = suspended.at_index(cx, index)?;
-                Some(self.replay(cx, id, &suspended.journal(cx, id)?, true)?.summary(cx.env, now))
-            });
-            return WorkflowPage { workflows: summaries.collect(), next: Some(from + (end - first) * NUMBER_STEP) };
+        let (found, mut next) = suspended.list(cx, from / NUMBER_STEP, limit * BYTES_PER_LISTED);
+        if !found.is_empty() || next.is_some() {
+            let (mut workflows, mut work, mut last) = (Vec::new(), 0, None);
+            for (position, id) in found {
+                // Each is replayed, so a page is cut short like any other work. It can end only between positions.
+                if work > cx.env.config.tuning.work_per_iteration && last != Some(position) {
+                    next = Some(position);
+                    break;
+                }
+                let (replayed, cost) = metered(|| self.replay(cx, id, &suspended.journal(cx, id)?, true));
+                workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, now)));
+                (work, last) = (work + cost, Some(position));
+            }
+            let next = next.unwrap_or(1 << BITS_IN_PARTITION);
+            return WorkflowPage { workflows, next: Some(next * NUMBER_STEP + from % NUMBER_STEP) };
         }
         let mut rest: Vec<_> = self.running.values().filter(|it| it.id.0 >= from && !it.journal.suspended).collect();
         rest.sort_unstable_by_key(|workflow| workflow.id);

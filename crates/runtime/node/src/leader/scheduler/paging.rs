@@ -1,127 +1,157 @@
 //! Which workflows are in memory. Those that wait are suspended when they have waited long or memory is short, so they
-//! keep no other out. A retry scan, at a bounded rate, brings each back for its next attempt.
-
-use std::collections::VecDeque;
+//! keep no other out. Each is brought back for a *look* when its reminder is due, or when its client asks.
 
 use super::{Act, Scheduler};
 use crate::consensus::Resident;
 use crate::env::Env;
+use crate::flow_control::Holder;
 use crate::leader::Context;
+use crate::leader::suspended::WORK_OF_A_LOOK;
 use crate::leader::workflow::Footprint;
-use crate::{MILLISECOND, Micros, Time, WorkflowId};
+use crate::wire::{CorrelationId, FromReplica, Message};
+use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
 
-/// The limit on the total size of resident journals, which are copied whole into each checkpoint and each snapshot's
-/// metadata.
+/// The limit on the total size of resident journals. It does not grow with the node's memory, because they are copied
+/// whole, in one iteration, into each checkpoint and each snapshot's metadata.
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
-/// The percentage of memory in use from which workflows are suspended as soon as they wait.
-const BACKPRESSURE_PERCENT: usize = 75;
-/// Without backpressure, each workflow is checked this many times in `suspend_after`, so it stays in memory only a
-/// little longer than that.
-const LOOKS: Micros = 8;
-/// The retry scan visits this many indexes, or this much of journals, and then pauses. That is a few percent of a core.
-const SCAN_WORKFLOWS: usize = 16;
-const SCAN_BYTES: usize = 128 << 10;
-const SCAN_PAUSE: Micros = 10 * MILLISECOND;
-/// The retry scan also waits while this many workflows are resumed, which bounds the retries in flight at a slow
-/// service.
-const MAX_RESUMED: usize = 1024;
+/// How often the workflows in memory are searched for those to suspend.
+const SEARCH_EVERY: Micros = 100 * MILLISECOND;
+/// The work that looks may do in a microsecond, which is at most a fifth of a core.
+const LOOKING_RATE: usize = 200;
 
 #[derive(Default)]
 pub struct Paging {
     total: Footprint,
-    /// The workflows in memory, each with when it was last looked at, oldest first. Some have gone since.
-    queue: VecDeque<(Time, WorkflowId)>,
-    scan_at: Time,
+    is_short: bool,
+    search_at: Time,
+    /// The workflows that the last search found waiting, with the largest last.
+    waiting: Vec<(usize, WorkflowId)>,
+    /// When the looks so far will have been paid for, at `LOOKING_RATE`.
+    paid_at: Time,
+    /// Whether the next look waits for something other than the time.
+    is_held_up: bool,
 }
 
 impl Paging {
-    pub fn enter(&mut self, now: Time, id: WorkflowId, footprint: Footprint) {
-        self.queue.push_back((now, id));
-        self.update(Footprint::default(), footprint);
-    }
-
-    pub fn update(&mut self, before: Footprint, after: Footprint) {
+    /// Records that a workflow which took `before` now takes `after`.
+    pub fn update(&mut self, env: &mut Env, before: Footprint, after: Footprint) {
         self.total.journal = self.total.journal + after.journal - before.journal;
-        self.total.memory_estimate = self.total.memory_estimate + after.memory_estimate - before.memory_estimate;
-        self.total.resumed = self.total.resumed + after.resumed - before.resumed;
+        self.total.memory = self.total.memory + after.memory - before.memory;
+        self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
+        env.memory.update(Holder::Workflows, before.memory, after.memory);
     }
 
-    pub fn leave(&mut self, footprint: Footprint) {
-        self.update(footprint, Footprint::default());
+    /// Counts work that was done on a suspended workflow, which holds back the next looks.
+    pub fn charge(&mut self, env: &Env, work: usize) {
+        self.paid_at = self.paid_at.max(env.now) + (work * env.groups / LOOKING_RATE) as Micros;
     }
 }
 
 impl Scheduler {
-    /// Whether the workflows in memory take this many percent of any of their limits: number, journal bytes or memory.
-    pub fn is_full(&self, env: &Env, percent: usize) -> bool {
-        100 * self.running.len() >= percent * env.share(env.config.tuning.max_workflows)
-            || 100 * self.paging.total.journal >= percent * env.share(MAX_JOURNAL_BYTES)
-            || 100 * self.paging.total.memory_estimate >= percent * env.share(env.config.tuning.flow_bytes)
+    pub fn memory(&self) -> usize {
+        self.paging.total.memory
     }
 
-    /// Suspends the workflows that have waited long, and runs the retry scan if it is due. `resident` has the committed
-    /// journals.
-    pub fn page(&mut self, cx: &mut Context, resident: &Resident) {
-        let Footprint { journal, memory_estimate, resumed } = self.paging.total;
-        assert!(
-            !self.running.is_empty() || journal + memory_estimate + resumed == 0,
-            "each change of a footprint is counted"
-        );
-        self.evict(cx, resident);
-        if cx.env.now >= self.next_scan() {
-            self.paging.scan_at = cx.env.now + SCAN_PAUSE;
-            self.retry_scan(cx);
+    /// Whether the group can take no new workflow. Suspension begins well before this, so it has not helped.
+    pub fn is_full(&self, env: &Env) -> bool {
+        self.has_more_than(env, |limit| limit)
+    }
+
+    /// Works out whether memory is short. It is from three quarters of the limit until it is back at half, so that each
+    /// search frees enough to be worth its cost.
+    fn is_short(&mut self, env: &Env) -> bool {
+        let was_short = self.paging.is_short;
+        self.paging.is_short =
+            self.has_more_than(env, if was_short { |limit| limit / 2 } else { |limit| limit / 4 * 3 });
+        if self.paging.is_short && !was_short {
+            self.paging.search_at = Time::MIN;
         }
+        self.paging.is_short
     }
 
-    pub(super) fn next_scan(&self) -> Time {
-        self.shared.suspended.scan_due_at().max(self.paging.scan_at)
+    /// Whether the workflows in memory take more than a part of what they may. A group may use what the node's other
+    /// groups leave, and is never held to less than an equal share.
+    fn has_more_than(&self, env: &Env, part_of: fn(usize) -> usize) -> bool {
+        let (total, limit) = (self.paging.total, part_of(env.memory.allowance(Holder::Workflows)));
+        env.memory.held(Holder::Workflows) > limit && total.memory * env.groups > limit
+            || total.journal > part_of(env.share(MAX_JOURNAL_BYTES))
+    }
+
+    /// Suspends workflows, and looks at those that are due. `resident` has the committed journals.
+    pub fn page(&mut self, cx: &mut Context, resident: &Resident) {
+        let Footprint { journal, memory, looked_at } = self.paging.total;
+        assert!(!self.running.is_empty() || journal + memory + looked_at == 0, "each change of a footprint is counted");
+        self.evict(cx, resident);
+        self.shared.suspended.calendar.tick(cx);
+        self.look(cx);
+    }
+
+    pub(super) fn next_look(&self) -> Time {
+        let calendar = &self.shared.suspended.calendar;
+        let is_wanted = calendar.is_behind() && !self.paging.is_held_up;
+        calendar.next_tick().min(if is_wanted { self.paging.paid_at } else { Time::MAX })
     }
 
     fn evict(&mut self, cx: &mut Context, resident: &Resident) {
         let (now, suspend_after) = (cx.env.now, cx.env.config.tuning.suspend_after);
-        // Each workflow is checked only once in a while, so that a shard full of busy ones is not searched in every
-        // iteration.
-        while let Some(&(seen_at, id)) = self.paging.queue.front() {
-            let Some(workflow) = self.running.get(&id) else {
-                self.paging.queue.pop_front();
-                continue;
-            };
-            let backpressure = self.is_full(cx.env, BACKPRESSURE_PERCENT);
-            let pause = if backpressure { suspend_after.min(SCAN_PAUSE * 10) } else { suspend_after / LOOKS };
-            if now < seen_at + pause || cx.proposer.is_full() {
-                return;
-            }
-            self.paging.queue.pop_front();
-            let journal = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
-            let journal = journal.filter(|_| !workflow.journal.suspended).map(|journal| &journal[..]);
-            if workflow.may_be_suspended(now)
-                && (journal.is_some() || workflow.journal.suspended)
-                && (backpressure || now >= workflow.wait.since + suspend_after)
-            {
-                self.page_out(cx, id, journal);
+        let is_short = self.is_short(cx.env);
+        if now >= self.paging.search_at {
+            self.paging.search_at = now + SEARCH_EVERY;
+            let waiting = self.running.values().filter(|it| it.should_be_suspended(now, suspend_after, is_short));
+            self.paging.waiting = waiting.map(|workflow| (workflow.footprint().memory, workflow.id)).collect();
+            self.paging.waiting.sort_unstable();
+        }
+        while cx.proposer.has_room()
+            && let Some((_, id)) = self.paging.waiting.pop()
+        {
+            let is_short = self.is_short(cx.env);
+            let workflow = self.running.get(&id).filter(|it| it.should_be_suspended(now, suspend_after, is_short));
+            let Some(workflow) = workflow else { continue };
+            let committed = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
+            if workflow.journal.suspended {
+                self.page_out(cx, id, None);
+            } else if let Some(journal) = committed {
+                self.page_out(cx, id, Some(journal));
                 cx.proposer.may_end_entry(cx.env);
-            } else {
-                self.paging.queue.push_back((now + 1, id));
             }
         }
     }
 
-    fn retry_scan(&mut self, cx: &mut Context) {
-        // Resumed workflows stay until their attempts end, so they must leave capacity for new ones.
-        let (mut bytes, most_resumed) =
-            (0, cx.env.share(MAX_RESUMED.min(cx.env.config.tuning.max_workflows.div_ceil(2))));
-        for _ in 0..SCAN_WORKFLOWS {
-            let has_capacity = self.paging.total.resumed < most_resumed && !cx.proposer.is_full();
-            if bytes >= SCAN_BYTES || !has_capacity || self.shared.suspended.scan_due_at() > cx.env.now {
+    fn look(&mut self, cx: &mut Context) {
+        // Looks are made in bursts, so that their writes share an entry.
+        while self.shared.suspended.calendar.is_behind() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
+            // A workflow stays until its look is over, so looks must leave memory for new workflows.
+            let most = cx.env.share(cx.env.memory.allowance(Holder::Workflows)) / 4;
+            self.paging.is_held_up = self.paging.total.looked_at >= most || !cx.proposer.has_room();
+            if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
-            if let Some((id, journal)) =
-                self.shared.suspended.scan_next(cx).filter(|(id, _)| !self.running.contains_key(id))
-            {
-                bytes += journal.len();
-                self.page_in(cx, id, &journal, |_, _, _| {});
+            match self.shared.suspended.next_due(cx).filter(|(id, _)| !self.running.contains_key(id)) {
+                Some((id, journal)) => self.page_in(cx, id, &journal, |_, _, _| {}, |_, _, _| {}),
+                None => self.paging.charge(cx.env, WORK_OF_A_LOOK / 10),
             }
+        }
+    }
+
+    /// Adds a caller to the waiters of a suspended workflow. An expensive one is left alone unless looks have time to
+    /// spare, so that asking costs the leader no more than waiting does. Its caller asks again when its lease is over.
+    pub(super) fn ask_suspended(
+        &mut self,
+        cx: &mut Context,
+        id: WorkflowId,
+        from: NodeId,
+        correlation_id: CorrelationId,
+    ) {
+        if self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id) {
+            cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
+        } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
+            self.page_in(
+                cx,
+                id,
+                &journal,
+                |workflow, cx, _| workflow.add_waiter(cx, from, correlation_id),
+                |_, _, _| {},
+            );
         }
     }
 
@@ -130,17 +160,22 @@ impl Scheduler {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
-            self.page_in(cx, id, &journal, act);
+            self.page_in(cx, id, &journal, |_, _, _| {}, act);
         }
     }
 
-    fn page_in(&mut self, cx: &mut Context, id: WorkflowId, journal: &[u8], act: impl Act) {
-        let Some(mut replayed) = self.replay(cx, id, journal, true) else { return };
+    /// Replays a suspended workflow, and sets it going between `before` and `after`.
+    fn page_in(&mut self, cx: &mut Context, id: WorkflowId, journal: &[u8], before: impl Act, after: impl Act) {
+        let (replayed, work) = metered(|| self.replay(cx, id, journal, true));
+        cx.run_queue.charge(cx.env, work);
+        self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
+        let Some(mut replayed) = replayed else { return };
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
+            before(workflow, cx, shared);
             workflow.go_on(cx, shared, next);
-            act(workflow, cx, shared);
+            after(workflow, cx, shared);
         });
     }
 
@@ -148,7 +183,7 @@ impl Scheduler {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
-        self.paging.leave(workflow.footprint());
+        self.paging.update(cx.env, workflow.footprint(), Footprint::default());
         workflow.suspend(cx, &mut self.shared, journal);
     }
 }

@@ -4,18 +4,19 @@
 //! clocks must have only just said that the call is still *young*: that its age is below `retry_for`. For the first
 //! attempt, the packet that committed it usually does; any other waits for a ReadIndex round.
 //!
-//! Retries have a budget, or the calls that a service keeps failing would crowd out those that it would answer. When a
-//! client sends its request, the next retry of that request's call is exempt. The other retries share a window of
-//! limited size, and one that finds it full backs off again.
+//! An attempt also needs a place in its service's window. It waits for that first, and asks the clocks only once it has
+//! one, so nothing comes between their readings and the sending.
 
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{NUMBER_STEP, SchedulerState, State, Workflow};
+use super::{SchedulerState, State, Workflow};
 use crate::bytes::encode;
+use crate::caller::WAIT_LEASE;
 use crate::clocks::{ClockReadings, slack};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
+use crate::flow_control::services::{Ticket, Urgency};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::{Bug, covered, planted};
@@ -25,17 +26,6 @@ const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
 const STUCK_AFTER: Micros = 60 * SECOND;
-/// A call in flight takes far more memory than a workflow, so the retry window allows one retry for this many of
-/// `max_workflows`.
-const WORKFLOWS_PER_RETRY: usize = 64;
-const LEAST_RETRY_WINDOW: usize = 16;
-
-/// An attempt that has been sent.
-pub struct InFlight {
-    workflow: WorkflowId,
-    step: StepId,
-    in_window: bool,
-}
 
 pub struct Calling {
     pub call: Call,
@@ -54,7 +44,9 @@ pub enum Attempt {
     First {
         timer_restarted: bool,
     },
-    /// The call waits for clock readings from this ReadIndex round or a later one.
+    /// The attempt waits for a place in its service's window.
+    Queued,
+    /// The attempt has a place, and waits for clock readings from this ReadIndex round or a later one.
     Timing {
         round: u64,
         until: Time,
@@ -71,7 +63,7 @@ impl Attempt {
     pub(super) fn deadline(self) -> Time {
         match self {
             Attempt::Timing { until, .. } | Attempt::BackingOff { until } => until,
-            Attempt::First { .. } | Attempt::Inherited | Attempt::Sent => Time::MAX,
+            Attempt::First { .. } | Attempt::Inherited | Attempt::Queued | Attempt::Sent => Time::MAX,
         }
     }
 }
@@ -117,25 +109,51 @@ impl Workflow {
         self.obligations.restart_timer(since).expect("the call is pending");
     }
 
-    /// Makes an attempt at a call that is in the committed journal, or first asks for the clock readings that it needs.
-    /// An expired call only backs off.
+    /// Begins an attempt at a call that is in the committed journal. An expired call only backs off.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
-        let env = &mut *cx.env;
-        if shared.calls.contains_key(&shared.call_id(self.id, *step)) {
-            // An attempt is still in flight, which was sent before the workflow was suspended.
+        let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
+        let urgency = match calling.attempt {
+            Attempt::First { .. } => Urgency::First,
+            // A caller that is still waiting asks again before its lease is over.
+            _ if env.now < self.asked_at + 3 * WAIT_LEASE => Urgency::Awaited,
+            _ => Urgency::Background,
+        };
+        let (service, resolves) = (calling.call.service, calling.resolves);
+        let needs_no_round = calling.needs_no_round(env);
+        if env.services.is_in_flight(id) {
+            // It was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
-        } else if calling.needs_no_round(env) {
-            calling.send(env, shared, InFlight { workflow: self.id, step: *step, in_window: false });
-        } else if calling.is_expired(env, env.now) {
+        } else if !needs_no_round && calling.is_expired(env, env.now) {
             covered("call expired");
-            self.back_off(env);
+            self.back_off(env, shared);
+        } else if !env
+            .services
+            .request(env.now, Ticket { id, workflow: self.id, step: *step, service, urgency, resolves })
+        {
+            calling.attempt = Attempt::Queued;
+        } else if needs_no_round {
+            calling.send(env, id);
         } else {
-            covered(if let Attempt::First { .. } = calling.attempt { "first attempt timed" } else { "retry timed" });
-            calling.attempt = Attempt::Timing { round: cx.read_index.request(), until: env.now + ROUND_LIMIT };
-            calling.asked = env.clocks.latest(env.now);
-            shared.timing.push(self.id);
+            covered(if urgency == Urgency::First { "first attempt timed" } else { "retry timed" });
+            self.ask_the_clocks(cx, shared);
         }
+    }
+
+    pub fn is_queued_at(&self, step: StepId) -> bool {
+        matches!(&self.state, State::Calling(at, calling) if *at == step && calling.attempt == Attempt::Queued)
+    }
+
+    /// Goes on with an attempt that was queued. If it has been given no place, it counts as having failed.
+    pub fn dequeue_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, has_place: bool) {
+        if has_place { self.ask_the_clocks(cx, shared) } else { self.back_off(cx.env, shared) }
+    }
+
+    fn ask_the_clocks(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        let State::Calling(_, calling) = &mut self.state else { return };
+        calling.attempt = Attempt::Timing { round: cx.read_index.request(), until: cx.env.now + ROUND_LIMIT };
+        calling.asked = cx.env.clocks.latest(cx.env.now);
+        shared.timing.push(self.id);
     }
 
     /// Retries the call if fresh clock readings show that it is young enough. Returns whether it is still waiting for
@@ -159,25 +177,14 @@ impl Workflow {
             self.log_start(cx, shared, since);
             self.wait = wait;
         }
-        self.retry_call(cx, shared);
+        if let State::Calling(step, calling) = &mut self.state {
+            covered("call retried");
+            calling.send(cx.env, shared.call_id(self.id, *step));
+        }
         false
     }
 
-    /// Sends the call, or backs off if the retry window is full. Two clocks must have only just said that the call is
-    /// young.
-    fn retry_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
-        let State::Calling(step, calling) = &mut self.state else { return };
-        let in_window = !std::mem::take(&mut self.wait.has_earned_retry);
-        let window = (cx.env.share(cx.env.config.tuning.max_workflows) / WORKFLOWS_PER_RETRY).max(LEAST_RETRY_WINDOW);
-        if in_window && shared.retries_in_window >= window {
-            self.back_off(cx.env);
-        } else {
-            covered("call retried");
-
-            calling.send(cx.env, shared, InFlight { workflow: self.id, step: *step, in_window });
-        }
-    }
-
+    /// Handles the end of an attempt, with its response if that resolves the call.
     pub fn called(
         &mut self,
         cx: &mut Context,
@@ -186,21 +193,27 @@ impl Workflow {
         response: Option<(u16, Vec<u8>)>,
     ) {
         if matches!(&self.state, State::Calling(at, _) if *at == step) {
-            self.back_off(cx.env);
-            response.into_iter().for_each(|(status, body)| self.handle_response(cx, shared, status, body));
+            // This also gives back the place of a further attempt that has not been sent.
+            self.back_off(cx.env, shared);
+            if let Some((status, body)) = response {
+                self.end_step(cx, shared, Outcome::Response { status, body: body.into() });
+            }
         }
     }
 
-    /// Handles a response from the service or from an operator. It is ignored unless it resolves the call.
+    /// Handles a response from an operator. It is ignored unless it resolves the call.
     pub fn handle_response(&mut self, cx: &mut Context, shared: &mut SchedulerState, status: u16, body: Vec<u8>) {
-        if matches!(&self.state, State::Calling(_, calling) if (calling.resolves)(status, &body)) {
-            self.end_step(cx, shared, Outcome::Response { status, body: body.into() });
+        if let State::Calling(step, calling) = &self.state
+            && (calling.resolves)(status, &body)
+        {
+            self.called(cx, shared, *step, Some((status, body)));
         }
     }
 
     /// Schedules the next attempt. The pause doubles up to 2 s, and later grows with the call's age, up to a minute.
-    pub(super) fn back_off(&mut self, env: &Env) {
-        let State::Calling(_, calling) = &mut self.state else { return };
+    pub(super) fn back_off(&mut self, env: &mut Env, shared: &SchedulerState) {
+        let State::Calling(step, calling) = &mut self.state else { return };
+        env.services.give_back(shared.call_id(self.id, *step));
         let longest = (env.clocks.latest(env.now).agreed_age(&calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
         calling.attempt = Attempt::BackingOff { until: env.now + self.wait.next_pause(FIRST_BACKOFF, longest) };
     }
@@ -225,12 +238,10 @@ impl Calling {
             && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
     }
 
-    fn send(&mut self, env: &mut Env, shared: &mut SchedulerState, attempt: InFlight) {
-        let id = shared.call_id(attempt.workflow, attempt.step);
+    fn send(&mut self, env: &mut Env, id: CallId) {
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         self.attempt = Attempt::Sent;
-        shared.retries_in_window += usize::from(attempt.in_window);
-        shared.calls.insert(id, attempt);
+        env.services.mark_sent(env.now, id);
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
@@ -252,18 +263,15 @@ impl Calling {
 }
 
 impl SchedulerState {
-    /// Forgets an attempt that has ended, and returns its workflow and step; or `None` if an earlier leader made it.
-    pub fn end_attempt(&mut self, call: CallId) -> Option<(WorkflowId, StepId)> {
-        let InFlight { workflow, step, in_window } = self.calls.remove(&call)?;
-        self.retries_in_window -= usize::from(in_window);
-        Some((workflow, step))
+    /// Whether this attempt is of this leader's term.
+    pub fn has_made(&self, ticket: Ticket) -> bool {
+        ticket.id == self.call_id(ticket.workflow, ticket.step)
     }
 
     /// The id of a step's attempt. A step has one attempt in flight at a time. An attempt from an earlier term may be
-    /// too, so the id differs by term. Like a workflow's id, it has the group in its low bits.
+    /// too, so the id differs by term.
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
-        let hash = xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0);
-        hash - hash % NUMBER_STEP + u64::from(self.group.index)
+        xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0)
     }
 }
 

@@ -3,11 +3,11 @@
 use super::call::{Attempt, idempotency_key};
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
-use crate::caller::WAIT_LEASE;
 use crate::consensus::Name;
-use crate::consensus::journal::JournalEntry;
+use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
+use crate::leader::suspended::Reminder;
 use crate::sim_hooks::covered;
 use crate::{Micros, Next, Op, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
@@ -17,19 +17,17 @@ pub struct WaitHistory {
     pub since: Time,
     /// The number of attempts that have failed since then.
     failures: u32,
-    /// Whether the call's next retry is exempt from the shard's retry window, as it is when a client has asked.
-    pub(super) has_earned_retry: bool,
 }
 
 /// A number of failures that is enough to take any backoff to its limit.
 const MANY_FAILURES: u32 = 16;
-/// A read that takes longer than this is waiting for a shard that is down.
+/// A read or a merge that takes longer than this is waiting for a frozen key, or for a shard that is down.
 const TIME_TO_READ: Micros = 3 * SECOND;
 
 impl WaitHistory {
     pub(super) fn new(now: Time, is_long: bool) -> WaitHistory {
         let failures = if is_long { MANY_FAILURES } else { 0 };
-        WaitHistory { since: now, failures, has_earned_retry: !is_long }
+        WaitHistory { since: now, failures }
     }
 
     /// Counts a failure, and returns the pause before the next attempt, by exponential backoff.
@@ -46,16 +44,33 @@ impl Workflow {
     ///
     /// A read or a ReadIndex round begins again each time the workflow is resumed, so it is given time to finish.
     /// Otherwise a slow one would never end.
-    pub fn may_be_suspended(&self, now: Time) -> bool {
+    fn may_be_suspended(&self, now: Time) -> bool {
         let only_waits = match &self.state {
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
             State::Watching { .. } | State::Blocked => true,
             State::Working { give_up_at: None, .. } => {
-                self.obligations.pending.is_none() && now >= self.wait.since + TIME_TO_READ
+                (self.obligations.pending.is_none() || self.is_merging()) && now >= self.wait.since + TIME_TO_READ
             }
             _ => false,
         };
         only_waits && self.has_no_settlements()
+    }
+
+    /// Whether the workflow should leave memory now. One that is only being looked at leaves as soon as it may.
+    ///
+    /// A merge leaves only if memory `is_short`, because one that is begun again can no longer say `full`.
+    pub fn should_be_suspended(&self, now: Time, suspend_after: Micros, is_short: bool) -> bool {
+        let has_waited = now >= self.wait.since + suspend_after && !self.is_merging();
+        (is_short || has_waited || self.journal.suspended && self.waiters.is_empty()) && self.may_be_suspended(now)
+    }
+
+    fn is_merging(&self) -> bool {
+        matches!(self.obligations.pending, Some((_, Intent::Op { op: Op::Merge { .. }, .. })))
+    }
+
+    /// An estimate of the work that it takes to replay the workflow.
+    pub(super) fn work_estimate(&self) -> usize {
+        self.journal.bytes + self.body.memory_estimate()
     }
 
     pub fn is_calling_under(&self, idempotency_key: &str) -> bool {
@@ -79,15 +94,16 @@ impl Workflow {
         self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key()));
         if let Some(journal) = journal {
             covered("workflow suspended");
-            shared.suspended.put(cx, self.id, &self.name, journal, self.obligations.frozen());
+            let reminder = Reminder {
+                workflow: self.id,
+                journal_bytes: journal.len(),
+                work: self.work_estimate(),
+                is_calling: matches!(self.obligations.pending, Some((_, Intent::Call { .. }))),
+                waited: cx.env.now.since(self.wait.since) / SECOND,
+            };
+            shared.suspended.put(cx, reminder, &self.name, journal, self.obligations.frozen());
         }
-        let retry_at = match self.state {
-            State::Working { .. } => cx.env.now,
-            // The next look is a whole read, so a large key is looked at less often.
-            State::Watching { .. } => cx.env.now + WAIT_LEASE * (1 + (self.body.memory_estimate() as u64 >> 18)),
-            _ => self.wake_at(),
-        };
-        shared.suspended.expect(cx.env, retry_at, self.summary(cx.env, cx.env.now));
+        shared.suspended.note(self.summary(cx.env, cx.env.now));
     }
 
     /// Moves a suspended workflow's journal back into memory. This must come before anything is added to the journal.

@@ -1,0 +1,181 @@
+//! The windows that bound a node's calls to each external service.
+//!
+//! An attempt needs one of the node's *places*, each of which stands for a socket and its buffers. A service may take
+//! one only while it has less than four times as many as are free, so those that hang always leave some for the next
+//! (dynamic thresholds, Choudhury and Hahne 1998). Within a window, each [`Urgency`] leaves some for those before it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Queue;
+use crate::env::HashMap;
+use crate::sim_hooks::covered;
+use crate::{CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
+
+/// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
+const OVERDUE: Micros = 4;
+
+pub struct Services {
+    places: usize,
+    windows: BTreeMap<&'static str, Window>,
+    /// The attempts that have places, whether or not they have been sent.
+    attempts: HashMap<CallId, Place>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// A first attempt, which may have any place in its window.
+    First,
+    /// A retry that a client waits for. All retries together may have half of a window.
+    Awaited,
+    /// Any other retry. These may have an eighth of a window, so a service that is down is not flooded.
+    Background,
+}
+
+/// One attempt at a call.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub id: CallId,
+    pub workflow: WorkflowId,
+    pub step: StepId,
+    pub service: &'static str,
+    pub urgency: Urgency,
+    pub resolves: fn(u16, &[u8]) -> bool,
+}
+
+struct Place {
+    ticket: Ticket,
+    sent_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Window {
+    /// The places that are taken, by urgency.
+    taken: [usize; 3],
+    /// The first attempts that are in flight and have not been abandoned, oldest first.
+    abandonable: BTreeSet<(Time, CallId)>,
+    /// How many have been abandoned, and are about to give their places back.
+    abandoned: usize,
+    /// A moving average of the time that the service takes to answer.
+    usual: Micros,
+    queue: Queue<Ticket>,
+}
+
+impl Services {
+    pub fn new(config: &Config) -> Services {
+        let attempts = HashMap::with_hasher(foldhash::fast::FixedState::with_seed(config.seed));
+        Services { places: config.tuning.max_calls, windows: BTreeMap::new(), attempts }
+    }
+
+    /// Gives an attempt a place if there is one, and otherwise queues it. Returns whether it has a place.
+    pub fn request(&mut self, now: Time, ticket: Ticket) -> bool {
+        let free = self.places.saturating_sub(self.attempts.len());
+        let window = self.windows.entry(ticket.service).or_default();
+        let class = ticket.urgency as usize;
+        let is_granted = window.queue.first_class().is_none_or(|first| class < first) && window.admits(class, free);
+        if is_granted {
+            window.taken[class] += 1;
+            self.attempts.insert(ticket.id, Place { ticket, sent_at: None });
+        } else {
+            covered("call waited for a place");
+            window.queue.push(now, class, ticket);
+        }
+        is_granted
+    }
+
+    /// Takes a queued attempt that has been given a place, or has waited too long for one, and says whether it has a
+    /// place. If so, it must use it or give it back.
+    pub fn poll(&mut self, now: Time) -> Option<(Ticket, bool)> {
+        let free = self.places.saturating_sub(self.attempts.len());
+        for window in self.windows.values_mut() {
+            while window.queue.first_class().is_some_and(|class| window.admits(class, free))
+                && let Some((_, ticket)) = window.queue.pop(now)
+            {
+                // A workflow that was suspended while it queued may have queued again.
+                if self.attempts.try_insert(ticket.id, Place { ticket, sent_at: None }).is_ok() {
+                    window.taken[ticket.urgency as usize] += 1;
+                    return Some((ticket, true));
+                }
+            }
+            if let Some((_, ticket)) = window.queue.pop_expired(now) {
+                return Some((ticket, false));
+            }
+        }
+        None
+    }
+
+    /// Chooses an overdue attempt that must make way for a first attempt. Retries are never chosen, so a service that
+    /// has become slow is given the time to answer some, and to show how long it takes now.
+    pub fn poll_abandoned(&mut self, now: Time) -> Option<CallId> {
+        self.windows.values_mut().find_map(|window| {
+            let &(sent_at, id) = window.abandonable.first()?;
+            let is_wanted = window.queue.len_of(Urgency::First as usize) > window.abandoned;
+            (is_wanted && now >= sent_at + (OVERDUE * window.usual).max(SECOND)).then(|| {
+                covered("overdue call abandoned");
+                window.abandonable.pop_first();
+                window.abandoned += 1;
+                id
+            })
+        })
+    }
+
+    pub fn mark_sent(&mut self, now: Time, id: CallId) {
+        let place = self.attempts.get_mut(&id).expect("only an attempt that has a place is sent");
+        place.sent_at = Some(now);
+        if place.ticket.urgency == Urgency::First {
+            self.windows.entry(place.ticket.service).or_default().abandonable.insert((now, id));
+        }
+    }
+
+    pub fn is_in_flight(&self, id: CallId) -> bool {
+        self.attempts.get(&id).is_some_and(|place| place.sent_at.is_some())
+    }
+
+    /// Takes back an attempt's place, unless the attempt is in flight.
+    pub fn give_back(&mut self, id: CallId) {
+        if !self.is_in_flight(id) {
+            self.end(Time::MIN, id, false);
+        }
+    }
+
+    /// Takes back the places that a group's workflows have not used, when this node stops leading it.
+    pub fn give_back_all(&mut self, group: u8) {
+        let places = self.attempts.iter().filter(|(_, place)| place.ticket.workflow.group() == group);
+        let ids: Vec<_> = places.map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.give_back(id));
+    }
+
+    /// Frees the place of an attempt that is over.
+    pub fn end(&mut self, now: Time, id: CallId, is_answered: bool) -> Option<Ticket> {
+        let Place { ticket, sent_at } = self.attempts.remove(&id)?;
+        let window = self.windows.entry(ticket.service).or_default();
+        window.taken[ticket.urgency as usize] -= 1;
+        if let Some(sent_at) = sent_at {
+            if ticket.urgency == Urgency::First && !window.abandonable.remove(&(sent_at, id)) {
+                window.abandoned -= 1;
+            }
+            if is_answered {
+                window.usual = (15 * window.usual + now.since(sent_at)) / 16;
+            }
+        }
+        Some(ticket)
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.attempts.len()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.windows.values().map(|window| window.queue.next_expiry()).fold(Time::MAX, Time::min)
+    }
+}
+
+impl Window {
+    fn admits(&self, class: usize, free: usize) -> bool {
+        let [first, awaited, background] = self.taken;
+        let all = first + awaited + background;
+        // The size that the window would have if it were full.
+        let size = 4 * (all + free) / 5;
+        let fits = [true, 2 * (awaited + background) < size, 8 * background < size];
+        all < 4 * free && fits[..=class].iter().all(|&fits| fits)
+    }
+}
