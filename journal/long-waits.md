@@ -53,3 +53,9 @@ turn. And a workflow that waited to merge into a frozen key could never leave me
 ## Wrong guesses
 - That it was enough to search for workflows to suspend every 100 ms. In a small account, arrivals went from three quarters to full in less, and some were refused. The search now begins at once.
 - That an outcome could be put off without remembering the state that it ended. The end of a watch was then journalled, and the next replay failed. The simulator found it in 8 seeds.
+
+## A thaw could lose an add
+The new sizes in the simulator changed its schedules, and seed 4,395 of Quillmart then lost an acknowledged add. The cause was older. One replica missed a fence, and acknowledged the add. The seal was committed
+without it, and a second replica missed that. No workflow held the key any more, so the second replica was thawed, and gave the other acknowledgement. The model had thaws only of fences that were never committed.
+
+A leader now asks a majority whether the key is sealed before it thaws it. Counting only votes from one phase would also do, but would touch every merge and read.

@@ -230,6 +230,10 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
+            // A decision for the first phase changes nothing. It only asks whether the key is sealed.
+            (FromReplica::Stored(Phase::SEALED), Stage::SealDecision { phase, .. }) if *phase == Phase::default() => {
+                return SubRequestStatus::Done(Outcome::Sealed);
+            }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;

@@ -43,7 +43,7 @@ impl Caller {
         let class = match rpc.owner {
             // A coordinator works under its owner's credits.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
-            Some(Owner::Settlement { .. }) => 0,
+            Some(Owner::Settlement { .. } | Owner::Thaw(_)) => 0,
             Some(Owner::Request(_)) => class_of(rpc.cost.max(debt.last_cost).saturating_add(debt.owed)),
             // Work that has begun is not held to account for a key, since others made that key popular.
             _ => class_of(rpc.cost.max(debt.last_cost)),

@@ -17,9 +17,10 @@ const fn role(role: RoleId, workflows: &'static [(StepId, Version, WorkflowFn)])
     Program { schema: &SCHEMA, part, earlier: &[] }
 }
 
-/// Seals the set, takes a unit, calls out, and releases both.
+/// Seals the set, takes a unit, calls out, and releases both; but for the key `kept` it commits the seal.
 fn try_out(cx: Cx, event: &[u8]) -> Flow {
     let key = Bytes::from(event);
+    let verdict = if event == b"kept" { Verdict::Commit { payload: Bytes::default() } } else { Verdict::Release };
     Box::pin(async move {
         cx.schedule(Schedule { fence_at_once: true, ..Schedule::default() });
         assert!(matches!(cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await, Outcome::SealedValue(_)));
@@ -34,7 +35,7 @@ fn try_out(cx: Cx, event: &[u8]) -> Flow {
         });
         cx.perform(3, Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }).await;
         cx.schedule(Schedule { answer_with_decision: true, ..Schedule::default() });
-        cx.perform(4, Op::Settle { holds: vec![(1, Verdict::Release), (2, Verdict::Release)] }).await;
+        cx.perform(4, Op::Settle { holds: vec![(1, verdict), (2, Verdict::Release)] }).await;
         Ok(Reply { status: 200, body: b"released"[..].into() })
     })
 }
@@ -108,6 +109,33 @@ fn a_key_is_not_thawed_while_a_workflow_holds_it_in_memory_or_suspended() {
         cluster.stuck = None;
         assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["released", "Done"]);
     }
+}
+
+/// One replica acknowledges an add because it missed the fence. If another, which missed the commit, were thawed, it would
+/// give the second acknowledgement.
+#[test]
+fn a_replica_that_missed_the_commit_of_a_seal_is_not_thawed() {
+    let mut cluster = optimised(|_| {});
+    let [informed, missed_fence, missed_commit] = SETS;
+    cluster.disconnect(&SETS, &SETS);
+    cluster.disconnect(&FLOWS, &[missed_fence]);
+    cluster.stuck = Some("kept");
+    cluster.send("buy kept 1");
+    cluster.wait(3 * SECOND);
+    let add = cluster.send("add kept x");
+    cluster.drain();
+
+    cluster.cut_links.retain(|(from, _)| !FLOWS.contains(from));
+    cluster.disconnect(&[informed, missed_fence], &[GATE]);
+    cluster.disconnect(&FLOWS, &[missed_commit]);
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader).remove(0);
+    cluster.resolve_by_hand(leader, workflow.workflow, cluster.calls[0].clone());
+    cluster.run_until(|cluster| cluster.figure(leader, "workflows_in_flight") == 0);
+    cluster.cut_links.retain(|(from, _)| !FLOWS.contains(from));
+    assert_eq!(cluster.answer(add), "504");
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("read kept"), "sealed ");
 }
 
 #[test]
