@@ -43,6 +43,19 @@ turn. And a workflow that waited to merge into a frozen key could never leave me
 | `max_workflows`, the workflows' own `flow_bytes`, `is_full(75 / 100 / 200)`, `BACKPRESSURE_PERCENT`, `LOOKS` | The account, `OVERHEAD`, `SEARCH_EVERY` |
 | Nothing | The run queue and `work_per_iteration` |
 
+## On real processes
+Single runs, with one shard of each role and 1 GiB a node, on a machine that was very busy with other work. So the counts mean more than the times.
+
+| | Before | After |
+| --- | --- | --- |
+| 1,000 open payments of full carts, each asked for every 9.5 s | 64 of 200 honest checkouts refused; the leader at 1,097 MiB | None refused; the leader at 540 MiB, and followers at 388 |
+| 600 expensive workflows that wait | The leader at 99% of a core | 2% |
+| 100 requests with a long function in a double loop | 7 to 10 elections in 10 s | Over their budget at that size. At a size within it, no election |
+| 20,000 payments that hang, arriving at 1,000 a second, beside 10 honest ones a second | | 13,476 in flight at most; the leader at 718 MiB; see below |
+
+The last was run twice. In the second run all 670 honest checkouts were confirmed. **In the first, those after the arrivals nearly all hung too, and that is not explained.** They had places and were sent. The machine's
+load was over 300 and its disk nearly full, and nothing recorded whether the stand-in provider was still answering. The second run did record that. The benchmark's own `silent` has not been run again.
+
 ## What is left out
 - **Calls in flight are not on the account.** A slow provider needs 11,000 to 15,000 at one leader, at some 20 KB each. That is the whole account, so it would hold back every new workflow. `max_calls` bounds them.
 - **The 20 MiB of resident journals stays**, because they are copied in one iteration, however much memory there is.
@@ -52,6 +65,9 @@ turn. And a workflow that waited to merge into a frozen key could never leave me
 
 ## Wrong guesses
 - That it was enough to search for workflows to suspend every 100 ms. In a small account, arrivals went from three quarters to full in less, and some were refused. The search now begins at once.
+- That a leader could stay silent when it put off a look that a client had asked for. Those requests kept their credits, and two in three honest checkouts were refused, until it said `Waiting`.
+  The same change stopped counting a suspended journal as resident, so either may have been the cure.
+- That the calendar's seconds could be exact. Its writes then kept step with the simulator's polls, which never saw a follower that was up to date.
 - That an outcome could be put off without remembering the state that it ended. The end of a watch was then journalled, and the next replay failed. The simulator found it in 8 seeds.
 
 ## A thaw could lose an add

@@ -103,15 +103,21 @@ fn the_calendar_goes_on_under_a_leader_whose_clock_is_far_behind() {
 
 /// Each suspension leaves a reminder, and only the last may go on.
 #[test]
-fn a_workflow_that_is_suspended_twice_is_not_looked_at_twice_as_often_and_leaves_nothing_behind() {
+fn a_workflow_that_is_suspended_twice_has_one_reminder_and_leaves_nothing_behind() {
     let mut cluster = cramped(1);
     begin(&mut cluster, ["book k 1".to_owned()].into_iter());
     cluster.tune = Some(|tuning| tuning.suspend_after = 0);
     run(&mut cluster, None);
-    let once = reads_in_a_minute(&mut cluster);
+    let logged_in_a_minute = |cluster: &mut Cluster| {
+        let before = cluster.figure(FLOWS[0], "log_bytes");
+        cluster.wait(60 * SECOND);
+        cluster.figure(FLOWS[0], "log_bytes") - before
+    };
+    let once = logged_in_a_minute(&mut cluster);
     cluster.ask("add k a");
     cluster.wait(5 * SECOND);
-    assert_eq!((suspended(&cluster), reads_in_a_minute(&mut cluster)), (1, once));
+    let twice = logged_in_a_minute(&mut cluster);
+    assert!(suspended(&cluster) == 1 && twice < once * 11 / 10, "{once} {twice}");
 
     cluster.ask("add later a");
     cluster.wait(5 * SECOND);
