@@ -6,8 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
 use super::Queue;
-use crate::env::HashMap;
 use crate::sim_hooks::covered;
 use crate::{CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 
@@ -18,7 +20,7 @@ pub struct Services {
     places: usize,
     windows: BTreeMap<&'static str, Window>,
     /// The attempts that have places, whether or not they have been sent.
-    attempts: HashMap<CallId, Place>,
+    attempts: HashMap<CallId, Place, FixedState>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,7 +64,7 @@ struct Window {
 
 impl Services {
     pub fn new(config: &Config) -> Services {
-        let attempts = HashMap::with_hasher(foldhash::fast::FixedState::with_seed(config.seed));
+        let attempts = HashMap::with_hasher(FixedState::with_seed(config.seed));
         Services { places: config.tuning.max_calls, windows: BTreeMap::new(), attempts }
     }
 
