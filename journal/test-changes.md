@@ -376,3 +376,13 @@ These are the author's own account of the changes that [go with it](held-keys.md
 | The theme `decide_at_one_replica` | New | It takes only seeds that had no second fault phase. |
 | The model drops its two cases in which a frozen replica only fences, and `release-drops-sealed-value` | Obsolete: that variant is not built, and since the fence's write-back that mistake is none. | **Stricter.** Every release in the model now drops the sealed value, which is promised from the end of the fence. |
 | `orphans.rs` ignores the end of a workflow at a leader that gave up its seal after a successor had begun that seal | Yes. In seed 8,018,329 a paused leader woke and ended a workflow, in an entry that could never be committed, while the successor's run of it held the key. | It excuses only that one ending. The check at quiescence, and the last reads, still apply to the key. |
+
+## Long waits and calls
+`Tuning::max_workflows` is gone, so whatever set it sets something else. No assertion changed. These have yet to be checked by someone else.
+
+| Change | Why |
+| --- | --- |
+| `cramped`, in `suspension.rs`, sets `flow_bytes` to 8 × 4 KB and not `max_workflows` to 8 | That is room for seven, since each is charged a little over 4 KB. |
+| `retries_that_no_client_asked_for_share_a_window` sets `max_calls` to 160 | That gives the same 16 places for background retries. |
+| The simulator's seeds with `max_workflows` of 2 have `flow_bytes` of 10,000 | The same draw, and room for two. Some seeds also get two places for calls, or one job in an iteration. |
+| `world/limits.rs` no longer excuses a request whose group is full of merges that wait | They can now be suspended. This is stricter. |
