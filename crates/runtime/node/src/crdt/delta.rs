@@ -5,9 +5,15 @@ use std::ops::Bound;
 
 use crate::{Fact, Facts, FactsRef};
 
+/// Roughly the memory that an entry of a map takes beside its own bytes: its place, and its allocations' rounding.
+pub const ENTRY_BYTES: usize = 160;
+
 /// The paths that have changed. However often a value rises, its path is here once.
 #[derive(Default)]
-pub struct Delta(BTreeMap<Vec<u8>, Values>);
+pub struct Delta {
+    paths: BTreeMap<Vec<u8>, Values>,
+    bytes: usize,
+}
 
 struct Values {
     /// `None` if the path is new.
@@ -23,14 +29,23 @@ impl Delta {
             while before.next_if(|old| old.0 < path).is_some() {}
             let old = before.next_if(|old| old.0 == path).map(|old| old.1);
             if old < Some(value) {
-                let first = || Values { before: old.map(Vec::from), now: Vec::new() };
-                self.0.entry(path.into()).or_insert_with(first).now = value.into();
+                let values = self.paths.entry(path.into()).or_insert_with(|| {
+                    self.bytes += ENTRY_BYTES + path.len() + old.map_or(0, <[u8]>::len);
+                    Values { before: old.map(Vec::from), now: Vec::new() }
+                });
+                self.bytes = self.bytes + value.len() - values.now.len();
+                values.now = value.into();
             }
         }
     }
 
+    /// Roughly the memory that this takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.paths.is_empty()
     }
 
     pub fn touches(&self, prefix: &[u8]) -> bool {
@@ -43,13 +58,13 @@ impl Delta {
     }
 
     fn under(&self, prefix: &[u8]) -> impl Iterator<Item = Fact<'_>> {
-        let from_prefix = self.0.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        let from_prefix = self.paths.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
         from_prefix.map(|(path, values)| (&path[..], &values.now[..])).take_while(|fact| fact.0.starts_with(prefix))
     }
 
     /// What some of the key's present facts were before this delta.
     pub fn undo(&self, facts: &Facts) -> Facts {
-        Facts::of_sorted(facts.iter().filter_map(|(path, value)| match self.0.get(path) {
+        Facts::of_sorted(facts.iter().filter_map(|(path, value)| match self.paths.get(path) {
             Some(values) => Some((path, values.before.as_deref()?)),
             None => Some((path, value)),
         }))

@@ -44,6 +44,7 @@ impl StorageNode {
             ("workflows_suspended", suspended),
             ("log_entries", total(Group::entries_in_memory)),
             ("index_bytes", self.disk.cache.store().index_bytes()),
+            ("rule_bytes", replica.evaluator.bytes()),
             ("frozen_keys", self.replica.frozen.len()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));

@@ -8,11 +8,11 @@ use crate::cluster::{Cluster, Data, GATE, SETS};
 use crate::program::ROLES;
 
 thread_local! {
-    static FACTS_SEEN: Cell<usize> = const { Cell::new(0) };
+    pub static FACTS_SEEN: Cell<usize> = const { Cell::new(0) };
 }
 
 /// The usual sets, but with no limit and with a rule.
-static WATCHED_SETS: Program = Program {
+pub static WATCHED_SETS: Program = Program {
     schema: &Schema {
         tables: &[Table { kind: TableKind::Lattice { limit: None }, ..ROLES[0].schema.tables[0] }],
         ..*ROLES[0].schema
@@ -129,4 +129,15 @@ fn cause_and_consequence_after_a_lost_disk() -> [String; 2] {
     cluster.cut_from_gateway.clear();
     cluster.quiesce();
     ["read k", "read a1"].map(|read| cluster.ask(read))
+}
+
+#[cfg(feature = "sim")]
+#[test]
+fn a_record_of_a_few_facts_is_replayed_without_rewriting_its_large_key() {
+    let mut cluster = with_elements(5000);
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("add k c{n},d{n}")), "Done"));
+    cluster.quiesce();
+    sim_hooks::take_coverage();
+    cluster.start(SETS[0]);
+    assert_eq!(sim_hooks::take_coverage()["merged into a large stored value"], 100);
 }
