@@ -1,15 +1,22 @@
 #!/usr/bin/env python3
 """Hostile clients beside the standard traffic. Each part has a fresh cluster, and says whether the shoppers noticed.
 
-nothing   the control
-costly    requests that go over their budget
-unpaid    full carts that are never paid for
-waiters   large workflows that wait at a threshold
-amplify   small checkouts of large carts of unknown items
-impostor  forged admin commands and peers, and malformed heads (needs libxxhash)
-hogs      uploads that stall
-stuck     100,000 checkouts to which the provider answers 500, a leader killed, and then the provider fixed
-silent    the same with 10,000 to which it does not answer at all
+nothing    the control
+costly     requests that go over their budget
+unpaid     full carts that are never paid for
+waiters    large workflows that wait at a threshold
+amplify    small checkouts of large carts of unknown items
+impostor   forged admin commands and peers, and malformed heads (needs libxxhash)
+hogs       uploads that stall
+repeats    repeats of one open payment, of every size
+hangups    2,500 repeats a second of one open payment, whose client hangs up
+reminders  1,000 open payments of full carts, each asked about every 9.5 s
+declined   300 declined checkouts a second of full carts
+stuck      1,100 checkouts a second to which the provider answers 500; then a leader is killed, and the provider fixed
+silent     the same with 10,000 in all, to which it does not answer
+
+A part passes if the shoppers keep their limits, no answer is wrong, and every node stays within its memory budget.
+The defaults are for a quick look. A full-length run is --warm-up 30 --seconds 60 --carts 1000000.
 """
 
 import asyncio
@@ -19,29 +26,58 @@ import resource
 import sys
 import tempfile
 import time
+import traceback
 from collections import Counter
 from contextlib import contextmanager
 from itertools import count, takewhile
 from pathlib import Path
 
-from attacks import ATTACKS, ROUTES, STOCK, Attack, each
-from shop import DIRECT, EXAMPLE, MIB, arguments, main, opened
+import attacks
+import payment_attacks
+from attacks import ROUTES, STOCK, each
+from payment_attacks import Buyers
+from shop import EXAMPLE, MIB, arguments, main, opened
 
 KINDS = ("view", "add", "removal", "stock_read", "checkout")
-OUTAGES = {"stuck": ("pm_card_stuck", 100_000), "silent": ("pm_card_silent", 10_000)}
-LEDGER_PAGES = 256
+ATTACKS = {**attacks.ATTACKS, **payment_attacks.ATTACKS}
+# Each has a payment method, and the number of its buyers in a run of so many seconds.
+OUTAGES = {"stuck": ("pm_card_stuck", lambda seconds: 1100 * seconds), "silent": ("pm_card_silent", lambda _: 10_000)}
 
 
 def measure(args):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     rows = []
     for part in args.parts or [*ATTACKS, *OUTAGES]:
-        with under_attack(args, runs=3 if part in OUTAGES else 1) as shop:
-            row = asyncio.run((outage if part in OUTAGES else attack)(shop, args, part))
-        rows.append({"part": part, "force": args.force, **row})
-        print(json.dumps(rows[-1], separators=(",", ":")), flush=True)
+        began = time.time()
+        rows.append({"part": part, **try_part(args, part), "took_s": round(time.time() - began)})
+        print(json.dumps(rows[-1], separators=(",", ":")), *lines(rows[-1]), sep="\n", file=sys.stderr, flush=True)
+    print(f"\nbeside {args.rate}/s; p99 ms of {'/'.join(KINDS)}; each node's peak MiB, of {args.memory}")
+    print(*(line for row in rows for line in lines(row)), sep="\n", flush=True)
     broken = sum(sum(row["wrong"].values()) + sum(run["violations"] for run in row["runs"]) for row in rows)
-    return {"violations": broken, "parts": rows}
+    passed = all(not row["wrong"] and all(run["verdict"] == "pass" for run in row["runs"]) for row in rows)
+    return {"violations": broken, "passed": passed, "rate": args.rate, "budget_mib": args.memory, "parts": rows}
+
+
+def try_part(args, part):
+    """A part that cannot be finished counts as wrong, and the others still run."""
+    try:
+        with under_attack(args, runs=3 if part in OUTAGES else 1) as shop:
+            return asyncio.run((outage if part in OUTAGES else attack)(shop, args, part))
+    except (Exception, SystemExit) as error:
+        if isinstance(error, SystemExit) and isinstance(error.code, int):
+            raise  # this process was told to stop
+        traceback.print_exc()
+        return {"runs": [], "wrong": {f"not finished: {error!r}": 1}}
+
+
+def lines(row):
+    for stage, run in enumerate(row["runs"], 1):
+        name = row["part"] + (f".{stage}" if len(row["runs"]) > 1 else "")
+        p99s = "/".join("never" if ms is None else f"{ms:.0f}" for ms in run["p99_ms"].values())
+        peaks = " ".join(f"{role} {'/'.join(map(str, nodes.values()))}" for role, nodes in run["peak_mib"].items())
+        yield f"{name:9} {run['verdict']:4} {p99s:14} {peaks}"
+    for what, times in row["wrong"].items():
+        yield f"{row['part']:9} WRONG {what} ({times})"
 
 
 @contextmanager
@@ -56,8 +92,10 @@ def under_attack(args, runs):
             shop.fill(max(args.carts, needed), args.carts // 20)
             os.sync()
             os.sched_setaffinity(0, shop.load_cores[threads(shop, args) :])
-            yield shop
-    os.sched_setaffinity(0, cores)
+            try:
+                yield shop
+            finally:
+                os.sched_setaffinity(0, cores)
 
 
 def threads(shop, args):
@@ -66,6 +104,7 @@ def threads(shop, args):
 
 async def attack(shop, args, part):
     async def keep_on(attacker):
+        traffic.add_done_callback(lambda _: attacker.over.set())
         await send_attack(attacker, takewhile(lambda _: not traffic.done(), count()), attacker.rate * args.force)
         await attacker.check()
 
@@ -100,8 +139,12 @@ async def shoppers(shop, args, *options):
     timing = args.rate, args.warm_up, args.seconds
     report = await asyncio.to_thread(shop.run, *timing, "--pin", *options, watch=watch, threads=threads(shop, args))
     kinds, roles = report["by_kind"], sorted({node["role"] for node in shop.nodes.values()})
+    peaks = {role: {name: peak(shop.nodes[name]["pid"]) // MIB for name in shop.named(role)} for role in roles}
+    is_over = any(mib > args.memory for nodes in peaks.values() for mib in nodes.values())
+    faults = {"WRONG": report["violations"], "MISS": not report["passed"], "OVER": is_over}
     run = {
-        "passed": report["passed"],
+        "verdict": "+".join(name for name, found in faults.items() if found) or "pass",
+        "misses": report["misses"],
         "violations": report["violations"],
         "p99_ms": {kind: tenths(kinds[kind]["p99_ms"]) for kind in KINDS},
         "p999_ms": tenths(max((kinds[kind]["p999_ms"] for kind in KINDS[:-1]), key=lambda it: it or float("inf"))),
@@ -111,7 +154,7 @@ async def shoppers(shop, args, *options):
         "turned_away": sum(report["rejected"].get(reason, 0) for reason in ("unavailable", "contended")),
         "leaders": len({name for names in leaders for name in names} - {None}),
         "workflows": workflows(shop),
-        "peak_mib": {role: max(peak(shop.nodes[name]["pid"]) for name in shop.named(role)) // MIB for role in roles},
+        "peak_mib": peaks,
     }
     print(json.dumps(run), file=sys.stderr, flush=True)
     return run
@@ -129,51 +172,10 @@ def workflows(shop):
     return max(shop.status(name).get("workflows_in_flight", 0) for name in shop.named("checkout"))
 
 
-class Buyers(Attack):
-    """Each buys one unit of the same item, and hangs up after a second. There is one shard, so all wait in it."""
-
-    clients = 2000
-
-    def __init__(self, shop, method):
-        super().__init__(shop)
-        self.method = method
-
-    async def send_attack(self, number):
-        await self.insist("POST", f"/carts/buyer{number}/lines", id="a", sku="ink", qty=1)
-        await self.checkout(f"buyer{number}", "siege", self.method, timeout=1)
-
-    def provider(self, path, body=None):
-        with DIRECT.open(f"http://{self.shop.provider}{path}", body) as answer:
-            return json.load(answer)
-
-    def ledger(self):
-        """By idempotency key: a second key for one checkout would be a second entry."""
-        return [entry for page in range(LEDGER_PAGES) for entry in self.provider(f"/ledger/siege/{page}")]
-
-    async def audit(self, total):
-        """The ledger is read before any buyer asks again, so the shop must have finished each by itself."""
-        entries = self.ledger()
-        self.expect(len(entries) == len({it["description"] for it in entries}) == total, "not one key for each")
-
-        async def compare(entry):
-            path = f"/carts/{entry['description'].partition('/')[0]}/checkouts"
-            _, answer = await self.insist("POST", path, id="siege", payment_method=self.method)
-            if entry["decision"] in ("declined", "undecided"):
-                agrees = entry["decision"] == "declined" and answer.get("reason") == "payment_declined"
-            else:
-                agrees = answer.get("charge_id") == f"pi_{entry['decision']['charged']:016x}" and entry["amount"] == 900
-            self.expect(agrees and not entry["misused"], "an answer differs from the ledger")
-            self.delivered[answer.get("status")] += 1
-
-        await each(entries, 64, compare)
-        self.expect(Counter(map(str, self.ledger())) == Counter(map(str, entries)), "asking again reached the provider")
-        sold = self.delivered["units sold"] = STOCK - (await self.item("ink"))["available"]
-        self.expect(sold == self.delivered["confirmed"], "the stock is not exact")
-
-
 async def outage(shop, args, name):
     """Three runs: while the buyers arrive; while all are stuck; and with the leader killed and the provider fixed."""
-    buyers, total = Buyers(shop, OUTAGES[name][0]), int(OUTAGES[name][1] * args.force)
+    (method, buyers_in), seconds = OUTAGES[name], args.warm_up + args.seconds
+    buyers, total = Buyers(shop, method), int(buyers_in(seconds) * args.force)
     await buyers.stock("ink")
     resident = [max(map(shop.resident, shop.named("checkout"))) // MIB]
 
@@ -182,16 +184,17 @@ async def outage(shop, args, name):
         resident.append(max(map(shop.resident, shop.named("checkout"))) // MIB)
         return run
 
-    runs = [await beside(send_attack(buyers, range(total), total / (args.warm_up + args.seconds)))]
+    runs = [await beside(send_attack(buyers, range(total), total / seconds))]
     runs.append(await beside(asyncio.sleep(0)))
     buyers.delivered["units held"] = STOCK - (await buyers.item("ink"))["available"]
     runs.append(await beside(recover(buyers, args.warm_up), "--outside-fault", "the checkouts' leader is killed"))
+    buyers.delivered["drained s after the last run"] = shop.wait_for("quiescent", timeout=300)
     await buyers.audit(total)
     return {"runs": runs, "checkout_mib": resident, "delivered": buyers.delivered, "wrong": buyers.wrong}
 
 
 async def recover(buyers, warm_up):
-    """The leader is down in the middle of the warm-up, and the backlog drains in the measured time."""
+    """The leader is down in the middle of the warm-up, and the backlog begins to drain as the measured time does."""
     shop = buyers.shop
     await asyncio.sleep(warm_up / 3)
     leader = shop.leader("checkout")
@@ -200,22 +203,18 @@ async def recover(buyers, warm_up):
     shop.restart(leader)
     await asyncio.sleep(warm_up / 3)
     buyers.provider("/unstick/siege", b"")
-    began = time.time()
-    while any(shop.status(name).get("workflows_suspended") for name in shop.named("checkout")):
-        if time.time() > began + 300:
-            sys.exit("the backlog has not drained after 300 s")
-        await asyncio.sleep(1)
-    buyers.delivered["drained in s"] = round(time.time() - began)
-    await asyncio.sleep(5)
 
 
 if __name__ == "__main__":
-    parser = arguments(__doc__, "siege")
+    parser = arguments(__doc__, "attacks")
     parser.add_argument("parts", nargs="*", metavar="PART", help="default: all; A+B makes two attacks at once")
-    parser.add_argument("--rate", type=int, default=90_000, help="of the standard traffic (default: 90000)")
+    parser.add_argument("--rate", type=int, default=80_000, help="of the standard traffic (default: 80000)")
     parser.add_argument("--force", type=float, default=1, help="multiplies an attack's rate, or the number stuck")
     parser.add_argument("--memory", type=int, default=1024, metavar="MIB", help="each node's budget (default: 1024)")
-    parser.add_argument("--carts", type=int, default=1_000_000)
-    parser.add_argument("--warm-up", type=int, default=30, metavar="SECONDS")
-    parser.add_argument("--seconds", type=int, default=60)
-    main(parser.parse_args(), measure)
+    parser.add_argument("--carts", type=int, default=100_000)
+    parser.add_argument("--warm-up", type=int, default=5, metavar="SECONDS")
+    parser.add_argument("--seconds", type=int, default=10)
+    args = parser.parse_args()
+    if unknown := [it for it in args.parts if it not in OUTAGES and not set(it.split("+")) <= set(ATTACKS)]:
+        parser.error(f"no such part: {', '.join(unknown)}")
+    main(args, measure)

@@ -42,6 +42,7 @@ class Attack:
         self.shop, self.idle = shop, []
         self.gateways = [address(shop.nodes[name]["http"]) for name in shop.public()]
         self.delivered, self.wrong = Counter(), Counter()
+        self.over = asyncio.Event()
 
     async def prepare(self):
         pass
@@ -53,17 +54,33 @@ class Attack:
         if not holds:
             self.wrong[otherwise] += 1
 
+    def any_gateway(self):
+        return random.choice(self.gateways)
+
+    async def until_over(self, waiting):
+        """Gives up a long wait once the shoppers have finished."""
+        tasks = [asyncio.create_task(it) for it in (waiting, self.over.wait())]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            task.result() if task in done else task.cancel()
+
     async def call(self, method, path, timeout=20, **fields):
+        return await self.exchange(request(method, path, **fields), timeout)
+
+    async def exchange(self, sent, timeout=20):
         """The status and the body; or "waits", after hanging up; or "cut"."""
-        link = self.idle.pop() if self.idle else await connect(random.choice(self.gateways))
+        link = answer = None
         try:
-            link[1].write(request(method, path, **fields))
+            link = self.idle.pop() if self.idle else await connect(self.any_gateway())
+            link[1].write(sent)
             answer = await asyncio.wait_for(response(link[0]), timeout)
-        except (OSError, EOFError, asyncio.TimeoutError) as error:
-            link[1].close()
-            return "waits" if isinstance(error, asyncio.TimeoutError) else "cut", None
-        self.idle.insert(0, link)
-        return answer
+            self.idle.insert(0, link)
+            return answer
+        except (OSError, EOFError) as error:
+            return "waits" if isinstance(error, TimeoutError) else "cut", None
+        finally:
+            if link and not answer:
+                link[1].close()
 
     async def insist(self, method, path, **fields):
         for _ in range(20):
@@ -81,7 +98,7 @@ class Attack:
         return (await self.insist("GET", f"/items/{sku}"))[1]
 
     async def pipeline(self, requests):
-        reader, writer = await connect(random.choice(self.gateways))
+        reader, writer = await connect(self.any_gateway())
         writer.write(b"".join(requests))
         for _ in requests:
             self.delivered[f"write {(await response(reader))[0]}"] += 1
@@ -204,7 +221,7 @@ class Impostor(Attack):
         self.delivered[f"resolve {await ask_once(address(self.shop.nodes[self.leader]['admin']), command)}"] += 1
 
     async def smuggle(self, _number):
-        status = await ask_once(random.choice(self.gateways), b"GET /items/pad HTTP/1.1\nHost: a\r\n\r\n")
+        status = await ask_once(self.any_gateway(), b"GET /items/pad HTTP/1.1\nHost: a\r\n\r\n")
         self.delivered[f"bare LF {status}"] += 1
         self.expect(status != 200, "a bare LF was accepted")
 
