@@ -157,3 +157,26 @@ fn a_restarted_replica_offers_a_long_list_of_buckets_without_the_usual_pauses() 
     // Two offers of 8,192 have gone to each peer, and the rest is left for the next tick.
     assert!(cluster.figure(SETS[0], "unconfirmed_buckets") < 2 * 8192);
 }
+
+/// Seals a key of 100 KB this many times. Each workflow then finds no units, and releases the key.
+fn seal_and_release(cluster: &mut Cluster, times: usize) -> [u64; 2] {
+    add(cluster, 1, 100_000);
+    cluster.quiesce();
+    let figures = |cluster: &Cluster| ["log_bytes", "checkpoints"].map(|name| cluster.figure(SETS[0], name));
+    let before = figures(cluster);
+    (0..times).for_each(|n| assert!(cluster.ask(&format!("buy k0 {n}")).starts_with("Short")));
+    let after = figures(cluster);
+    [after[0] - before[0], after[1] - before[1]]
+}
+
+#[test]
+fn a_release_does_not_log_the_facts_that_a_replica_has() {
+    let [logged, _] = seal_and_release(&mut Cluster::tuned(roomy), 10);
+    assert!(logged < 1000, "{logged} bytes");
+}
+
+#[test]
+fn short_records_that_rewrite_a_large_value_bring_on_a_checkpoint() {
+    let [_, checkpoints] = seal_and_release(&mut Cluster::tuned(|tuning| tuning.log_bytes = 50_000), 20);
+    assert!((4..=7).contains(&checkpoints), "{checkpoints}");
+}
