@@ -29,12 +29,12 @@ import time
 import traceback
 from collections import Counter
 from contextlib import contextmanager
-from itertools import count, takewhile
+from itertools import count
 from pathlib import Path
 
 import attacks
 import payment_attacks
-from attacks import ROUTES, STOCK, each
+from attacks import ROUTES, STOCK
 from payment_attacks import Buyers
 from shop import EXAMPLE, MIB, arguments, main, opened
 
@@ -105,7 +105,7 @@ def threads(shop, args):
 async def attack(shop, args, part):
     async def keep_on(attacker):
         traffic.add_done_callback(lambda _: attacker.over.set())
-        await send_attack(attacker, takewhile(lambda _: not traffic.done(), count()), attacker.rate * args.force)
+        await send_attack(attacker, count(), attacker.rate * args.force)
         await attacker.check()
 
     attackers = {name: ATTACKS[name](shop) for name in part.split("+")}
@@ -117,12 +117,15 @@ async def attack(shop, args, part):
 
 
 async def send_attack(attacker, numbers, rate):
-    async def on_time(number):
-        await asyncio.sleep(began + number / rate - time.time())
-        await attacker.send_attack(number)
-
-    began = time.time()
-    await each(numbers, attacker.clients, on_time)
+    """Begins an attack for each number, on time if a client is free, until the shoppers have finished."""
+    began, free = time.time(), asyncio.Semaphore(attacker.clients)
+    async with asyncio.TaskGroup() as under_way:
+        for number in numbers if attacker.clients else ():
+            await asyncio.sleep(began + number / rate - time.time())
+            await free.acquire()
+            if attacker.over.is_set():
+                break
+            under_way.create_task(attacker.send_attack(number)).add_done_callback(lambda _: free.release())
     attacker.delivered["seconds"] = round(time.time() - began)
 
 

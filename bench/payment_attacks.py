@@ -140,8 +140,19 @@ class Reminders(FullCarts):
     carts = 1000
     rate, clients = carts / PATIENCE, 2 * carts
 
+    def __init__(self, shop):
+        super().__init__(shop)
+        self.rejections = Counter()
+
     async def send_attack(self, number):
-        await self.until_over(self.checkout(f"full{number % self.carts}", "siege", STUCK))
+        await self.until_over(self.remind(f"full{number % self.carts}"))
+
+    async def remind(self, cart):
+        """A checkout that was rejected is over, so the next one has a new id."""
+        rejections = self.rejections[cart]
+        answer = await self.checkout(cart, f"siege{rejections}", STUCK)
+        if (answer or {}).get("status") == "rejected":
+            self.rejections[cart] = rejections + 1
 
 
 class Declined(FullCarts):
