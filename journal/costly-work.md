@@ -1,6 +1,6 @@
 # Work that cost more than it was charged
 
-Three small inputs made a node do far more than they seemed to ask for. Every figure here is from one run, on a machine that was busy with other work.
+Three small inputs made a node do far more than they seemed to ask for. Every figure here is from one run, on a machine that was busy with other work, and from before there were credits.
 
 ## The rules' backlog
 A rule copies each post to its author's 10,000 followers, whose shard is down. After 1,000 posts each replica wanted 4.9 GiB of its 1, and again at each start. The limits were

@@ -8,8 +8,8 @@
 //! monotone; what is sent is then the difference from what followed before.
 //!
 //! The backlog and the passes in flight are charged to the node's account of memory, and each has half of what that
-//! allows the rules. Passes wait for room. A backlog that is over its half has new writes refused, and if it still grows
-//! it forgets *what* has changed, and keeps only the keys.
+//! allows the rules. Passes wait for room. A backlog that is over its half has new writes refused, and if it still
+//! grows it forgets *what* has changed, and keeps only the keys.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -46,7 +46,7 @@ pub struct RuleEvaluator {
 }
 
 enum Unseen {
-    /// The key is new, or how far its rules had got is forgotten: for want of memory, or since a checkpoint does not say.
+    /// The key is new, or how far its rules had got is forgotten, by a checkpoint or for want of memory.
     WholeValue,
     Delta(Delta),
 }
