@@ -47,6 +47,7 @@ impl StorageNode {
             ("index_bytes", self.disk.cache.store().index_bytes()),
             ("calls_in_flight", env.services.in_flight()),
             ("workflow_bytes", env.memory.held(Holder::Workflows)),
+            ("rule_bytes", replica.evaluator.bytes()),
             ("frozen_keys", self.replica.frozen.len()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
