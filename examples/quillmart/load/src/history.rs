@@ -142,6 +142,11 @@ impl Order {
 }
 
 impl Event {
+    /// The attempt gave up waiting for one of the generator's own connections.
+    pub fn never_left(&self) -> bool {
+        self.answer == Answer::Refused && self.sent == self.answered
+    }
+
     pub fn session(&self) -> Option<u32> {
         match self.part {
             Part::Outcome(outcome) => outcome.session,

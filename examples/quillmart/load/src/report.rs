@@ -7,12 +7,13 @@ use std::path::PathBuf;
 use serde::Serialize;
 
 use crate::check::{Promise, Violation};
-use crate::clock::{SECOND, seconds};
+use crate::clock::{MILLISECOND, Micros, NEVER, SECOND, seconds};
 use crate::history::Reason;
 use crate::latency::Latencies;
 use crate::summary::{Counts, Kind, Summary};
 
 const QUICK_KINDS: [Kind; 4] = [Kind::View, Kind::Add, Kind::Removal, Kind::StockRead];
+const TICK: Micros = 50 * MILLISECOND;
 
 #[derive(clap::Args, Default)]
 #[group(skip)]
@@ -70,6 +71,17 @@ pub struct Report {
     pub examples: Vec<Violation>,
     /// One row a second, from the start of the warm-up.
     pub timeline: Vec<TimelineRow>,
+    /// In a run with faults, the checkouts that were scheduled in each twentieth of a second.
+    pub checkout_ticks: Vec<Tick>,
+}
+
+#[derive(Serialize)]
+pub struct Tick {
+    pub from_s: f64,
+    pub count: usize,
+    /// Those over the limit for the 99th percentile, or `unavailable`.
+    pub slow: usize,
+    pub p90_ms: f64,
 }
 
 #[derive(Serialize)]
@@ -165,12 +177,31 @@ impl Report {
             violations_by_promise: tally.violations.clone(),
             examples: tally.examples.clone(),
             timeline: timeline.collect(),
+            checkout_ticks: ticks(&tally.checkouts_under_faults, p99_limits(options.slow_network).1),
         }
     }
 }
 
+/// In milliseconds: for views, adds, removals and stock reads, and for checkouts.
+fn p99_limits(slow_network: bool) -> (f64, f64) {
+    if slow_network { (100.0, 400.0) } else { (20.0, 100.0) }
+}
+
+fn ticks(checkouts: &[(Micros, Option<Micros>)], limit_ms: f64) -> Vec<Tick> {
+    let mut sorted: Vec<_> = checkouts.iter().map(|&(time, latency)| (time / TICK, latency.unwrap_or(NEVER))).collect();
+    sorted.sort_unstable();
+    let milliseconds = |latency| if latency == NEVER { f64::INFINITY } else { seconds(latency) * 1e3 };
+    let tick = |tick: &[(u64, Micros)]| Tick {
+        from_s: seconds(tick[0].0 * TICK),
+        count: tick.len(),
+        slow: tick.iter().filter(|(_, latency)| milliseconds(*latency) > limit_ms).count(),
+        p90_ms: milliseconds(tick[(tick.len() - 1) * 9 / 10].1).round(),
+    };
+    sorted.chunk_by(|a, b| a.0 == b.0).map(tick).collect()
+}
+
 fn misses(Summary { plan, tally, faults, .. }: &Summary, slow_network: bool) -> Vec<String> {
-    let (quick_p99, checkout_p99) = if slow_network { (100.0, 400.0) } else { (20.0, 100.0) };
+    let (quick_p99, checkout_p99) = p99_limits(slow_network);
     let quick_limits = QUICK_KINDS.into_iter().flat_map(|kind| [(kind, 99.0, quick_p99), (kind, 99.9, 300.0)]);
     let mut misses = Vec::new();
     for (kind, percentile, limit) in quick_limits.chain([(Kind::Checkout, 99.0, checkout_p99)]) {
@@ -199,11 +230,14 @@ fn caveats(summary: &Summary, slow_network: bool) -> Vec<String> {
     let Summary { plan, tally, .. } = summary;
     let short = plan.measured.start < 30 * SECOND || plan.measured.end - plan.measured.start < 60 * SECOND;
     let lag = tally.lag.milliseconds_at(0.99);
+    let behind = tally.timeline.iter().filter(|second| second.lag.milliseconds_at(0.5) > 20.0).count();
     let caveats = [
         (short, "shorter than the workload's 30 s of warm-up and 60 s".into()),
         (slow_network, "judged by the limits for a slow network".into()),
         (lag > 2.0, format!("the generator itself lagged (p99 {lag:.1} ms), which is in every latency")),
         (tally.queued > 0, format!("{} attempts waited for one of the generator's connections", tally.queued)),
+        (behind > 0, format!("the generator could not keep up for {behind} s: give it more threads or machines")),
+        (tally.starved > 0, format!("the generator had no file or no port for {} connections", tally.starved)),
         (tally.carts_lacking > 0, format!("stored carts ran out: {} visits took new ones", tally.carts_lacking)),
         (!summary.is_whole(), "one generator's share only: stock is checked by `merge`".into()),
     ];

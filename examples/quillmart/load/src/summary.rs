@@ -81,6 +81,10 @@ pub struct Tally {
     pub lag: Latencies,
     /// Attempts that had to wait for one of the generator's connections.
     pub queued: u64,
+    /// Connections for which the generator's machine had no file or no port.
+    pub starved: u64,
+    /// In a run with faults, when each checkout was scheduled and its latency. An `unavailable` one has none.
+    pub checkouts_under_faults: Vec<(Micros, Option<Micros>)>,
     /// Visits that should have had a stored cart, when none was left.
     pub carts_lacking: u64,
     pub gave_up: bool,
@@ -105,9 +109,13 @@ pub struct Counts {
     pub adds_saved: u64,
     pub confirmed: u64,
     pub refused: u64,
-    /// Attempts that waited a second for one of the generator's connections, and never left.
+    /// Attempts that tired of waiting for one of the generator's connections, and never left.
     pub unsent: u64,
     pub unknown: u64,
+    /// Attempts that a gateway kept for longer than the contract allows.
+    pub late: u64,
+    /// Attempts to add that were refused or unknown, though no checkout of that cart had been sent.
+    pub adds_failed: u64,
 }
 
 /// What a cart's requests are measured against.
@@ -131,11 +139,13 @@ impl Tally {
         self.stock.note_cart(cart);
         self.attempts += cart.events.len() as u64;
         for event in cart.events {
-            match event.answer {
-                Answer::Refused if event.sent == event.answered => self.second(event.answered).counts.unsent += 1,
-                Answer::Refused => self.second(event.answered).counts.refused += 1,
-                Answer::Unknown => self.second(event.answered).counts.unknown += 1,
-                _ => {}
+            if event.answered - event.sent > if event.op.is_checkout() { 10 * SECOND } else { 2 * SECOND } {
+                self.second(event.answered).counts.late += 1;
+            }
+            if !event.answer.is_final() {
+                self.note_failure(event);
+                let alone = cart.checkouts.values().all(|checkout| checkout.began > event.answered);
+                self.second(event.answered).counts.adds_failed += u64::from(alone && matches!(event.op, Op::Add(_)));
             }
             if let Part::Outcome(outcome) = event.part {
                 self.note_request(cart, event, outcome, conditions);
@@ -143,10 +153,20 @@ impl Tally {
         }
     }
 
+    pub fn note_failure(&mut self, event: &Event) {
+        let counts = &mut self.second(event.answered).counts;
+        match event.answer {
+            _ if event.never_left() => counts.unsent += 1,
+            Answer::Refused => counts.refused += 1,
+            _ => counts.unknown += 1,
+        }
+    }
+
     fn note_request(&mut self, cart: &CartHistory, event: &Event, outcome: Outcome, conditions: &Conditions) {
         let kind = kind(cart, event, outcome, conditions.faults_at(outcome.scheduled));
         let paying = match event.op {
-            Op::Checkout { id, .. } => cart.payments_of(id).map(|entry| entry.spent_us).sum(),
+            // A provider that the service has hung up on is still taking its time.
+            Op::Checkout { id, .. } => cart.payments_of(id).map(|entry| entry.spent_us.max(entry.delay_us)).sum(),
             _ => 0,
         };
         let latency = event.answer.is_final().then(|| (event.answered - outcome.scheduled).saturating_sub(paying));
@@ -162,6 +182,10 @@ impl Tally {
         }
         if kind == Kind::Checkout && event.answer.is_final() {
             self.second(event.sent).begun_checkouts.record(Some((event.answered - event.sent).saturating_sub(paying)));
+        }
+        if kind == Kind::Checkout && !conditions.faults.is_empty() {
+            let served = !matches!(event.answer, Answer::Rejected { reason: Reason::Unavailable, .. });
+            self.checkouts_under_faults.push((outcome.scheduled, latency.filter(|_| served)));
         }
         let counts = &mut self.second(event.answered).counts;
         counts.good += good;
@@ -221,6 +245,8 @@ impl Tally {
         self.needless_rejections += other.needless_rejections;
         self.attempts += other.attempts;
         self.queued += other.queued;
+        self.starved += other.starved;
+        self.checkouts_under_faults.extend(other.checkouts_under_faults);
         self.carts_lacking += other.carts_lacking;
         self.gave_up |= other.gave_up;
     }
@@ -240,6 +266,8 @@ impl Second {
         ours.refused += theirs.refused;
         ours.unsent += theirs.unsent;
         ours.unknown += theirs.unknown;
+        ours.late += theirs.late;
+        ours.adds_failed += theirs.adds_failed;
     }
 }
 

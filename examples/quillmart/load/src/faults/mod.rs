@@ -15,8 +15,7 @@ use crate::batch::Client;
 use crate::check::{Promise, Violation};
 use crate::clock::{MILLISECOND, NEVER, SECOND, seconds};
 use crate::history::{Line, Op};
-use crate::http;
-use crate::provider::Behaviour;
+use crate::provider::{Behaviour, Changed};
 use crate::shop::{Cart, Item};
 use crate::summary::Fault;
 use firewall::Partition;
@@ -46,7 +45,7 @@ struct Planned {
     record: Fault,
     old_disks: Vec<TempDir>,
     partition: Option<Partition>,
-    behaviours: Vec<Behaviour>,
+    providers: Changed,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,8 +86,8 @@ impl<'a> Nemesis<'a> {
             let gateways = (0..nodes.all().len()).filter(|&place| nodes.all()[place].http.is_some()).zip(0..);
             let gateways = gateways.filter(|(place, _)| places.contains(place)).map(|(_, index)| index).collect();
             let record = Fault { what: spec.text.clone(), during: Some(NEVER..NEVER), gateways };
-            let (old_disks, partition, behaviours) = Default::default();
-            Ok(Planned { spec: spec.clone(), places, record, old_disks, partition, behaviours })
+            let (old_disks, partition, providers) = Default::default();
+            Ok(Planned { spec: spec.clone(), places, record, old_disks, partition, providers })
         };
         let planned = options.faults.iter().map(plan).collect::<Result<_>>()?;
         let (adds_go_on, violations) = (options.adds_go_on, Vec::new());
@@ -186,11 +185,7 @@ impl<'a> Nemesis<'a> {
             }
             Action::SlowProvider | Action::LyingProvider => {
                 let change = if action == Action::SlowProvider { Behaviour::slow } else { Behaviour::lying };
-                for &provider in self.providers {
-                    let before = serde_json::from_slice(&http::call(provider, "GET", "/behaviour", "", 10 * SECOND)?)?;
-                    self.planned[index].behaviours.push(before);
-                    set_behaviour(provider, change(before))?;
-                }
+                self.planned[index].providers = Changed::by(change, self.providers)?;
             }
         }
         Ok(())
@@ -209,7 +204,7 @@ impl<'a> Nemesis<'a> {
             Action::Pause => self.nodes.resume(&planned.places),
             _ => planned.partition = None,
         }
-        self.providers.iter().zip(&planned.behaviours).try_for_each(|(&provider, &it)| set_behaviour(provider, it))?;
+        planned.providers = Changed::default();
         if let Some(during) = &mut planned.record.during {
             during.end = self.client.clock.now();
         }
@@ -260,8 +255,4 @@ impl<'a> Nemesis<'a> {
         self.next_cart = first.plus(PROBES.into());
         (0..PROBES).map(move |offset| first.plus(offset.into()))
     }
-}
-
-fn set_behaviour(provider: SocketAddr, behaviour: Behaviour) -> Result<()> {
-    http::call(provider, "PUT", "/behaviour", &serde_json::to_string(&behaviour)?, 10 * SECOND).map(drop)
 }

@@ -12,6 +12,7 @@ use anyhow::{Result, bail};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::{PollFd, PollFlags};
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit};
 use slab::Slab;
 
@@ -41,6 +42,8 @@ pub struct Pool<T> {
     servers: Vec<Server>,
     connections: Slab<Connection<T>>,
     limit_per_server: usize,
+    next_substitute: usize,
+    starved: u64,
     failed: Vec<(T, Reply<'static>)>,
     scratch: Vec<u8>,
     busy_until: Micros,
@@ -75,6 +78,8 @@ impl<T> Pool<T> {
             servers: addresses.iter().map(server).collect(),
             connections: Slab::new(),
             limit_per_server: limit.div_ceil(addresses.len()),
+            next_substitute: 0,
+            starved: 0,
             failed: Vec::new(),
             scratch: vec![0; 64 << 10],
             busy_until: 0,
@@ -82,14 +87,29 @@ impl<T> Pool<T> {
         })
     }
 
-    /// The first server from `preferred` on that has a connection to spare, if possible one that is up.
-    pub fn choose(&self, preferred: usize, now: Micros) -> Option<usize> {
+    /// A server with a connection to spare: `preferred` if it is up, and otherwise each of those that are, in turn.
+    pub fn choose(&mut self, preferred: usize, now: Micros) -> Option<usize> {
         let count = self.servers.len();
-        let mut free = (preferred..preferred + count).map(|index| index % count).filter(|&index| {
+        let is_free = |&index: &usize| {
             let server = &self.servers[index];
             !server.idle.is_empty() || server.open < self.limit_per_server
-        });
-        free.clone().find(|&index| self.servers[index].avoid_until <= now).or_else(|| free.next())
+        };
+        let others = (self.next_substitute..self.next_substitute + count).map(|index| index % count);
+        let mut free = std::iter::once(preferred % count).chain(others).filter(is_free);
+        let chosen = free.clone().find(|&index| self.servers[index].avoid_until <= now).or_else(|| free.next())?;
+        if chosen != preferred % count {
+            self.next_substitute = chosen + 1;
+        }
+        Some(chosen)
+    }
+
+    pub fn any_up(&self, now: Micros) -> bool {
+        self.servers.iter().any(|server| server.avoid_until <= now)
+    }
+
+    /// How often this machine had no file or no port for a connection.
+    pub fn starved(&self) -> u64 {
+        self.starved
     }
 
     /// Opens one more idle connection, if there is room, so that a later burst need not.
@@ -121,7 +141,7 @@ impl<T> Pool<T> {
             // `epoll_wait` counts in milliseconds, which would bunch arrivals together.
             let timeout = Duration::from_micros(timeout).try_into().map_err(io::Error::other)?;
             match rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) {
-                Ok(0) | Err(rustix::io::Errno::INTR) => return Ok(()),
+                Ok(0) | Err(Errno::INTR) => return Ok(()),
                 other => other?,
             };
         }
@@ -156,7 +176,10 @@ impl<T> Pool<T> {
     }
 
     fn connect(&mut self, server: usize) -> io::Result<usize> {
-        let mut stream = TcpStream::connect(self.servers[server].address)?;
+        let mut stream = TcpStream::connect(self.servers[server].address).inspect_err(|error| {
+            let ours = matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL));
+            self.starved += u64::from(ours);
+        })?;
         stream.set_nodelay(true)?;
         let key = self.connections.vacant_key();
         self.poll.registry().register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
@@ -263,4 +286,19 @@ pub fn allow_many_connections() -> usize {
     // Where this is refused, the lower limit only means fewer connections.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_servers_share_is_spread_over_all_the_others() {
+        let addresses = [SocketAddr::from(([127, 0, 0, 1], 1)); 4];
+        let mut pool = Pool::<()>::new(&addresses, 4, Clock::start()).unwrap();
+        pool.servers[1].avoid_until = SECOND;
+        let mut shares = [0; 4];
+        (0..120).for_each(|turn| shares[pool.choose(turn, 0).unwrap()] += 1);
+        assert_eq!(shares, [40, 0, 40, 40]);
+    }
 }

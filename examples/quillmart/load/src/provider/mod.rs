@@ -4,6 +4,7 @@
 //! `POST /unstick/{tag}`. A tag is how the checkout ids of interest begin.
 
 mod ledger;
+mod remote;
 
 use std::convert::Infallible;
 use std::io;
@@ -29,6 +30,7 @@ use crate::http::reserve_files;
 use crate::target::cores;
 pub use ledger::{Decision, Entry, PAGES};
 use ledger::{Intent, Ledger};
+pub(crate) use remote::Changed;
 
 /// A payment with this method gets errors until it is unstuck.
 pub const STUCK_METHOD: &str = "pm_card_stuck";
@@ -84,6 +86,11 @@ impl Behaviour {
 
     pub fn slow(self) -> Behaviour {
         Behaviour { median_ms: self.median_ms * 4.0, ..self }
+    }
+
+    /// The provider of the `slow-provider` traffic.
+    pub fn overloaded(self) -> Behaviour {
+        Behaviour { median_ms: 3000.0, lost: 0.05, ..self }
     }
 
     pub fn lying(self) -> Behaviour {

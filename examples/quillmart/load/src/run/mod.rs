@@ -6,6 +6,7 @@
 mod judge;
 mod live;
 mod options;
+mod patience;
 mod shoppers;
 mod traffic;
 mod worker;
@@ -17,13 +18,14 @@ use anyhow::{Context, Result, ensure};
 
 use crate::batch::{Client, in_parallel};
 use crate::check::{Promise, Violation};
-use crate::clock::{Clock, SECOND};
+use crate::clock::{Clock, NEVER, SECOND};
 use crate::faults::Nemesis;
 use crate::fill::{cart_writes, interleaved_writes, item_writes, store};
 use crate::history::{Answer, Event, Op, Part};
 use crate::http::{self, allow_many_connections, reserve_files};
 use crate::ids::hash;
 use crate::notebook::Notebook;
+use crate::provider::{Behaviour, Changed};
 use crate::shop::{AMPLE_STOCK, Cart, Contents, Item, Shop};
 use crate::spill::Spill;
 use crate::summary::{Conditions, Fault, Plan, Summary, Tally};
@@ -45,6 +47,8 @@ pub fn run(options: &Options) -> Result<Summary> {
     std::fs::create_dir_all(folder)?;
     let spill = Spill::create(folder, (run.requests_per_thread() * f64::from(run.threads)) as u64)?;
 
+    let slows_provider = run.leads() && options.traffic == Traffic::SlowProvider;
+    let _provider = slows_provider.then(|| Changed::by(Behaviour::overloaded, &run.providers)).transpose()?;
     let started_unix = run.start()?;
     let mut nemesis = run.nemesis()?;
     let leftovers = run.send_traffic(&spill, nemesis.as_mut())?;
@@ -52,7 +56,8 @@ pub fn run(options: &Options) -> Result<Summary> {
     run.count_stock(&mut tally)?;
     let (mut faults, violations) = nemesis.map(Nemesis::finish).unwrap_or_default();
     violations.into_iter().for_each(|violation| tally.note_violation(violation));
-    let outside = |what: &String| Fault { what: what.clone(), during: None, gateways: Vec::new() };
+    let during = options.gateways_stay_up.then_some(0..NEVER);
+    let outside = |what: &String| Fault { what: what.clone(), during: during.clone(), gateways: Vec::new() };
     faults.extend(options.outside_faults.iter().map(outside));
 
     run.say("checking the history");
@@ -116,6 +121,7 @@ impl<'a> Run<'a> {
         let schedule = Schedule {
             rate: f64::from(options.rate) / f64::from(share.count * threads),
             surges: options.surges.clone(),
+            patience: options.clients(),
             obedient: options.obedient,
             measured: options.warm_up * SECOND..(options.warm_up + options.seconds) * SECOND,
             end: (options.warm_up + options.seconds + options.then_flash) * SECOND,

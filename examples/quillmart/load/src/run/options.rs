@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use super::patience::Patience;
 use super::traffic::{Mix, Profile, Restock, Surge, Traffic};
 use crate::clock::{Micros, SECOND};
 use crate::faults;
@@ -36,7 +37,11 @@ pub struct Options {
     /// Multiply the rate for a while. May be repeated.
     #[arg(long = "surge", value_name = "FROM:SECONDS:FACTOR", help_heading = "Other traffic")]
     pub surges: Vec<Surge>,
-    /// After a 503, wait as long as `Retry-After` says. Otherwise clients come back after a second, whatever it says.
+    /// Clients hang up and try again after 300 ms (1.5 s for a checkout), up to 6 times, as those of `slow-provider` do.
+    #[arg(long, help_heading = "Other traffic")]
+    pub impatient: bool,
+    /// After a 503, wait as long as `Retry-After` says. Otherwise clients come back after a second (300 ms if they are
+    /// impatient), whatever it says.
     #[arg(long, help_heading = "Other traffic")]
     pub obedient: bool,
     /// After the measured time, go on with a flash sale, which is checked but not held to the limits on latency.
@@ -58,6 +63,9 @@ pub struct Options {
     /// Say that something else is causing faults during the run, and what. May be repeated.
     #[arg(long = "outside-fault", value_name = "TEXT", help_heading = "Faults")]
     pub outside_faults: Vec<String>,
+    /// The outside faults kill no gateway, so hold even a request whose gateway was silent to the limits.
+    #[arg(long, help_heading = "Faults")]
+    pub gateways_stay_up: bool,
     /// While settling, how long to go on without a single final answer.
     #[arg(long, default_value_t = 60, value_name = "SECONDS", help_heading = "Faults")]
     pub patience: u64,
@@ -86,6 +94,10 @@ impl Options {
     /// The time until which the run is judged as one without faults.
     pub(super) fn calm_until(&self) -> Micros {
         if self.then_flash > 0 { (self.warm_up + self.seconds) * SECOND } else { 0 }
+    }
+
+    pub(super) fn clients(&self) -> Patience {
+        if self.impatient || self.traffic == Traffic::SlowProvider { Patience::IMPATIENT } else { Patience::STANDARD }
     }
 
     pub(super) fn profile(&self) -> Profile {

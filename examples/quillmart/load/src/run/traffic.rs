@@ -24,6 +24,8 @@ pub enum Traffic {
     Shared,
     /// The standard traffic, with 80% of visits on stored carts. Store ten times as much as a node's memory budget.
     Cold,
+    /// The standard traffic from impatient clients, while the provider's median is 3 s and it loses 5% of its replies.
+    SlowProvider,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +66,7 @@ impl Traffic {
         let own = |contents, mix| Profile { own_carts: Some(contents), mix: Mix(mix), leave: 0.0, ..standard };
         let quick = 200 * MILLISECOND;
         match self {
-            Traffic::Standard => standard,
+            Traffic::Standard | Traffic::SlowProvider => standard,
             // Lines that were stored before the sale are bought too, so more than 30% of new ones must be hot.
             Traffic::Flash => Profile { hot_lines: 0.46, ..standard },
             Traffic::Checkouts => own(Contents::Typical, [0.0, 0.0, 0.0, 1.0, 0.0, 0.0]),

@@ -10,6 +10,7 @@ use rand_distr::Exp1;
 use slab::Slab;
 
 use super::live::{Live, Window};
+use super::patience::Patience;
 use super::shoppers::{Shoppers, Wish};
 use super::traffic::Surge;
 use crate::batch::{Client, attempt_limit};
@@ -22,7 +23,6 @@ use crate::summary::Tally;
 use crate::wire::Buffers;
 
 const DUPLICATED: f64 = 0.05;
-const MOST_TRIES: u8 = 4;
 /// Timeouts are found by looking through the connections this often, which is cheaper than a timer for each request.
 const SWEEP_EVERY: Micros = 20 * MILLISECOND;
 /// Sleeping for less costs more CPU than it is worth.
@@ -32,6 +32,7 @@ const SHORTEST_SLEEP: Micros = 50;
 pub struct Schedule {
     pub rate: f64,
     pub surges: Vec<Surge>,
+    pub patience: Patience,
     /// Whether a refused client waits as long as it is told to.
     pub obedient: bool,
     pub measured: Range<Micros>,
@@ -131,7 +132,7 @@ impl<'a> Worker<'a> {
     /// Adds a request that is no shopper's.
     pub fn script(&mut self, time: Micros, cart: Cart, op: Op) {
         self.shoppers.touched.push(cart);
-        let key = self.admit(Wish { cart, op, token: None, session: None }, None, MOST_TRIES);
+        let key = self.admit(Wish { cart, op, token: None, session: None }, None, self.schedule.patience.most_tries);
         self.delay(key, time);
     }
 
@@ -166,8 +167,8 @@ impl<'a> Worker<'a> {
             }
             if !arriving && self.requests.is_empty() {
                 let Shoppers { touched, carts_lacking, .. } = self.shoppers;
-                let Leftovers { unsettled, tally, .. } = self.leftovers;
-                return Ok(Leftovers { unsettled, touched, tally: Tally { carts_lacking, ..tally } });
+                let (Leftovers { unsettled, tally, .. }, starved) = (self.leftovers, self.pool.starved());
+                return Ok(Leftovers { unsettled, touched, tally: Tally { carts_lacking, starved, ..tally } });
             }
             let next_delayed = self.delayed.first().map_or(NEVER, |&(due, _)| due);
             let wake = next_sweep.min(next_delayed).min(if arriving { next_arrival as Micros } else { NEVER });
@@ -187,7 +188,7 @@ impl<'a> Worker<'a> {
             self.delay(key, scheduled + delay as Micros);
         }
         let outcome = Outcome { scheduled, session: wish.session.map(|it| it.number), ..Outcome::default() };
-        let key = self.admit(wish, Some(outcome), MOST_TRIES);
+        let key = self.admit(wish, Some(outcome), self.schedule.patience.most_tries);
         self.try_now(key, now);
     }
 
@@ -217,7 +218,7 @@ impl<'a> Worker<'a> {
 
     fn send_due(&mut self, now: Micros) {
         while let Some(&(since, key)) = self.queue.front() {
-            let timed_out = now > since + SECOND;
+            let timed_out = now > since + self.schedule.patience.quick;
             if !timed_out && !self.send(key, now) {
                 break;
             }
@@ -258,21 +259,22 @@ impl<'a> Worker<'a> {
         let Wish { cart, op, token, .. } = &request.wish;
         let bytes = self.client.wire.encode(*cart, op, token.as_deref(), &mut self.buffers);
         let sent = self.client.clock.now();
-        let retry_at = sent + if op.is_checkout() { 5 * SECOND } else { SECOND };
+        let retry_at = sent + self.schedule.patience.with(op);
+        let hangs_up = self.schedule.patience.hangs_up && request.tries < request.most_tries;
         let attempt = Attempt { request: key, number: request.tries, sent, retry_at };
-        self.pool.send(gateway, bytes, attempt, sent + attempt_limit(op));
+        self.pool.send(gateway, bytes, attempt, if hangs_up { retry_at } else { sent + attempt_limit(op) });
         true
     }
 
-    /// A slow attempt stays open beside its retry: its answer is evidence, and may still come first.
+    /// A patient client's slow attempt stays open beside its retry: its answer is evidence, and may still come first.
     fn sweep(&mut self, now: Micros) {
+        self.pool.expire(now);
         let overdue: Vec<Attempt> = self.pool.in_flight().filter(|it| it.retry_at <= now).copied().collect();
         for attempt in overdue {
             if self.requests[attempt.request].wants_retry_after(attempt) {
                 self.try_now(attempt.request, now);
             }
         }
-        self.pool.expire(now);
         self.live.report(&mut self.window);
     }
 
@@ -284,7 +286,8 @@ impl<'a> Worker<'a> {
             // An attempt that merely failed is sent elsewhere at once.
             let pause = match &reply {
                 Reply::Http(response) if answer == Answer::Refused => {
-                    response.retry_after.filter(|_| self.schedule.obedient).unwrap_or(1) * SECOND
+                    let told = response.retry_after.filter(|_| self.schedule.obedient);
+                    told.map_or(self.schedule.patience.quick, |seconds| seconds * SECOND)
                 }
                 _ => 0,
             };
@@ -298,6 +301,10 @@ impl<'a> Worker<'a> {
     }
 
     fn conclude(&mut self, Answered { attempt, time, answer, token, silent, pause }: Answered) {
+        // A balancer passes over a gateway that refuses connections, and the client never hears of it.
+        if silent && answer == Answer::Refused && time < attempt.retry_at && self.pool.any_up(time) {
+            return self.send_or_queue(attempt.request, time);
+        }
         let (key, request) = (attempt.request, &mut self.requests[attempt.request]);
         request.pending -= 1;
         request.maybe_stored |= answer == Answer::Unknown && !request.wish.op.is_read();
@@ -311,7 +318,12 @@ impl<'a> Worker<'a> {
         let Wish { cart, ref op, token: ref sent_token, session } = request.wish;
         let (op, with_token) = (op.clone(), sent_token.is_some());
         let event = Event { cart, op, sent: attempt.sent, answered: time, answer, with_token, part };
-        self.recorder.record(&event);
+        if event.never_left() && !ends {
+            // It is evidence of nothing, and in a surge there can be millions each second.
+            self.leftovers.tally.note_failure(&event);
+        } else {
+            self.recorder.record(&event);
+        }
         self.window.note(&event, &self.schedule.measured);
 
         if ends && request.maybe_stored && !event.answer.is_final() {
@@ -335,7 +347,7 @@ impl<'a> Worker<'a> {
         {
             let wish = Wish { cart: event.cart, op: Op::Checkout { id: id + 1, seen, stuck }, token, session: None };
             let outcome = Outcome { scheduled: event.answered, second_try: true, ..Outcome::default() };
-            let key = self.admit(wish, Some(outcome), MOST_TRIES);
+            let key = self.admit(wish, Some(outcome), self.schedule.patience.most_tries);
             self.try_now(key, event.answered);
         }
     }
