@@ -75,9 +75,9 @@ def run_options(rate, args):
 
 
 @contextmanager
-def running(command, cores, environment=None):
+def running(command, cores, environment=None, log=sys.stderr):
     pinned = ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
-    process = subprocess.Popen(pinned, stdout=sys.stderr, env={**os.environ, **(environment or {})})
+    process = subprocess.Popen(pinned, stdout=log, stderr=log, env={**os.environ, **(environment or {})})
     try:
         yield process
     finally:

@@ -71,6 +71,7 @@ pub struct Report {
     pub examples: Vec<Violation>,
     /// One row a second, from the start of the warm-up.
     pub timeline: Vec<TimelineRow>,
+    pub checkout_limit_ms: f64,
     /// In a run with faults, the checkouts that were scheduled in each twentieth of a second.
     pub checkout_ticks: Vec<Tick>,
 }
@@ -127,6 +128,7 @@ impl Report {
         let mut quick = Latencies::default();
         QUICK_KINDS.iter().filter_map(|kind| tally.latencies.get(kind)).for_each(|latencies| quick.absorb(latencies));
         let misses = misses(summary, options.slow_network);
+        let (_, checkout_limit_ms) = p99_limits(options.slow_network);
         let faults = summary.faults.iter().map(|fault| FaultRow {
             what: fault.what.clone(),
             from_s: fault.during.as_ref().map(|during| seconds(during.start)),
@@ -177,7 +179,8 @@ impl Report {
             violations_by_promise: tally.violations.clone(),
             examples: tally.examples.clone(),
             timeline: timeline.collect(),
-            checkout_ticks: ticks(&tally.checkouts_under_faults, p99_limits(options.slow_network).1),
+            checkout_limit_ms,
+            checkout_ticks: ticks(&tally.checkouts_under_faults, checkout_limit_ms),
         }
     }
 }

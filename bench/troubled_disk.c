@@ -1,0 +1,43 @@
+/* Preloaded into nodes. While the folder $DISK_TROUBLE holds a file of one of these names, that process's disk is:
+ *
+ *   full.PID   nearly full, though writes still succeed
+ *   slow.PID   doing 20 operations a second, where an operation is a sync or a write to the log
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <limits.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
+
+static int is(const char *trouble) {
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "%s/%s.%d", getenv("DISK_TROUBLE"), trouble, getpid());
+  return access(path, F_OK) == 0;
+}
+
+static void take_turn(void) {
+  static pthread_mutex_t disk = PTHREAD_MUTEX_INITIALIZER;
+  if (!is("slow")) return;
+  pthread_mutex_lock(&disk);
+  usleep(1000000 / 20);
+  pthread_mutex_unlock(&disk);
+}
+
+int statvfs(const char *path, struct statvfs *system) {
+  int result = REAL(statvfs)(path, system);
+  if (is("full")) system->f_bavail = 100;
+  return result;
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t offset) {
+  return take_turn(), REAL(pwrite64)(fd, bytes, size, offset);
+}
+
+int fdatasync(int fd) { return take_turn(), REAL(fdatasync)(fd); }
+
+int fsync(int fd) { return take_turn(), REAL(fsync)(fd); }
