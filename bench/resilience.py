@@ -72,7 +72,7 @@ def play(name, stage, args):
         log = stack.enter_context(open(folder / f"{share.split('/')[0]}.log", "a"))
         command = [stage.load, verb, "--url", ",".join(stage.urls), "--seed", seed, "--generator", share, *options]
         # The history must not compete with the service for its disk.
-        environment = {"QUILLMART_ADMIN_TOKEN": stage.admin_token, "TMPDIR": "/dev/shm"}
+        environment = {"QUILLMART_ADMIN_TOKEN": stage.admin_token, "TMPDIR": "/dev/shm", "RUST_BACKTRACE": "0"}
         return stack.enter_context(running(command, cores, environment, log))
 
     def finish(processes):
@@ -80,16 +80,16 @@ def play(name, stage, args):
             logs = sorted(folder.glob("*.log"))
             raise RuntimeError(f"a generator failed: {[log.read_text().splitlines()[-1:] for log in logs]}")
 
-    with stage.opened(), scenario.setting(stage), ExitStack() as stack:
-        stage.meet(f"{seed}-set")
+    with stage.opened(seed), scenario.setting(stage), ExitStack() as stack:
+        stage.meet("set")
         stage.wait_until_safe()
         finish([generate(stack, "fill", share, cores, shop + options) for share, cores, options in stage.fillers()])
-        Clock(stage.meet(f"{seed}-filled")).sleep_until(stage.lead)
+        Clock(stage.meet("filled")).sleep_until(stage.lead)
         scenario.before(stage)
         run = ["--provider", stage.providers, "--rate", rates[0], "--warm-up", scenario.warm_up, "--seconds", scenario.seconds]
         generators, runs = stage.generators(scenario.crowded, max(rates)), []
         # Several generators start two seconds after they have met.
-        clock = Clock(stage.meet(f"{seed}-ready") + (2.3 if stage.lead or len(generators) > 1 else 0))
+        clock = Clock(stage.meet("ready") + (2.3 if stage.lead or len(generators) > 1 else 0))
         for share, cores, options in generators:
             summary = ["--summary", folder / f"{share.split('/')[0]}.summary"]
             runs.append(generate(stack, "run", share, cores, run + scenario.options + options + summary))
@@ -97,7 +97,7 @@ def play(name, stage, args):
         (folder / f"{stage.name}.notes").write_text(json.dumps(notes))
         clock.sleep_until(len(rates))
         finish(runs)
-        stage.meet(f"{seed}-done")
+        stage.meet("done")
 
 
 def judge(name, folder, load, args):

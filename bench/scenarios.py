@@ -215,15 +215,13 @@ class RollingRestart(Scenario):
         for place, node in enumerate(stage.nodes):
             if not node.home:
                 continue
-            previous = stage.nodes[place - 1]
-            if place and not previous.home:
-                clock.sleep_until(self.warm_up + (place - 1) * turn)
-                harm.wait_for(f"{previous.name} to stop", lambda: not previous.is_ready(), every=0.03)
             clock.sleep_until(self.warm_up + place * turn + 0.5)
+            if place and not stage.nodes[place - 1].home:
+                stage.wait_for_signatures("restarted", place)
             stage.wait_until_safe()
             harm.stop([node], signal.SIGTERM)
-            time.sleep(0.2)  # for the next machine to see it
             harm.start([node])
+            stage.sign("restarted")
             restarts.append(time.time())
         return {"restarts": restarts}
 

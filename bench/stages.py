@@ -36,7 +36,7 @@ class OneMachine(Stage):
         os.sched_setaffinity(0, self.load_cores[-2:])
 
     @contextmanager
-    def opened(self):
+    def opened(self, _seed):
         with ExitStack() as stack:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillmart-", dir=self.args.dir)))
             listen = f"127.0.0.1:{free_port()}"
@@ -75,6 +75,9 @@ class OneMachine(Stage):
     def meet(self, _where):
         return time.time()
 
+    def sign(self, _where):
+        pass
+
 
 class OneOfMany(Stage):
     """A machine of a cluster that bench/machines has started, with one node on each machine, or one of its generators."""
@@ -104,9 +107,9 @@ class OneOfMany(Stage):
         return node
 
     @contextmanager
-    def opened(self):
+    def opened(self, seed):
         with tempfile.TemporaryDirectory(prefix="quillmart-") as folder:
-            self.scratch = Path(folder)
+            self.scratch, self.seed = Path(folder), seed
             yield
 
     def fillers(self):
@@ -117,14 +120,22 @@ class OneOfMany(Stage):
         return [(share, cores, options) for share, cores, _ in self.fillers()]
 
     def meet(self, where):
-        """Waits for every machine, and returns when the last came. Each adds a line to a cart, with the time as its item."""
-        cart, everyone = f"/carts/resilience-{where}", len(self.addresses) + self.args.generators
+        """Waits for every machine, and returns when the last came."""
+        self.sign(where)
+        return self.wait_for_signatures(where, len(self.addresses) + self.args.generators)
+
+    def sign(self, where):
+        """The machines have nothing in common but the service, so this adds a line to a cart, with the time as its item."""
         line = {"id": self.name.replace(".", "-"), "sku": str(round(1000 * time.time())), "qty": 1}
-        ask = lambda path, body=None: next(filter(None, (harm.fetch(url + path, body) for url in self.gateways)), None)
+        harm.wait_for("the service", lambda: self.ask(f"{where}/lines", line), patience=300)
 
+    def wait_for_signatures(self, where, count):
         def times():
-            lines = json.loads(ask(cart) or '{"lines": []}')["lines"]
-            return len(lines) >= everyone and [int(each["sku"]) / 1000 for each in lines]
+            lines = json.loads(self.ask(where) or '{"lines": []}')["lines"]
+            return len(lines) >= count and [int(line["sku"]) / 1000 for line in lines]
 
-        harm.wait_for("the service", lambda: ask(f"{cart}/lines", line), patience=300)
-        return max(harm.wait_for(f"the other machines at {where}", times, every=0.3, patience=300))
+        return max(harm.wait_for(f"{count} machines at {where}", times, every=0.3, patience=300))
+
+    def ask(self, path, body=None):
+        answers = (harm.fetch(f"{url}/carts/resilience{self.seed}-{path}", body) for url in self.gateways)
+        return next(filter(None, answers), None)

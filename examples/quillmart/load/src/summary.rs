@@ -206,10 +206,10 @@ impl Tally {
         }
     }
 
-    pub fn note_lag(&mut self, scheduled: Micros, now: Micros, measured: &Range<Micros>) {
-        self.second(scheduled).lag.record(Some(now - scheduled));
+    pub fn note_lag(&mut self, scheduled: Micros, lag: Micros, measured: &Range<Micros>) {
+        self.second(scheduled).lag.record(Some(lag));
         if measured.contains(&scheduled) {
-            self.lag.record(Some(now - scheduled));
+            self.lag.record(Some(lag));
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A request costs one `write` and one `read`. A general client would cost more CPU than the service under test.
 
+mod dial;
 mod response;
 
 use std::io::{self, ErrorKind, Read, Write};
@@ -176,7 +177,7 @@ impl<T> Pool<T> {
     }
 
     fn connect(&mut self, server: usize) -> io::Result<usize> {
-        let mut stream = TcpStream::connect(self.servers[server].address).inspect_err(|error| {
+        let mut stream = dial::dial(self.servers[server].address).inspect_err(|error| {
             let ours = matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL));
             self.starved += u64::from(ours);
         })?;

@@ -20,6 +20,7 @@ pub struct Window {
     quick: Latencies,
     answered: u64,
     refused: u64,
+    unsent: u64,
     unknown: u64,
     /// Requests after the warm-up that are over every limit for the 99th percentile.
     slow: u64,
@@ -27,7 +28,8 @@ pub struct Window {
 
 impl Window {
     pub fn note(&mut self, event: &Event, measured: &Range<Micros>) {
-        self.refused += u64::from(event.answer == Answer::Refused);
+        self.refused += u64::from(event.answer == Answer::Refused && !event.never_left());
+        self.unsent += u64::from(event.never_left());
         self.unknown += u64::from(event.answer == Answer::Unknown);
         let Part::Outcome(outcome) = event.part else { return };
         self.answered += u64::from(event.answer.is_final());
@@ -46,6 +48,7 @@ impl Live {
         window.quick.absorb(&recent.quick);
         window.answered += recent.answered;
         window.refused += recent.refused;
+        window.unsent += recent.unsent;
         window.unknown += recent.unknown;
         window.slow += recent.slow;
     }
@@ -61,11 +64,12 @@ impl Live {
             clock.sleep_until(second * SECOND);
             let window = std::mem::take(&mut *self.window.lock().expect("no panics"));
             if !quiet {
-                let Window { answered, refused, unknown, .. } = window;
+                let Window { answered, refused, unsent, unknown, .. } = window;
                 let [p50, p99] = [0.5, 0.99].map(|quantile| window.quick.milliseconds_at(quantile));
                 let stage = if second * SECOND <= schedule.measured.start { "  (warm-up)" } else { "" };
                 let latencies = format!("p50 {p50:>7.2} ms  p99 {p99:>7.2} ms");
-                eprintln!("{second:>4} s {answered:>8}/s  {latencies}  refused {refused}  unknown {unknown}{stage}");
+                let failures = format!("refused {refused}  unknown {unknown}  unsent {unsent}");
+                eprintln!("{second:>4} s {answered:>8}/s  {latencies}  {failures}{stage}");
             }
             slow += window.slow;
             if slow > most_slow {

@@ -25,6 +25,8 @@ use crate::wire::Buffers;
 const DUPLICATED: f64 = 0.05;
 /// Timeouts are found by looking through the connections this often, which is cheaper than a timer for each request.
 const SWEEP_EVERY: Micros = 20 * MILLISECOND;
+/// So that a generator that has fallen behind still reads its answers, and keeps to its schedule.
+const SENDS_AT_ONCE: usize = 64;
 /// Sleeping for less costs more CPU than it is worth.
 const SHORTEST_SLEEP: Micros = 50;
 
@@ -59,6 +61,8 @@ pub struct Worker<'a> {
     /// Requests whose next attempt is due later, and those that wait for a connection.
     delayed: BTreeSet<(Micros, usize)>,
     queue: VecDeque<(Micros, usize)>,
+    /// Since when the queue has been waiting for this thread, and not for a connection.
+    behind_since: Option<Micros>,
     window: Window,
     leftovers: Leftovers,
 }
@@ -124,6 +128,7 @@ impl<'a> Worker<'a> {
             requests: Slab::new(),
             delayed: BTreeSet::new(),
             queue: VecDeque::new(),
+            behind_since: None,
             window: Window::default(),
             leftovers: Leftovers::default(),
         })
@@ -147,8 +152,9 @@ impl<'a> Worker<'a> {
                 arriving = false;
                 self.hurry(now);
             }
-            // A bounded number, so that a generator that has fallen behind still reads its answers.
-            for _ in 0..if arriving { 64 } else { 0 } {
+            // Joining a queue costs next to nothing. If arrivals waited instead, a surge would outlast its time.
+            let most = if self.queue.is_empty() { SENDS_AT_ONCE } else { usize::MAX };
+            for _ in 0..if arriving { most } else { 0 } {
                 let scheduled = next_arrival as Micros;
                 if scheduled > now || scheduled >= end {
                     break;
@@ -170,7 +176,7 @@ impl<'a> Worker<'a> {
                 let (Leftovers { unsettled, tally, .. }, starved) = (self.leftovers, self.pool.starved());
                 return Ok(Leftovers { unsettled, touched, tally: Tally { carts_lacking, starved, ..tally } });
             }
-            let next_delayed = self.delayed.first().map_or(NEVER, |&(due, _)| due);
+            let next_delayed = self.behind_since.or(self.delayed.first().map(|&(due, _)| due)).unwrap_or(NEVER);
             let wake = next_sweep.min(next_delayed).min(if arriving { next_arrival as Micros } else { NEVER });
             self.receive(wake.saturating_sub(clock.now()), &mut answers)?;
             answers.drain(..).for_each(|answered| self.conclude(answered));
@@ -178,7 +184,8 @@ impl<'a> Worker<'a> {
     }
 
     fn arrive(&mut self, scheduled: Micros, now: Micros) {
-        self.leftovers.tally.note_lag(scheduled, now, &self.schedule.measured);
+        let lag = now - scheduled.min(self.behind_since.unwrap_or(NEVER));
+        self.leftovers.tally.note_lag(scheduled, lag, &self.schedule.measured);
         let wish = self.shoppers.arrive(scheduled);
         if self.random.random_bool(DUPLICATED) {
             let copy = Wish { cart: wish.cart, op: wish.op.clone(), token: wish.token.clone(), session: None };
@@ -217,18 +224,21 @@ impl<'a> Worker<'a> {
     }
 
     fn send_due(&mut self, now: Micros) {
-        while let Some(&(since, key)) = self.queue.front() {
+        let mut sent = 0;
+        while let Some(&(since, key)) = self.queue.front().filter(|_| sent < SENDS_AT_ONCE) {
             let timed_out = now > since + self.schedule.patience.quick;
             if !timed_out && !self.send(key, now) {
                 break;
             }
             self.queue.pop_front();
+            sent += usize::from(!timed_out);
             if timed_out {
                 let attempt = Attempt { request: key, number: self.requests[key].tries, sent: now, retry_at: now };
                 let (answer, token) = (Answer::Refused, None);
                 self.conclude(Answered { attempt, time: now, answer, token, silent: false, pause: 0 });
             }
         }
+        self.behind_since = (sent == SENDS_AT_ONCE).then(|| self.behind_since.unwrap_or(now));
         while let Some(&(_, key)) = self.delayed.first().filter(|(due, _)| *due <= now) {
             self.delayed.pop_first();
             self.send_or_queue(key, now);
