@@ -93,7 +93,7 @@ def play(name, stage, args):
         for share, cores, options in generators:
             summary = ["--summary", folder / f"{share.split('/')[0]}.summary"]
             runs.append(generate(stack, "run", share, cores, run + scenario.options + options + summary))
-        notes = scenario.during(stage, clock)
+        notes = {**scenario.during(stage, clock), "machines": [stage.machines]}
         (folder / f"{stage.name}.notes").write_text(json.dumps(notes))
         clock.sleep_until(len(rates))
         finish(runs)
@@ -105,6 +105,8 @@ def judge(name, folder, load, args):
     for path in folder.glob(f"**/{name}/*.notes"):
         for topic, entries in json.loads(path.read_text()).items():
             notes.setdefault(topic, []).extend(entries)
+    if not notes or len(notes["machines"]) != notes.pop("machines")[0]:
+        raise RuntimeError("some machine did not play its part")
     with tempfile.NamedTemporaryFile() as file:
         command = [load, "merge", *summaries, "--json", file.name] + (["--slow-network"] if args.judge else [])
         if not summaries or subprocess.run(command, stdout=subprocess.DEVNULL).returncode not in VERDICTS:

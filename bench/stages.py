@@ -27,7 +27,7 @@ class OneMachine(Stage):
     """The service has the first `--cores` cores, and everything else has the rest."""
 
     name, load, admin_token = "all", LOAD, ADMIN_TOKEN
-    lead = 0
+    machines, lead = 1, 0
 
     def __init__(self, args):
         cores = sorted(os.sched_getaffinity(0))
@@ -94,6 +94,7 @@ class OneOfMany(Stage):
         machines = tomllib.loads((self.cluster / "cluster.toml").read_text())["machine"]
         self.addresses = {machine["name"]: machine["address"] for machine in machines}
         self.nodes = [self.node(*line.split("\t")) for line in (self.cluster / "places.tsv").read_text().splitlines()[1:]]
+        self.machines = len(machines) + args.generators
         self.gateways = [node.http for node in self.nodes if node.http]
         self.urls = args.url or self.gateways
 
@@ -122,7 +123,7 @@ class OneOfMany(Stage):
     def meet(self, where):
         """Waits for every machine, and returns when the last came."""
         self.sign(where)
-        return self.wait_for_signatures(where, len(self.addresses) + self.args.generators)
+        return self.wait_for_signatures(where, self.machines)
 
     def sign(self, where):
         """The machines have nothing in common but the service, so this adds a line to a cart, with the time as its item."""
