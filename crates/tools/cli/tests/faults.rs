@@ -99,6 +99,12 @@ fn the_provider_is_slow_and_lies_while_its_callers_die() {
 }
 
 #[test]
+fn impatient_clients_hang_up_on_a_slow_provider_while_a_checkout_node_is_killed() {
+    let report = check(8, "--traffic slow-provider --rate 500 --faults kill:checkout.0@3+2");
+    assert!(report.timeline.iter().any(|second| second.counts.unknown > 0), "nobody hung up");
+}
+
+#[test]
 fn a_hot_item_sells_out_while_its_nodes_are_killed() {
     let faults = "kill:stock.0@1+2,kill:stock.1@4+2,kill:stock.2@7+2";
     check(14, &format!("--traffic hot --rate 400 --hot-stock 800 --hot-restock 6:800 --faults {faults}"));
