@@ -19,7 +19,9 @@ CONNECTIONS_OF_A_GENERATOR = 16_000
 
 class Stage:
     def wait_until_safe(self):
-        command = [self.becalm, "status", self.cluster, "--ready", "--wait", "120"]
+        command = [self.becalm, "status", self.cluster, "--wait", "120"]
+        # Earlier commits could only wait for a cluster to be wholly healthy.
+        command += ["--ready"] if b"--ready" in subprocess.check_output([*command, "--help"]) else []
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -1,0 +1,55 @@
+# Measuring the worst moments
+
+`bench/resilience.py` plays a slow provider, surges, sudden load and failing machines, and judges each. [Its table](../bench/README.md#the-worst-moments)
+says what must hold. This says how that is measured, and where we stood before [one flow control](flow-control.md).
+
+## Decisions
+- **The last attempt waits.** Impatient clients "hang up and try again, up to 6 times". If the seventh attempt hung up too, 1.8% of payments would outlast
+  their checkout's attempts, those checkouts would be infinitely slow, and no service could pass. Duplicates wait too. In a surge they are the witnesses
+  that no answer is later than the contract allows.
+- **The provider's time** is the longer of how long it kept callers waiting, and how long it took to decide. It used to be only the first, which
+  forgot a call that the service had hung up on. The two differ only then.
+- **Checkouts have resumed** when nine in ten of those that begin in a twentieth of a second are within their limit again, and none of the rest of the allowed time
+  says otherwise. `unavailable` counts as infinitely slow. A client that was refused stays away for a second, so how long the unlucky ones
+  waited is shown apart, as `worst_ms`. From the end of the allowed time, through the node's return, at most 1% may be over the limit.
+- **No request is excused.** The generator usually sets aside those whose gateway was silent during a fault. These scenarios pass `--gateways-stay-up`.
+- **A rolling restart may fail no attempt**, even if a retry would have succeeded. A refused connection is not an attempt, as behind a balancer.
+- **Disk trouble is simulated**, by a library that is preloaded into the node, on real machines too. A write and its sync take 100 ms. A disk that is really capped at 20
+  operations a second takes several more for a sync. **The power cut is `kill -9`**, so the page cache survives. The traffic starts when every gateway says that it is healthy, or about
+  3 s later on many machines, where the generators must first meet.
+
+## The generator's own limits
+Hanging up and dialling again is by far its dearest work. Two things made it the limit in a surge, and both are mended:
+
+- When it fell behind, it served its queue before new arrivals. They came up to 10 s late, so the surge went on long after its end. Now arrivals join the queue on time,
+  and time in which the queue waits for the thread, and not for a connection, is reported as lag.
+- 16,000 connections to one gateway are over half of the ports between two addresses, and from there Linux searches at length for each new one. This is probably the stall
+  that [we met before](real-machines.md#overload-on-twelve). On loopback it now dials from 254 addresses.
+
+## Before, on twelve machines
+`83db6c3` on one-core virtual machines, with `batch_ms = 3` and the limits for a slow network; [single runs](../bench/results/resilience-machines-before.json). The rate is 12,000/s, which passed one 20 s trial of two; 20,000/s missed by far.
+That is half of what [such machines passed before](real-machines.md): the hosts took a fifth of the gateways' time, and the tunnels most of the rest.
+Clients had 4,000 connections to each gateway, or 16,000 in the flood. No run broke a promise.
+
+| scenario | verdict | |
+| --- | --- | --- |
+| `slow-provider` | pass | 0.3 resends a request, at only 6,000/s |
+| `surge` | miss | 9% answered in the worst second, 37,571 late answers, and no recovery in 8 s |
+| `flood` | miss | Nothing answered in the worst second, 206,213 late answers, and no recovery |
+| `flood`, behind HAProxy | BALANCED |
+| `step`, `step-after-fill` | pass | |
+| `step-after-power-cut` | miss | Stock reads had a p99 of 106 ms |
+| `leader-killed` | miss | Checkouts resumed after 1.4 s (their leader) and 1.1 s (the stock's) |
+| `leader-paused` | pass | 1.2 s and 0.8 s |
+| `leader-cut-off` | miss | 1.6 s and 1.0 s |
+| `leader-disk-full` | miss | Not while the checkout leader's disk was full. The stock leader's did no harm |
+| `leader-disk-slow` | miss | Not while either disk was slow |
+| `checkouts-stop` | pass | |
+| `rolling-restart` | miss | One attempt failed, and p99 was 326 ms for stock reads and 1 s for checkouts |
+
+Adds and views kept their limits through every failure of a leader.
+
+## Wrong guesses
+- **"Any bounded pool will do."** With 2,000 connections to each gateway and a queue of 1 s, HAProxy passed on requests whose clients had left, and under a quarter of the passing rate was answered.
+  The pool and the queue together must be shorter than the clients' patience.
+- **"The next machine will see the last one go down."** One missed it, and the rolling restart stopped there. Each now signs a cart when its node is back.
