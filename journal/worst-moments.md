@@ -36,7 +36,7 @@ Clients had 4,000 connections to each gateway, or 16,000 in the flood. No run br
 | `slow-provider` | pass | 0.3 resends a request, at only 6,000/s |
 | `surge` | miss | 9% answered in the worst second, 37,571 late answers, and no recovery in 8 s |
 | `flood` | miss | Nothing answered in the worst second, 206,213 late answers, and no recovery |
-| `flood`, behind HAProxy | BALANCED |
+| `flood`, behind HAProxy | miss | On another twelve, which passed 24,000/s: 78% in the worst second, 27,702 late answers, and no recovery in 8 s |
 | `step`, `step-after-fill` | pass | |
 | `step-after-power-cut` | miss | Stock reads had a p99 of 106 ms |
 | `leader-killed` | miss | Checkouts resumed after 1.4 s (their leader) and 1.1 s (the stock's) |
@@ -48,6 +48,10 @@ Clients had 4,000 connections to each gateway, or 16,000 in the flood. No run br
 | `rolling-restart` | miss | One attempt failed, and p99 was 326 ms for stock reads and 1 s for checkouts |
 
 Adds and views kept their limits through every failure of a leader.
+
+The flood behind HAProxy was tried four times. The first is the wrong guess below. With 600 connections to each gateway and a queue of 100 ms, 13% was answered while each
+generator and its HAProxy shared four cores, so the table's run gave them eight, on new machines. Even so we do not know how many of its late answers were HAProxy's own: about 340,000 attempts a second were refused.
+Before we had measured those machines' rate, they carried all of a flood of 36,000/s through HAProxy, though without it a step to 34,000/s collapsed. **Measure the passing rate anew on each set of machines.**
 
 ## Wrong guesses
 - **"Any bounded pool will do."** With 2,000 connections to each gateway and a queue of 1 s, HAProxy passed on requests whose clients had left, and under a quarter of the passing rate was answered.
