@@ -10,6 +10,7 @@ use rand_distr::Exp1;
 use slab::Slab;
 
 use super::live::{Live, Window};
+use super::patience::Patience;
 use super::shoppers::{Shoppers, Wish};
 use super::traffic::Surge;
 use crate::batch::{Client, attempt_limit};
@@ -22,9 +23,10 @@ use crate::summary::Tally;
 use crate::wire::Buffers;
 
 const DUPLICATED: f64 = 0.05;
-const MOST_TRIES: u8 = 4;
 /// Timeouts are found by looking through the connections this often, which is cheaper than a timer for each request.
 const SWEEP_EVERY: Micros = 20 * MILLISECOND;
+/// So that a generator that has fallen behind still reads its answers, and keeps to its schedule.
+const SENDS_AT_ONCE: usize = 64;
 /// Sleeping for less costs more CPU than it is worth.
 const SHORTEST_SLEEP: Micros = 50;
 
@@ -32,6 +34,7 @@ const SHORTEST_SLEEP: Micros = 50;
 pub struct Schedule {
     pub rate: f64,
     pub surges: Vec<Surge>,
+    pub patience: Patience,
     /// Whether a refused client waits as long as it is told to.
     pub obedient: bool,
     pub measured: Range<Micros>,
@@ -58,6 +61,8 @@ pub struct Worker<'a> {
     /// Requests whose next attempt is due later, and those that wait for a connection.
     delayed: BTreeSet<(Micros, usize)>,
     queue: VecDeque<(Micros, usize)>,
+    /// Since when the queue has been waiting for this thread, and not for a connection.
+    behind_since: Option<Micros>,
     window: Window,
     leftovers: Leftovers,
 }
@@ -123,6 +128,7 @@ impl<'a> Worker<'a> {
             requests: Slab::new(),
             delayed: BTreeSet::new(),
             queue: VecDeque::new(),
+            behind_since: None,
             window: Window::default(),
             leftovers: Leftovers::default(),
         })
@@ -131,7 +137,7 @@ impl<'a> Worker<'a> {
     /// Adds a request that is no shopper's.
     pub fn script(&mut self, time: Micros, cart: Cart, op: Op) {
         self.shoppers.touched.push(cart);
-        let key = self.admit(Wish { cart, op, token: None, session: None }, None, MOST_TRIES);
+        let key = self.admit(Wish { cart, op, token: None, session: None }, None, self.schedule.patience.most_tries);
         self.delay(key, time);
     }
 
@@ -146,8 +152,9 @@ impl<'a> Worker<'a> {
                 arriving = false;
                 self.hurry(now);
             }
-            // A bounded number, so that a generator that has fallen behind still reads its answers.
-            for _ in 0..if arriving { 64 } else { 0 } {
+            // Joining a queue costs next to nothing. If arrivals waited instead, a surge would outlast its time.
+            let most = if self.queue.is_empty() { SENDS_AT_ONCE } else { usize::MAX };
+            for _ in 0..if arriving { most } else { 0 } {
                 let scheduled = next_arrival as Micros;
                 if scheduled > now || scheduled >= end {
                     break;
@@ -166,10 +173,10 @@ impl<'a> Worker<'a> {
             }
             if !arriving && self.requests.is_empty() {
                 let Shoppers { touched, carts_lacking, .. } = self.shoppers;
-                let Leftovers { unsettled, tally, .. } = self.leftovers;
-                return Ok(Leftovers { unsettled, touched, tally: Tally { carts_lacking, ..tally } });
+                let (Leftovers { unsettled, tally, .. }, starved) = (self.leftovers, self.pool.starved());
+                return Ok(Leftovers { unsettled, touched, tally: Tally { carts_lacking, starved, ..tally } });
             }
-            let next_delayed = self.delayed.first().map_or(NEVER, |&(due, _)| due);
+            let next_delayed = self.behind_since.or(self.delayed.first().map(|&(due, _)| due)).unwrap_or(NEVER);
             let wake = next_sweep.min(next_delayed).min(if arriving { next_arrival as Micros } else { NEVER });
             self.receive(wake.saturating_sub(clock.now()), &mut answers)?;
             answers.drain(..).for_each(|answered| self.conclude(answered));
@@ -177,7 +184,8 @@ impl<'a> Worker<'a> {
     }
 
     fn arrive(&mut self, scheduled: Micros, now: Micros) {
-        self.leftovers.tally.note_lag(scheduled, now, &self.schedule.measured);
+        let lag = now - scheduled.min(self.behind_since.unwrap_or(NEVER));
+        self.leftovers.tally.note_lag(scheduled, lag, &self.schedule.measured);
         let wish = self.shoppers.arrive(scheduled);
         if self.random.random_bool(DUPLICATED) {
             let copy = Wish { cart: wish.cart, op: wish.op.clone(), token: wish.token.clone(), session: None };
@@ -187,7 +195,7 @@ impl<'a> Worker<'a> {
             self.delay(key, scheduled + delay as Micros);
         }
         let outcome = Outcome { scheduled, session: wish.session.map(|it| it.number), ..Outcome::default() };
-        let key = self.admit(wish, Some(outcome), MOST_TRIES);
+        let key = self.admit(wish, Some(outcome), self.schedule.patience.most_tries);
         self.try_now(key, now);
     }
 
@@ -216,18 +224,21 @@ impl<'a> Worker<'a> {
     }
 
     fn send_due(&mut self, now: Micros) {
-        while let Some(&(since, key)) = self.queue.front() {
-            let timed_out = now > since + SECOND;
+        let mut sent = 0;
+        while let Some(&(since, key)) = self.queue.front().filter(|_| sent < SENDS_AT_ONCE) {
+            let timed_out = now > since + self.schedule.patience.quick;
             if !timed_out && !self.send(key, now) {
                 break;
             }
             self.queue.pop_front();
+            sent += usize::from(!timed_out);
             if timed_out {
                 let attempt = Attempt { request: key, number: self.requests[key].tries, sent: now, retry_at: now };
                 let (answer, token) = (Answer::Refused, None);
                 self.conclude(Answered { attempt, time: now, answer, token, silent: false, pause: 0 });
             }
         }
+        self.behind_since = (sent == SENDS_AT_ONCE).then(|| self.behind_since.unwrap_or(now));
         while let Some(&(_, key)) = self.delayed.first().filter(|(due, _)| *due <= now) {
             self.delayed.pop_first();
             self.send_or_queue(key, now);
@@ -258,21 +269,22 @@ impl<'a> Worker<'a> {
         let Wish { cart, op, token, .. } = &request.wish;
         let bytes = self.client.wire.encode(*cart, op, token.as_deref(), &mut self.buffers);
         let sent = self.client.clock.now();
-        let retry_at = sent + if op.is_checkout() { 5 * SECOND } else { SECOND };
+        let retry_at = sent + self.schedule.patience.with(op);
+        let hangs_up = self.schedule.patience.hangs_up && request.tries < request.most_tries;
         let attempt = Attempt { request: key, number: request.tries, sent, retry_at };
-        self.pool.send(gateway, bytes, attempt, sent + attempt_limit(op));
+        self.pool.send(gateway, bytes, attempt, if hangs_up { retry_at } else { sent + attempt_limit(op) });
         true
     }
 
-    /// A slow attempt stays open beside its retry: its answer is evidence, and may still come first.
+    /// A patient client's slow attempt stays open beside its retry: its answer is evidence, and may still come first.
     fn sweep(&mut self, now: Micros) {
+        self.pool.expire(now);
         let overdue: Vec<Attempt> = self.pool.in_flight().filter(|it| it.retry_at <= now).copied().collect();
         for attempt in overdue {
             if self.requests[attempt.request].wants_retry_after(attempt) {
                 self.try_now(attempt.request, now);
             }
         }
-        self.pool.expire(now);
         self.live.report(&mut self.window);
     }
 
@@ -284,7 +296,8 @@ impl<'a> Worker<'a> {
             // An attempt that merely failed is sent elsewhere at once.
             let pause = match &reply {
                 Reply::Http(response) if answer == Answer::Refused => {
-                    response.retry_after.filter(|_| self.schedule.obedient).unwrap_or(1) * SECOND
+                    let told = response.retry_after.filter(|_| self.schedule.obedient);
+                    told.map_or(self.schedule.patience.quick, |seconds| seconds * SECOND)
                 }
                 _ => 0,
             };
@@ -298,6 +311,10 @@ impl<'a> Worker<'a> {
     }
 
     fn conclude(&mut self, Answered { attempt, time, answer, token, silent, pause }: Answered) {
+        // A balancer passes over a gateway that refuses connections, and the client never hears of it.
+        if silent && answer == Answer::Refused && time < attempt.retry_at && self.pool.any_up(time) {
+            return self.send_or_queue(attempt.request, time);
+        }
         let (key, request) = (attempt.request, &mut self.requests[attempt.request]);
         request.pending -= 1;
         request.maybe_stored |= answer == Answer::Unknown && !request.wish.op.is_read();
@@ -311,7 +328,12 @@ impl<'a> Worker<'a> {
         let Wish { cart, ref op, token: ref sent_token, session } = request.wish;
         let (op, with_token) = (op.clone(), sent_token.is_some());
         let event = Event { cart, op, sent: attempt.sent, answered: time, answer, with_token, part };
-        self.recorder.record(&event);
+        if event.never_left() && !ends {
+            // It is evidence of nothing, and in a surge there can be millions each second.
+            self.leftovers.tally.note_failure(&event);
+        } else {
+            self.recorder.record(&event);
+        }
         self.window.note(&event, &self.schedule.measured);
 
         if ends && request.maybe_stored && !event.answer.is_final() {
@@ -335,7 +357,7 @@ impl<'a> Worker<'a> {
         {
             let wish = Wish { cart: event.cart, op: Op::Checkout { id: id + 1, seen, stuck }, token, session: None };
             let outcome = Outcome { scheduled: event.answered, second_try: true, ..Outcome::default() };
-            let key = self.admit(wish, Some(outcome), MOST_TRIES);
+            let key = self.admit(wish, Some(outcome), self.schedule.patience.most_tries);
             self.try_now(key, event.answered);
         }
     }
