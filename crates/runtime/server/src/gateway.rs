@@ -1,5 +1,6 @@
 //! The public port of a gateway or a front: two routes of its own, and the rest for the program.
 
+use becalm_node::flow_control::Holder;
 use becalm_node::{Input, Node, Reply, RequestId, Time};
 use mio::Registry;
 
@@ -26,13 +27,15 @@ impl Gateway {
     ) -> anyhow::Result<Option<Gateway>> {
         let Some(address) = setup.node().http else { return Ok(None) };
         let (memory, files) = (setup.for_clients(setup.memory), setup.for_clients(sockets));
-        let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: memory / 4 };
+        // The limit on buffers is set at each iteration, from the node's account of memory.
+        let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: 0 };
         Ok(Some(Gateway { server: Server::listen(address, limits, registry, Source::Gateway)?, shed: 0, openapi }))
     }
 
-    /// Hands the node the requests that have come, and returns their number.
+    /// Hands the node the requests that have come and those whose clients have gone. Returns the number that came.
     pub fn receive(&mut self, now: Time, registry: &Registry, node: &mut Node) -> usize {
-        let (mut requests, retry_within) = (0, self.server.retry_within(now));
+        self.server.limits.buffered_bytes = node.memory().allowance(Holder::Sockets);
+        let mut requests = 0;
         self.server.receive(now, registry, &mut |caller, request| {
             let reads = matches!(request.method, "GET" | "HEAD");
             match (request.target.split_once('?').map_or(request.target, |(path, _)| path), self.openapi) {
@@ -40,9 +43,7 @@ impl Gateway {
                 ("/openapi.json", Some(openapi)) if reads => Some(Response::json(200, openapi.as_bytes())),
                 _ if caller.late => {
                     self.shed += 1;
-                    let mut refusal = Response::problem(503, "refused", OVERLOADED);
-                    refusal.retry_after = 1 + self.shed % retry_within;
-                    Some(refusal)
+                    Some(Response::problem(503, "refused", OVERLOADED))
                 }
                 _ => {
                     requests += 1;
@@ -51,6 +52,8 @@ impl Gateway {
                 }
             }
         });
+        self.server.take_abandoned().for_each(|id| node.handle(now, Input::HungUp { id }));
+        node.memory().set(Holder::Sockets, self.server.buffered_bytes());
         requests
     }
 

@@ -87,6 +87,21 @@ impl Socket {
         self.readable
     }
 
+    /// Makes the next read ask the system, without waiting to be told that there is something.
+    pub fn assume_readable(&mut self) {
+        self.readable = true;
+    }
+
+    /// Whether the other end has closed its side, or the connection has failed. There may still be bytes to read.
+    pub fn has_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
+    /// Whether there are unsent bytes, and the system may take some.
+    pub fn can_flush(&self) -> bool {
+        self.writable && !self.unsent.is_empty()
+    }
+
     /// Reads once, and returns what that gave, which may be nothing. The end of the stream is an error.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
         if !self.readable {

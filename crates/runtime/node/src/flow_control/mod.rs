@@ -11,4 +11,4 @@ mod queue;
 pub use grant::Credits;
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
-pub use queue::{LONGEST_WAIT, Queue};
+pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};

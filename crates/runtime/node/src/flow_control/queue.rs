@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use crate::{MILLISECOND, Micros, Time};
 
 /// A class whose oldest entry has waited this long is served newest first.
-const STANDING: Micros = 50 * MILLISECOND;
+pub const STANDING: Micros = 50 * MILLISECOND;
 /// An entry that has waited this long is unlikely to be served, and its client should be told while it still listens.
 pub const LONGEST_WAIT: Micros = 900 * MILLISECOND;
 
@@ -17,6 +17,13 @@ pub struct Queue<T> {
     /// Each class's entries with their times of arrival, oldest first.
     classes: Vec<VecDeque<(Time, T)>>,
     len: usize,
+}
+
+/// An entry that has left the queue, to be served or, if it has `expired`, to be refused.
+pub struct Turn<T> {
+    pub since: Time,
+    pub item: T,
+    pub expired: bool,
 }
 
 impl<T> Default for Queue<T> {
@@ -54,6 +61,13 @@ impl<T> Queue<T> {
     pub fn pop_expired(&mut self, now: Time) -> Option<(Time, T)> {
         let is_expired = |entry: &mut (Time, T)| now >= entry.0 + LONGEST_WAIT;
         self.classes.iter_mut().find_map(|entries| entries.pop_front_if(is_expired)).inspect(|_| self.len -= 1)
+    }
+
+    /// Takes the next entry, for a server to which a refusal is work too. Expired entries go first, since their clients
+    /// have been promised an answer in time.
+    pub fn next_turn(&mut self, now: Time) -> Option<Turn<T>> {
+        let expired = self.pop_expired(now).map(|(since, item)| Turn { since, item, expired: true });
+        expired.or_else(|| self.pop(now).map(|(since, item)| Turn { since, item, expired: false }))
     }
 
     /// When the oldest entry expires, or `Time::MAX` if there is none.

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::Shutdown;
 
-use becalm_node::{MILLISECOND, Micros, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::{Caller, Handler, Response};
@@ -64,16 +64,18 @@ impl Activity {
 pub struct Connection {
     pub socket: Socket,
     pub caller: Caller,
-    /// Whether this connection is on the server's list of ready connections.
-    pub listed: bool,
-    /// The connection was accepted over the limit on connections, so its first request is refused and it is then
-    /// closed.
-    pub over_limit: bool,
+    /// Whether this connection is in the server's queue.
+    pub queued: bool,
+    /// The connection was accepted when there was no room or no time for it, so its first request is refused and it is
+    /// then closed.
+    over_limit: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     /// Since when `held` has been above zero.
     held_since: Time,
     answered: bool,
+    /// The last read filled its buffer, and yet did not finish the request.
+    uploading: bool,
     state: State,
     since: Time,
     parser: Parser,
@@ -86,11 +88,12 @@ impl Connection {
         Connection {
             socket,
             caller,
-            listed: false,
+            queued: false,
             over_limit: caller.late,
             held: 0,
             held_since: now,
             answered: false,
+            uploading: false,
             state: State::Idle,
             since: now,
             parser,
@@ -98,14 +101,24 @@ impl Connection {
         }
     }
 
+    /// Records how long the connection has `waited` in the queue, and whether that was too long. A request of which any
+    /// part was late stays late.
+    pub fn begin_turn(&mut self, waited: Micros, expired: bool) {
+        let was_late = self.caller.late && self.state == State::Receiving;
+        self.caller = Caller { late: expired || was_late || self.over_limit, waited, ..self.caller };
+        self.queued = false;
+    }
+
     /// Reads at most `limit` bytes of a request. An error means that the connection is over.
     pub fn advance(&mut self, now: Time, limit: usize, buffers: &mut Buffers, handler: &mut Handler) -> io::Result<()> {
-        match self.state {
+        let outcome = match self.state {
             State::Idle | State::Receiving => self.receive(now, limit, buffers, handler),
             State::Handling(_) => Ok(()),
             State::Sending(mode) => self.send(now, mode),
-            State::Lingering => self.socket.read(&mut buffers.input).map(drop),
-        }
+            State::Lingering => self.socket.read(&mut buffers.input[..limit]).map(drop),
+        };
+        self.uploading = matches!(self.state, State::Receiving | State::Lingering) && self.socket.is_readable();
+        outcome
     }
 
     pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: &Response) -> io::Result<()> {
@@ -118,16 +131,24 @@ impl Connection {
         self.send(now, mode)
     }
 
-    pub fn handling_since(&self) -> Option<Time> {
-        matches!(self.state, State::Handling(_)).then_some(self.since)
+    /// The requests that the handler has been given, and has yet to answer.
+    pub fn unanswered(&self) -> impl Iterator<Item = RequestId> {
+        matches!(self.state, State::Handling(_)).then_some(self.caller.id).into_iter()
     }
 
     pub fn has_work(&self) -> bool {
         match self.state {
             State::Idle => self.socket.is_readable() || !self.input.is_empty(),
-            State::Receiving | State::Lingering => self.socket.is_readable(),
-            State::Handling(_) | State::Sending(_) => false,
+            State::Receiving => self.socket.is_readable() || self.socket.can_flush(),
+            State::Handling(_) => false,
+            State::Sending(_) => self.socket.can_flush(),
+            State::Lingering => self.socket.is_readable(),
         }
+    }
+
+    /// Whether the client has sent more than the last read could take, and it is not a new request.
+    pub fn is_uploading(&self) -> bool {
+        self.uploading
     }
 
     pub fn activity(&self) -> Activity {
@@ -148,7 +169,7 @@ impl Connection {
         let idle = match self.state {
             State::Handling(_) => false,
             State::Lingering => true,
-            State::Idle | State::Receiving | State::Sending(_) => !self.listed && now > self.since + IDLE_AFTER,
+            State::Idle | State::Receiving | State::Sending(_) => !self.queued && now > self.since + IDLE_AFTER,
         };
         idle.then_some(self.since)
     }

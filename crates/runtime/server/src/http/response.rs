@@ -9,8 +9,6 @@ use super::parse::ResponseMode;
 #[derive(Debug)]
 pub struct Response<'a> {
     pub status: u16,
-    /// The value of a 503's `Retry-After` header, in seconds.
-    pub retry_after: u64,
     content_type: &'static str,
     pub body: Cow<'a, [u8]>,
     /// The name and value of one more header.
@@ -21,13 +19,12 @@ impl<'a> Response<'a> {
     /// Unless the status is 2xx, `body` is a problem document.
     pub fn json(status: u16, body: impl Into<Cow<'a, [u8]>>) -> Response<'a> {
         let content_type = if (200..300).contains(&status) { "application/json" } else { "application/problem+json" };
-        Response { status, retry_after: 1, content_type, body: body.into(), header: None }
+        Response { status, content_type, body: body.into(), header: None }
     }
 
     pub fn text(body: String) -> Response<'a> {
         Response {
             status: 200,
-            retry_after: 1,
             content_type: "text/plain; version=0.0.4",
             body: body.into_bytes().into(),
             header: None,
@@ -54,9 +51,7 @@ impl<'a> Response<'a> {
             put(&["Content-Length: ", itoa::Buffer::new().format(self.body.len()), "\r\n"]);
         }
         match status {
-            StatusCode::SERVICE_UNAVAILABLE => {
-                put(&["Retry-After: ", itoa::Buffer::new().format(self.retry_after), "\r\n"])
-            }
+            StatusCode::SERVICE_UNAVAILABLE => put(&["Retry-After: 1\r\n"]),
             StatusCode::UNAUTHORIZED => put(&["WWW-Authenticate: Bearer\r\n"]),
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! Odd and hostile clients: first against the parser alone, then against a server whose clock the test holds.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use becalm_node::{MAX_BODY, MILLISECOND, Time};
 use mio::{Events, Poll};
 
 use super::eviction::SEARCH_EVERY;
-use super::parse::Parsed;
+use super::parse::{Parsed, Parser};
 use super::*;
 
 fn describe(request: Request) -> String {
@@ -211,20 +211,6 @@ fn a_full_server_closes_the_longest_idle_or_refuses_at_once() {
         rig.now += SEARCH_EVERY;
     }
     assert_eq!(rig.later.len(), 7);
-}
-
-#[test]
-fn a_handler_is_told_how_long_a_request_was_queued() {
-    let mut rig = Rig::new(8, 1 << 20);
-    rig.server.queue.admitted(Time::MIN, usize::MAX);
-    let _client = rig.client("GET /later HTTP/1.1\r\n\r\n");
-    rig.run_until(|rig| rig.server.connections.iter().any(|(_, it)| it.listed && it.socket.is_readable()));
-    let mut waits = Vec::new();
-    rig.server.receive(Time(300 * MILLISECOND), rig.poll.registry(), &mut |caller, _| {
-        waits.push(caller.waited);
-        None
-    });
-    assert_eq!(waits, [300 * MILLISECOND]);
 }
 
 #[test]

@@ -1,0 +1,157 @@
+//! Admission: what the server does next, when it has more to do than time to do it in.
+//!
+//! The excess waits in the kernel, where it costs this thread nothing: a request unread in its socket, and a new
+//! connection unaccepted. Both stand in one [`Queue`](becalm_node::flow_control::Queue), which decides their order.
+//!
+//! Opening and closing a connection costs more than answering a request, so a connection is accepted only when no open
+//! one has a request waiting. In an overload the server therefore keeps as many connections as it can serve. The
+//! listener's backlog fills, and the kernel drops further attempts to connect, however often their clients try.
+
+use std::io::ErrorKind;
+
+use becalm_node::flow_control::{STANDING, Turn};
+use becalm_node::{Micros, RequestId, Time};
+use mio::Registry;
+use mio::net::TcpStream;
+
+use super::connection::{Connection, LONG_READ, SHORT_READ};
+use super::parse::Parser;
+use super::{Caller, Handler, Server};
+use crate::net::Socket;
+use crate::os;
+
+/// The most work between two looks at the answers that have come. A request, an accept and a short read are one unit.
+const WORK_PER_ITERATION: usize = 256;
+
+/// An entry of the queue. A connection is named by its caller's id, since it may be closed while it waits.
+#[derive(Clone, Copy)]
+pub enum Work {
+    /// A connection has a request to read, or room for more of a response.
+    Serve(RequestId),
+    /// The listener has connections to accept.
+    Accept,
+    /// A connection has more of a request that did not fit in one read.
+    Upload(RequestId),
+}
+
+impl Work {
+    fn class(self) -> usize {
+        match self {
+            Work::Serve(_) => 0,
+            Work::Accept => 1,
+            Work::Upload(_) => 2,
+        }
+    }
+}
+
+impl Server {
+    /// Queues what the system has reported, and closes the connections whose clients have hung up, without reading them.
+    pub(super) fn queue_arrivals(&mut self, now: Time) {
+        let previous = std::mem::replace(&mut self.last_iteration, now);
+        // Whatever is reported now came after the previous iteration. Only if that was long ago is it worth a system
+        // call to learn when.
+        let was_away = now >= previous + STANDING;
+        let mut ready = std::mem::take(&mut self.ready);
+        for connection_id in ready.drain(..) {
+            let Some(Connection { socket, .. }) = self.connections.get(connection_id) else { continue };
+            if socket.has_hung_up() {
+                self.close(connection_id);
+            } else {
+                let unread_for = if was_away { os::tcp_state(&socket.stream).silent_for } else { 0 };
+                self.enqueue(before(now, unread_for).max(previous), connection_id);
+            }
+        }
+        self.ready = ready;
+        if self.next_accept.take_if(|at| now >= *at).is_some() {
+            self.push(now, Work::Accept);
+        }
+    }
+
+    /// Queues a connection that has had something to do `since`, unless it has nothing, or is queued already.
+    pub(super) fn enqueue(&mut self, since: Time, connection_id: usize) {
+        if let Some(connection) = self.connections.get_mut(connection_id)
+            && connection.has_work()
+            && !std::mem::replace(&mut connection.queued, true)
+        {
+            let id = connection.caller.id;
+            let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
+            self.push(since, work);
+        }
+    }
+
+    fn push(&mut self, since: Time, work: Work) {
+        self.queue.push(since, work.class(), work);
+    }
+
+    pub(super) fn serve_queue(&mut self, now: Time, registry: &Registry, handler: &mut Handler) {
+        let mut done = 0;
+        while done < WORK_PER_ITERATION
+            && let Some(Turn { since, item, expired }) = self.queue.next_turn(now)
+        {
+            done += match item {
+                Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
+                Work::Upload(id) => self.serve(now, Turn { since, item: id, expired }, LONG_READ, handler),
+                Work::Accept => {
+                    self.accept(now, expired, registry);
+                    1
+                }
+            };
+        }
+    }
+
+    /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was.
+    fn serve(&mut self, now: Time, turn: Turn<RequestId>, limit: usize, handler: &mut Handler) -> usize {
+        let Some(connection_id) = self.connection_of(turn.item) else { return 0 };
+        let connection = &mut self.connections[connection_id];
+        connection.begin_turn(now.since(turn.since), turn.expired);
+        let mut requests = 0;
+        let outcome = connection.advance(now, limit, &mut self.buffers, &mut |caller, request| {
+            requests += 1;
+            handler(caller, request)
+        });
+        // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
+        let since = if connection.is_uploading() && !turn.expired { turn.since } else { now };
+        self.review(now, connection_id, outcome);
+        self.enqueue(since, connection_id);
+        requests.max(limit / SHORT_READ)
+    }
+
+    /// Accepts one connection, and queues the listener again. If it has `expired`, the server had no time to spare for
+    /// as long as a client can be kept waiting, and the connection is accepted only to be refused.
+    fn accept(&mut self, now: Time, expired: bool, registry: &Registry) {
+        if self.connections.len() >= self.limits.connections && !self.close_an_idle_connection(now) {
+            self.next_accept = Some(self.eviction.next_idle_search);
+            return;
+        }
+        match self.listener.accept() {
+            Ok((stream, _)) => {
+                let state = os::tcp_state(&stream);
+                // The kernel's backlog is in order of arrival, so the next connection has waited no longer than this one.
+                self.push(before(now, state.open_for), Work::Accept);
+                if !state.has_hung_up {
+                    self.open(now, stream, before(now, state.silent_for), expired, registry);
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => self.push(now, Work::Accept),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.next_accept = Some(Time::MAX),
+            // The process or the machine has run out of something, such as files.
+            Err(_) => self.next_accept = Some(self.next_sweep),
+        }
+    }
+
+    fn open(&mut self, now: Time, stream: TcpStream, arrived: Time, expired: bool, registry: &Registry) {
+        let most = self.limits.connections;
+        let late = expired || self.connections.len() >= most - most / 8 && !self.close_an_idle_connection(now);
+        let connection_id = self.connections.vacant_key();
+        self.accepted = self.accepted.wrapping_add(1);
+        let caller = Caller { id: u64::from(self.accepted) << 32 | connection_id as u64, late, waited: 0 };
+        let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
+        socket.assume_readable();
+        self.connections.insert(Connection::new(now, socket, caller, Parser::new(self.own_name.clone())));
+        self.enqueue(arrived, connection_id);
+    }
+}
+
+fn before(now: Time, by: Micros) -> Time {
+    Time(now.0.saturating_sub(by))
+}
