@@ -3,8 +3,8 @@
 //! The excess waits in the kernel, where it costs this thread nothing: a request unread in its socket, and a new
 //! connection unaccepted. Both stand in one [`Queue`](becalm_node::flow_control::Queue), which decides their order.
 //!
-//! Opening and closing a connection costs more than answering a request, so a connection is accepted only when no open
-//! one has a request waiting. In an overload the server therefore keeps as many connections as it can serve. The
+//! Opening and closing a connection costs more than answering a request, so connections are accepted only with the time
+//! that open ones leave. In an overload the server therefore keeps as many connections as it can serve. The
 //! listener's backlog fills, and the kernel drops further attempts to connect, however often their clients try.
 
 use std::io::ErrorKind;
@@ -21,7 +21,7 @@ use crate::net::Socket;
 use crate::os;
 
 /// The most work between two looks at the answers that have come. A request, an accept and a short read are one unit.
-const WORK_PER_ITERATION: usize = 256;
+pub const WORK_PER_ITERATION: usize = 256;
 
 /// An entry of the queue. A connection is named by its caller's id, since it may be closed while it waits.
 #[derive(Clone, Copy)]
@@ -84,6 +84,10 @@ impl Server {
     }
 
     pub(super) fn serve_queue(&mut self, now: Time, registry: &Registry, handler: &mut Handler) {
+        // One connection is accepted in any case, or clients that keep the server busy could keep everyone else out.
+        if self.next_accept.is_none() {
+            let _ = self.accept(now, false, registry);
+        }
         let mut done = 0;
         while done < WORK_PER_ITERATION
             && let Some(Turn { since, item, expired }) = self.queue.next_turn(now)
@@ -92,7 +96,10 @@ impl Server {
                 Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
                 Work::Upload(id) => self.serve(now, Turn { since, item: id, expired }, LONG_READ, handler),
                 Work::Accept => {
-                    self.accept(now, expired, registry);
+                    match self.accept(now, expired, registry) {
+                        Ok(since) => self.push(since, Work::Accept),
+                        Err(retry_at) => self.next_accept = Some(retry_at),
+                    }
                     1
                 }
             };
@@ -109,39 +116,46 @@ impl Server {
             requests += 1;
             handler(caller, request)
         });
-        // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
-        let since = if connection.is_uploading() && !turn.expired { turn.since } else { now };
+        let is_uploading = connection.is_uploading();
+        if !is_uploading && connection.has_work() {
+            // The next request of a pipeline waits for the next iteration, so that one client cannot fill this one.
+            self.ready.push(connection_id);
+        }
         self.review(now, connection_id, outcome);
-        self.enqueue(since, connection_id);
+        if is_uploading {
+            // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
+            self.enqueue(if turn.expired { now } else { turn.since }, connection_id);
+        }
         requests.max(limit / SHORT_READ)
     }
 
-    /// Accepts one connection, and queues the listener again. If it has `expired`, the server had no time to spare for
-    /// as long as a client can be kept waiting, and the connection is accepted only to be refused.
-    fn accept(&mut self, now: Time, expired: bool, registry: &Registry) {
+    /// Accepts one connection, and returns since when the next may have waited. If none can be accepted, the error says
+    /// when to try again. If the listener has `expired`, the server has had no time to spare for as long as a client can
+    /// be kept waiting, and one that has waited is accepted only to be refused.
+    fn accept(&mut self, now: Time, expired: bool, registry: &Registry) -> Result<Time, Time> {
         if self.connections.len() >= self.limits.connections && !self.close_an_idle_connection(now) {
-            self.next_accept = Some(self.eviction.next_idle_search);
-            return;
+            return Err(self.eviction.next_idle_search);
         }
         match self.listener.accept() {
             Ok((stream, _)) => {
                 let state = os::tcp_state(&stream);
-                // The kernel's backlog is in order of arrival, so the next connection has waited no longer than this one.
-                self.push(before(now, state.open_for), Work::Accept);
                 if !state.has_hung_up {
-                    self.open(now, stream, before(now, state.silent_for), expired, registry);
+                    let late = expired && state.open_for >= STANDING;
+                    self.open(now, stream, before(now, state.silent_for), late, registry);
                 }
+                // The kernel's backlog is in order of arrival, so the next connection has waited no longer than this one.
+                Ok(before(now, state.open_for))
             }
-            Err(error) if error.kind() == ErrorKind::ConnectionAborted => self.push(now, Work::Accept),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.next_accept = Some(Time::MAX),
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => Ok(now),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(Time::MAX),
             // The process or the machine has run out of something, such as files.
-            Err(_) => self.next_accept = Some(self.next_sweep),
+            Err(_) => Err(self.next_sweep),
         }
     }
 
-    fn open(&mut self, now: Time, stream: TcpStream, arrived: Time, expired: bool, registry: &Registry) {
+    fn open(&mut self, now: Time, stream: TcpStream, arrived: Time, late: bool, registry: &Registry) {
         let most = self.limits.connections;
-        let late = expired || self.connections.len() >= most - most / 8 && !self.close_an_idle_connection(now);
+        let late = late || self.connections.len() >= most - most / 8 && !self.close_an_idle_connection(now);
         let connection_id = self.connections.vacant_key();
         self.accepted = self.accepted.wrapping_add(1);
         let caller = Caller { id: u64::from(self.accepted) << 32 | connection_id as u64, late, waited: 0 };

@@ -1,5 +1,7 @@
 //! Odd and hostile clients: first against the parser alone, then against a server whose clock the test holds.
 
+mod admission;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
@@ -107,13 +109,15 @@ struct Rig {
     poll: Poll,
     now: Time,
     later: Vec<RequestId>,
+    /// Every request that the handler has been given, with its target.
+    handled: Vec<(Caller, String)>,
 }
 
 impl Rig {
     fn new(connections: usize, buffered_bytes: usize) -> Rig {
         let (poll, limits) = (Poll::new().unwrap(), Limits { connections, buffered_bytes });
         let server = Server::listen(([127, 0, 0, 1], 0).into(), limits, poll.registry(), Source::Gateway).unwrap();
-        Rig { server, poll, now: Time::MIN, later: Vec::new() }
+        Rig { server, poll, now: Time::MIN, later: Vec::new(), handled: Vec::new() }
     }
 
     fn client(&self, wire: &str) -> TcpStream {
@@ -123,21 +127,26 @@ impl Rig {
         client
     }
 
+    fn iterate(&mut self) {
+        let mut events = Events::with_capacity(1024);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.server.handle_event(Source::of(event.token()).1, event));
+        self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
+            self.handled.push((caller, request.target.into()));
+            if caller.late {
+                return Some(Response::readiness(false));
+            }
+            self.later.extend((request.target == "/later").then_some(caller.id));
+            (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
+        });
+    }
+
     fn run_until(&mut self, mut done: impl FnMut(&Rig) -> bool) {
-        let mut events = Events::with_capacity(64);
         for _ in 0..30_000 {
             if done(self) {
                 return;
             }
-            self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-            events.iter().for_each(|event| self.server.handle_event(Source::of(event.token()).1, event));
-            self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
-                if caller.late {
-                    return Some(Response::readiness(false));
-                }
-                self.later.extend((request.target == "/later").then_some(caller.id));
-                (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
-            });
+            self.iterate();
         }
         panic!("it never happened");
     }

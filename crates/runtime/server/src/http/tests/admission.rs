@@ -1,0 +1,147 @@
+//! Clients that hang up, and more clients than one iteration can serve.
+
+use std::net::Shutdown;
+use std::thread::sleep;
+
+use becalm_node::flow_control::{LONGEST_WAIT, STANDING};
+
+use super::*;
+use crate::http::admission::WORK_PER_ITERATION;
+
+const LATER: &str = "GET /later HTTP/1.1\r\n\r\n";
+/// Tests of what the kernel knows must really wait. It then reports at least `KERNEL_WAIT`, however coarse its clock.
+const REAL_WAIT: Duration = Duration::from_millis(100);
+const KERNEL_WAIT: Micros = 80 * MILLISECOND;
+
+fn rig() -> Rig {
+    crate::os::raise_file_limit();
+    Rig { now: Time(100 * SECOND), ..Rig::new(1000, 1 << 20) }
+}
+
+/// Opens connections that have yet to send anything.
+fn pool(rig: &mut Rig, size: usize) -> Vec<TcpStream> {
+    let open = |_| {
+        let (client, before) = (rig.client(""), rig.server.accepted);
+        rig.run_until(|rig| rig.server.accepted > before);
+        client
+    };
+    (0..size).map(open).collect()
+}
+
+fn send(clients: &[TcpStream], wire: &str) {
+    clients.iter().for_each(|mut client| client.write_all(wire.as_bytes()).unwrap());
+}
+
+/// Opens connections with enough requests to fill this many iterations, for as long as they are kept.
+fn keep_busy(rig: &mut Rig, iterations: usize) -> Vec<TcpStream> {
+    let clients = pool(rig, WORK_PER_ITERATION);
+    send(&clients, &"GET /busy HTTP/1.1\r\n\r\n".repeat(iterations));
+    clients
+}
+
+#[test]
+fn a_client_that_hangs_up_or_half_closes_frees_its_connection_and_its_request() {
+    for how in [Shutdown::Both, Shutdown::Write] {
+        let mut rig = rig();
+        let client = rig.client(LATER);
+        rig.run_until(|rig| !rig.later.is_empty());
+        client.shutdown(how).unwrap();
+        rig.run_until(|rig| rig.server.connections.is_empty());
+        assert_eq!(rig.server.take_abandoned().collect::<Vec<_>>(), rig.later);
+        assert_eq!(rig.read(&client, CLOSED), "");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_request_whose_client_has_already_gone_is_not_read() {
+    let mut rig = rig();
+    let accepted = pool(&mut rig, 1);
+    send(&accepted, LATER);
+    let in_the_backlog = rig.client(LATER);
+    [&accepted[0], &in_the_backlog].iter().for_each(|client| client.shutdown(Shutdown::Write).unwrap());
+    sleep(REAL_WAIT);
+    assert_eq!([rig.read(&accepted[0], CLOSED), rig.read(&in_the_backlog, CLOSED)], ["", ""]);
+    assert_eq!((rig.handled.len(), rig.server.take_abandoned().count()), (0, 0));
+}
+
+#[test]
+fn a_handler_is_told_how_long_a_request_was_queued() {
+    let mut rig = rig();
+    let clients = pool(&mut rig, WORK_PER_ITERATION + 1);
+    send(&clients, LATER);
+    sleep(REAL_WAIT);
+    rig.iterate();
+    rig.now += 300 * MILLISECOND;
+    rig.iterate();
+    let waits: Vec<_> = rig.handled.iter().map(|(caller, _)| caller.waited).collect();
+    assert_eq!(waits, [vec![0; WORK_PER_ITERATION], vec![300 * MILLISECOND]].concat());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_wait_includes_the_time_in_the_kernels_backlog_and_buffers() {
+    let mut rig = rig();
+    let accepted = pool(&mut rig, 1);
+    send(&accepted, LATER);
+    let _in_the_backlog = rig.client(LATER);
+    sleep(REAL_WAIT);
+    rig.now += SECOND;
+    rig.run_until(|rig| rig.handled.len() == 2);
+    assert!(rig.handled.iter().all(|(caller, _)| caller.waited >= KERNEL_WAIT));
+}
+
+#[test]
+fn a_standing_queue_is_served_newest_first_and_the_rest_is_refused_in_time() {
+    let mut rig = rig();
+    let (old, new) = (pool(&mut rig, WORK_PER_ITERATION + 1), pool(&mut rig, WORK_PER_ITERATION));
+    let arrived = rig.now;
+    for (clients, now) in [(&old, arrived), (&new, arrived + STANDING)] {
+        send(clients, LATER);
+        sleep(REAL_WAIT);
+        rig.now = now;
+        rig.server.last_iteration = now;
+        rig.iterate();
+    }
+    assert_eq!(rig.later.len(), 2 * WORK_PER_ITERATION);
+    rig.now = arrived + LONGEST_WAIT;
+    rig.iterate();
+    let (last, _) = rig.handled[2 * WORK_PER_ITERATION];
+    assert_eq!((last.late, last.waited), (true, LONGEST_WAIT));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_busy_server_accepts_one_connection_an_iteration_and_refuses_the_others_in_time() {
+    let mut rig = rig();
+    let _busy = keep_busy(&mut rig, 20);
+    let newcomers = [(); 10].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
+    sleep(Duration::from_micros(LONGEST_WAIT) + REAL_WAIT);
+    (0..3).for_each(|_| rig.iterate());
+    assert_eq!(rig.server.connections.len(), WORK_PER_ITERATION + 3);
+
+    rig.now += LONGEST_WAIT;
+    let refusal = rig.read(&newcomers[9], CLOSED);
+    assert!(refusal.starts_with("HTTP/1.1 503") && refusal.contains("Connection: close"), "{refusal}");
+}
+
+#[test]
+fn one_long_pipeline_keeps_no_newcomer_waiting() {
+    let mut rig = rig();
+    let greedy = pool(&mut rig, 1);
+    send(&greedy, &"GET /busy HTTP/1.1\r\n\r\n".repeat(1000));
+    let _newcomers = [(); 10].map(|()| rig.client(LATER));
+    sleep(REAL_WAIT);
+    rig.iterate();
+    assert_eq!((rig.later.len(), rig.handled.len()), (10, 11));
+}
+
+#[test]
+fn a_smaller_allowance_of_memory_takes_effect_without_any_traffic() {
+    let mut rig = rig();
+    let _stalled = [(); 10].map(|()| rig.client(&format!("GET /{}", "x".repeat(995))));
+    rig.run_until(|rig| rig.server.buffered_bytes() == 10_000);
+    rig.server.limits.buffered_bytes = 4000;
+    rig.iterate();
+    assert_eq!((rig.server.buffered_bytes(), rig.server.connections.len()), (4000, 4));
+}
