@@ -5,7 +5,7 @@
 //!
 //! Opening and closing a connection costs more than answering a request, so connections are accepted only with the time
 //! that open ones leave. In an overload the server therefore keeps as many connections as it can serve. The
-//! listener's backlog fills, and the kernel drops further attempts to connect, however often their clients try.
+//! listener's backlog grows, and then the kernel drops further attempts to connect, however often their clients try.
 
 use std::io::ErrorKind;
 
@@ -18,7 +18,7 @@ use super::connection::{Connection, LONG_READ, SHORT_READ};
 use super::parse::Parser;
 use super::{Caller, Handler, Server};
 use crate::net::Socket;
-use crate::os;
+use crate::os::tcp;
 
 /// The most work between two looks at the answers that have come. A request, an accept and a short read are one unit.
 pub const WORK_PER_ITERATION: usize = 256;
@@ -57,7 +57,7 @@ impl Server {
             if socket.has_hung_up() {
                 self.close(connection_id);
             } else {
-                let unread_for = if was_away { os::tcp_state(&socket.stream).silent_for } else { 0 };
+                let unread_for = if was_away { tcp::state(&socket.stream).silent_for } else { 0 };
                 self.enqueue(before(now, unread_for).max(previous), connection_id);
             }
         }
@@ -106,6 +106,17 @@ impl Server {
         }
     }
 
+    /// Has the kernel ignore new connections from when its backlog is half full until that is empty. If the backlog were
+    /// left to overflow, the kernel would also drop the end of handshakes that it had agreed to. Those clients would
+    /// send their requests, and wait for seconds without the server knowing of them.
+    pub(super) fn limit_backlog(&mut self) {
+        let is_empty = self.next_accept == Some(Time::MAX);
+        let ignore = !is_empty && (self.ignores_new_connections || tcp::is_backlog_half_full(&self.listener));
+        if ignore != self.ignores_new_connections && tcp::ignore_new_connections(&self.listener, ignore).is_ok() {
+            self.ignores_new_connections = ignore;
+        }
+    }
+
     /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was.
     fn serve(&mut self, now: Time, turn: Turn<RequestId>, limit: usize, handler: &mut Handler) -> usize {
         let Some(connection_id) = self.connection_of(turn.item) else { return 0 };
@@ -138,7 +149,7 @@ impl Server {
         }
         match self.listener.accept() {
             Ok((stream, _)) => {
-                let state = os::tcp_state(&stream);
+                let state = tcp::state(&stream);
                 if !state.has_hung_up {
                     let late = expired && state.open_for >= STANDING;
                     self.open(now, stream, before(now, state.silent_for), late, registry);
