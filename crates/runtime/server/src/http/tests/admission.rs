@@ -126,6 +126,24 @@ fn a_busy_server_accepts_one_connection_an_iteration_and_refuses_the_others_in_t
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn attempts_to_connect_are_ignored_from_a_half_full_backlog_until_it_is_empty() {
+    let mut rig = rig();
+    let _busy = keep_busy(&mut rig, 3);
+    socket2::SockRef::from(&rig.server.listener).listen(8).unwrap();
+    let waiting = [(); 7].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
+    sleep(REAL_WAIT);
+    rig.iterate();
+    let address = rig.server.listener.local_addr().unwrap();
+    assert_eq!(TcpStream::connect_timeout(&address, REAL_WAIT).unwrap_err().kind(), ErrorKind::TimedOut);
+
+    assert!(rig.read(&waiting[6], "GET /new ").starts_with("HTTP/1.1 200"));
+    rig.run_until(|rig| !rig.server.ignores_new_connections);
+    let newcomer = rig.client("GET /new HTTP/1.1\r\n\r\n");
+    assert!(rig.read(&newcomer, "GET /new ").starts_with("HTTP/1.1 200"));
+}
+
+#[test]
 fn one_long_pipeline_keeps_no_newcomer_waiting() {
     let mut rig = rig();
     let greedy = pool(&mut rig, 1);
