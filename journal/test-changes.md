@@ -363,3 +363,14 @@ These changed because the behaviour that they pinned was replaced ([flow control
 | `a_shard_that_is_full_of_work_…` | The gateway hears of it from `Waiting`, so the request that used to bring the news is gone. |
 | `heavy_requests_are_refused_…`, `reads_that_wait_…` | The bulkheads are gone. The first now floods one key, and the second has the same bound under the shared budget. |
 | The simulator's `max_requests` of 3 | It is a grant of 1 to 3 credits, in the same seeds. |
+
+## Admission at the edge
+The queue that these tested was replaced ([the edge](edge.md)). The new tests are in `http/tests/admission.rs`.
+
+| Test | Change |
+| --- | --- |
+| `a_handler_is_told_how_long_a_request_was_queued` | It held a request back by filling the window, which is gone. It now fills an iteration, and asks for the same exact 300 ms. |
+| `what_can_be_served_does_not_wait`, `requests_that_hang_do_not_hold_up_others` | Deleted with the window. The test above asks that a full iteration waits for nothing, and the next that 512 unanswered requests hold nothing up. |
+| `what_the_ration_leaves_is_still_refused_in_time` | Replaced by `a_standing_queue_is_served_newest_first_…`, with a bound of 0.9 s in place of 1 s. |
+| `a_stall_is_sat_out` | Deleted. Nothing is refused before 0.9 s now, and the first test has a request served after 300 ms. |
+| `the_excess_is_refused_early_…` | Deleted, **with nothing as strict in its place**: there is no early refusal any more. |
