@@ -34,8 +34,8 @@ Unscaled, and before rule 3, one run answered 49,000 to 63,000 a second through 
 **The wrong guess** was that a full backlog drops only SYNs. It also drops the ACK that ends a handshake to which it has agreed. That client believes that it is connected, sends its request, and
 resends it for seconds to a server that knows nothing of it. Hence rule 3. A short backlog only makes that more common.
 
-**Refusing connections** is the only design in which no client waits. But clients come back at once, where a dropped SYN keeps them waiting. The generator made five times as many attempts, and its limits had
-not returned when the run ended, 9 s after the surge. Between machines each of those attempts would cost the gateway's kernel two packets.
+**Refusing connections** is the only design in which no client waits. But clients come back at once, where a dropped SYN keeps them waiting. The generator could not keep up with its own retries, and fell 10 s behind,
+so that run says nothing about recovery. Between machines each of those attempts would cost the gateway's kernel two packets.
 
 `TCP_DEFER_ACCEPT` and closing with a reset were not measured. These clients send at once, and in a profile of a surge, accepting and closing took a tenth of the thread in all.
 
