@@ -386,3 +386,14 @@ These are the author's own account of the changes that [go with it](held-keys.md
 | `retries_that_no_client_asked_for_share_a_window` sets `max_calls` to 160 | That gives the same 16 places for background retries. |
 | The simulator's seeds with `max_workflows` of 2 have `flow_bytes` of 10,000 | The same draw, and room for two. Some seeds also get two places for calls, or one job in an iteration. |
 | `world/limits.rs` no longer excuses a request whose group is full of merges that wait | They can now be suspended. This is stricter. |
+
+## Admission at the edge
+The queue that these tested was replaced ([the edge](edge.md)). The new tests are in `http/tests/admission.rs`.
+
+| Test | Change |
+| --- | --- |
+| `a_handler_is_told_how_long_a_request_was_queued` | It held a request back by filling the window, which is gone. It now fills an iteration, and asks for the same exact 300 ms. |
+| `what_can_be_served_does_not_wait`, `requests_that_hang_do_not_hold_up_others` | Deleted with the window. The test above asks that a full iteration waits for nothing, and the next that 512 unanswered requests hold nothing up. |
+| `what_the_ration_leaves_is_still_refused_in_time` | Replaced by `a_standing_queue_is_served_newest_first_…`, with a bound of 0.9 s in place of 1 s. |
+| `a_stall_is_sat_out` | Deleted. Nothing is refused before 0.9 s now, and the first test has a request served after 300 ms. |
+| `the_excess_is_refused_early_…` | Deleted, **with nothing as strict in its place**: there is no early refusal any more. |

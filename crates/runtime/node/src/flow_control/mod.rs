@@ -12,4 +12,4 @@ pub(crate) mod services;
 pub use grant::Credits;
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
-pub use queue::{LONGEST_WAIT, Queue};
+pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};

@@ -1,6 +1,8 @@
 //! Odd and hostile clients: first against the parser alone, then against a server whose clock the test holds.
 
-use std::io::{Read, Write};
+mod admission;
+
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ use becalm_node::{MAX_BODY, MILLISECOND, Time};
 use mio::{Events, Poll};
 
 use super::eviction::SEARCH_EVERY;
-use super::parse::Parsed;
+use super::parse::{Parsed, Parser};
 use super::*;
 
 fn describe(request: Request) -> String {
@@ -107,13 +109,15 @@ struct Rig {
     poll: Poll,
     now: Time,
     later: Vec<RequestId>,
+    /// Every request that the handler has been given, with its target.
+    handled: Vec<(Caller, String)>,
 }
 
 impl Rig {
     fn new(connections: usize, buffered_bytes: usize) -> Rig {
         let (poll, limits) = (Poll::new().unwrap(), Limits { connections, buffered_bytes });
         let server = Server::listen(([127, 0, 0, 1], 0).into(), limits, poll.registry(), Source::Gateway).unwrap();
-        Rig { server, poll, now: Time::MIN, later: Vec::new() }
+        Rig { server, poll, now: Time::MIN, later: Vec::new(), handled: Vec::new() }
     }
 
     fn client(&self, wire: &str) -> TcpStream {
@@ -123,21 +127,26 @@ impl Rig {
         client
     }
 
+    fn iterate(&mut self) {
+        let mut events = Events::with_capacity(1024);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.server.handle_event(Source::of(event.token()).1, event));
+        self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
+            self.handled.push((caller, request.target.into()));
+            if caller.late {
+                return Some(Response::readiness(false));
+            }
+            self.later.extend((request.target == "/later").then_some(caller.id));
+            (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
+        });
+    }
+
     fn run_until(&mut self, mut done: impl FnMut(&Rig) -> bool) {
-        let mut events = Events::with_capacity(64);
         for _ in 0..30_000 {
             if done(self) {
                 return;
             }
-            self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-            events.iter().for_each(|event| self.server.handle_event(Source::of(event.token()).1, event));
-            self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
-                if caller.late {
-                    return Some(Response::readiness(false));
-                }
-                self.later.extend((request.target == "/later").then_some(caller.id));
-                (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
-            });
+            self.iterate();
         }
         panic!("it never happened");
     }
@@ -211,20 +220,6 @@ fn a_full_server_closes_the_longest_idle_or_refuses_at_once() {
         rig.now += SEARCH_EVERY;
     }
     assert_eq!(rig.later.len(), 7);
-}
-
-#[test]
-fn a_handler_is_told_how_long_a_request_was_queued() {
-    let mut rig = Rig::new(8, 1 << 20);
-    rig.server.queue.admitted(Time::MIN, usize::MAX);
-    let _client = rig.client("GET /later HTTP/1.1\r\n\r\n");
-    rig.run_until(|rig| rig.server.connections.iter().any(|(_, it)| it.listed && it.socket.is_readable()));
-    let mut waits = Vec::new();
-    rig.server.receive(Time(300 * MILLISECOND), rig.poll.registry(), &mut |caller, _| {
-        waits.push(caller.waited);
-        None
-    });
-    assert_eq!(waits, [300 * MILLISECOND]);
 }
 
 #[test]

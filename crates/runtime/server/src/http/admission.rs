@@ -1,0 +1,182 @@
+//! Admission: what the server does next, when it has more to do than time to do it in.
+//!
+//! The excess waits in the kernel, where it costs this thread nothing: a request unread in its socket, and a new
+//! connection unaccepted. Both stand in one [`Queue`](becalm_node::flow_control::Queue), which decides their order.
+//!
+//! Opening and closing a connection costs more than answering a request, so connections are accepted only with the time
+//! that open ones leave. In an overload the server therefore keeps as many connections as it can serve. The
+//! listener's backlog grows, and then the kernel drops further attempts to connect, however often their clients try.
+
+use std::io::ErrorKind;
+
+use becalm_node::flow_control::{STANDING, Turn};
+use becalm_node::{Micros, RequestId, Time};
+use mio::Registry;
+use mio::net::TcpStream;
+
+use super::connection::{Connection, LONG_READ, SHORT_READ};
+use super::parse::Parser;
+use super::{Caller, Handler, Server};
+use crate::net::Socket;
+use crate::os::tcp;
+
+/// The most work between two looks at the answers that have come. A request, an accept and a short read are one unit.
+pub const WORK_PER_ITERATION: usize = 256;
+
+/// An entry of the queue. A connection is named by its caller's id, since it may be closed while it waits.
+#[derive(Clone, Copy)]
+pub enum Work {
+    /// A connection has a request to read, or room for more of a response.
+    Serve(RequestId),
+    /// The listener has connections to accept.
+    Accept,
+    /// A connection has more of a request that did not fit in one read.
+    Upload(RequestId),
+}
+
+impl Work {
+    fn class(self) -> usize {
+        match self {
+            Work::Serve(_) => 0,
+            Work::Accept => 1,
+            Work::Upload(_) => 2,
+        }
+    }
+}
+
+impl Server {
+    /// Queues what the system has reported, and closes the connections whose clients have hung up, without reading them.
+    pub(super) fn queue_arrivals(&mut self, now: Time) {
+        let previous = std::mem::replace(&mut self.last_iteration, now);
+        // Whatever is reported now came after the previous iteration. Only if that was long ago is it worth a system
+        // call to learn when.
+        let was_away = now >= previous + STANDING;
+        let mut ready = std::mem::take(&mut self.ready);
+        for connection_id in ready.drain(..) {
+            let Some(Connection { socket, .. }) = self.connections.get(connection_id) else { continue };
+            if socket.has_hung_up() {
+                self.close(connection_id);
+            } else {
+                let unread_for = if was_away { tcp::state(&socket.stream).silent_for } else { 0 };
+                self.enqueue(before(now, unread_for).max(previous), connection_id);
+            }
+        }
+        self.ready = ready;
+        if self.next_accept.take_if(|at| now >= *at).is_some() {
+            self.push(now, Work::Accept);
+        }
+    }
+
+    /// Queues a connection that has had something to do `since`, unless it has nothing, or is queued already.
+    pub(super) fn enqueue(&mut self, since: Time, connection_id: usize) {
+        if let Some(connection) = self.connections.get_mut(connection_id)
+            && connection.has_work()
+            && !std::mem::replace(&mut connection.queued, true)
+        {
+            let id = connection.caller.id;
+            let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
+            self.push(since, work);
+        }
+    }
+
+    fn push(&mut self, since: Time, work: Work) {
+        self.queue.push(since, work.class(), work);
+    }
+
+    pub(super) fn serve_queue(&mut self, now: Time, registry: &Registry, handler: &mut Handler) {
+        // One connection is accepted in any case, or clients that keep the server busy could keep everyone else out.
+        if self.next_accept.is_none() {
+            let _ = self.accept(now, false, registry);
+        }
+        let mut done = 0;
+        while done < WORK_PER_ITERATION
+            && let Some(Turn { since, item, expired }) = self.queue.next_turn(now)
+        {
+            done += match item {
+                Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
+                Work::Upload(id) => self.serve(now, Turn { since, item: id, expired }, LONG_READ, handler),
+                Work::Accept => {
+                    match self.accept(now, expired, registry) {
+                        Ok(since) => self.push(since, Work::Accept),
+                        Err(retry_at) => self.next_accept = Some(retry_at),
+                    }
+                    1
+                }
+            };
+        }
+    }
+
+    /// Has the kernel ignore new connections from when its backlog is half full until that is empty. If the backlog were
+    /// left to overflow, the kernel would also drop the end of handshakes that it had agreed to. Those clients would
+    /// send their requests, and wait for seconds without the server knowing of them.
+    pub(super) fn limit_backlog(&mut self) {
+        let is_empty = self.next_accept == Some(Time::MAX);
+        let ignore = !is_empty && (self.ignores_new_connections || tcp::is_backlog_half_full(&self.listener));
+        if ignore != self.ignores_new_connections && tcp::ignore_new_connections(&self.listener, ignore).is_ok() {
+            self.ignores_new_connections = ignore;
+        }
+    }
+
+    /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was.
+    fn serve(&mut self, now: Time, turn: Turn<RequestId>, limit: usize, handler: &mut Handler) -> usize {
+        let Some(connection_id) = self.connection_of(turn.item) else { return 0 };
+        let connection = &mut self.connections[connection_id];
+        connection.begin_turn(now.since(turn.since), turn.expired);
+        let mut requests = 0;
+        let outcome = connection.advance(now, limit, &mut self.buffers, &mut |caller, request| {
+            requests += 1;
+            handler(caller, request)
+        });
+        let is_uploading = connection.is_uploading();
+        if !is_uploading && connection.has_work() {
+            // The next request of a pipeline waits for the next iteration, so that one client cannot fill this one.
+            self.ready.push(connection_id);
+        }
+        self.review(now, connection_id, outcome);
+        if is_uploading {
+            // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
+            self.enqueue(if turn.expired { now } else { turn.since }, connection_id);
+        }
+        requests.max(limit / SHORT_READ)
+    }
+
+    /// Accepts one connection, and returns since when the next may have waited. If none can be accepted, the error says
+    /// when to try again. If the listener has `expired`, the server has had no time to spare for as long as a client can
+    /// be kept waiting, and one that has waited is accepted only to be refused.
+    fn accept(&mut self, now: Time, expired: bool, registry: &Registry) -> Result<Time, Time> {
+        if self.connections.len() >= self.limits.connections && !self.close_an_idle_connection(now) {
+            return Err(self.eviction.next_idle_search);
+        }
+        match self.listener.accept() {
+            Ok((stream, _)) => {
+                let state = tcp::state(&stream);
+                if !state.has_hung_up {
+                    let late = expired && state.open_for >= STANDING;
+                    self.open(now, stream, before(now, state.silent_for), late, registry);
+                }
+                // The kernel's backlog is in order of arrival, so the next connection has waited no longer than this one.
+                Ok(before(now, state.open_for))
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => Ok(now),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(Time::MAX),
+            // The process or the machine has run out of something, such as files.
+            Err(_) => Err(self.next_sweep),
+        }
+    }
+
+    fn open(&mut self, now: Time, stream: TcpStream, arrived: Time, late: bool, registry: &Registry) {
+        let most = self.limits.connections;
+        let late = late || self.connections.len() >= most - most / 8 && !self.close_an_idle_connection(now);
+        let connection_id = self.connections.vacant_key();
+        self.accepted = self.accepted.wrapping_add(1);
+        let caller = Caller { id: u64::from(self.accepted) << 32 | connection_id as u64, late, waited: 0 };
+        let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
+        socket.assume_readable();
+        self.connections.insert(Connection::new(now, socket, caller, Parser::new(self.own_name.clone())));
+        self.enqueue(arrived, connection_id);
+    }
+}
+
+fn before(now: Time, by: Micros) -> Time {
+    Time(now.0.saturating_sub(by))
+}
