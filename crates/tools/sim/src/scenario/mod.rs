@@ -76,6 +76,10 @@ pub struct FaultProfile {
     pub service_failure_rate: f64,
     /// The share of requests that a client sends twice at once.
     pub resend_rate: f64,
+    /// The share of attempts whose client hangs up, unless it has been answered by then.
+    pub hang_up_rate: f64,
+    /// The share of the time for which a node is told that its iterations are long, so that it grants few credits.
+    pub busy_rate: f64,
     /// Whether packets, syncs and calls take exactly their latencies.
     pub is_exact: bool,
 }
@@ -185,6 +189,8 @@ impl FaultProfile {
         service_latency: 20 * MILLISECOND,
         service_failure_rate: 0.0,
         resend_rate: 0.0,
+        hang_up_rate: 0.0,
+        busy_rate: 0.0,
         is_exact: false,
     };
 
@@ -210,6 +216,8 @@ impl FaultProfile {
 }
 
 fn profile(random: &mut Random) -> FaultProfile {
+    // These two have a stream of their own, so that a seed keeps the requests and faults that it had without them.
+    let aside = &mut Random::of(&[random.clone().seed(), 1]);
     FaultProfile {
         latency: random.span(100, 4 * MILLISECOND),
         drop_rate: random.pick(&[0.0, 0.0, 0.01, 0.05, 0.15, 0.3]),
@@ -223,6 +231,8 @@ fn profile(random: &mut Random) -> FaultProfile {
         service_latency: random.span(MILLISECOND, 400 * MILLISECOND),
         service_failure_rate: random.pick(&[0.0, 0.2, 0.5]),
         resend_rate: random.pick(&[0.0, 0.1, 0.4]),
+        hang_up_rate: aside.pick(&[0.0, 0.0, 0.1, 0.5]),
+        busy_rate: aside.pick(&[0.0, 0.0, 0.3, 1.0]),
         is_exact: false,
     }
 }

@@ -1,4 +1,5 @@
-//! Clients. Each has one request, which it sends to any gateway or front, perhaps twice at once, and retries.
+//! Clients. Each has one request, which it sends to any gateway or front, perhaps twice at once. It may hang
+//! up, and it retries.
 
 use std::collections::BTreeMap;
 
@@ -6,6 +7,7 @@ use becalm_node::{Input, MAX_BODY, MILLISECOND, Micros, NodeId, Reply, RequestId
 
 use super::machine::Local;
 use super::{Event, Purpose, World};
+use crate::Violation;
 use crate::history::{Entry, is_definite};
 use crate::scenario::Request;
 
@@ -68,7 +70,16 @@ impl<'s> World<'s> {
     }
 
     pub(super) fn ask(&mut self, gateway: NodeId, attempt: RequestId) {
-        let Request { number, http, .. } = self.clients.all[self.clients.open[&attempt].0].request;
+        let random = &mut self.random(Purpose::HangUp, attempt);
+        if self.in_fault_phase && random.chance(self.fault_phase.profile.hang_up_rate) {
+            self.later(gateway, self.now + random.span(100, 2 * SECOND), Local::HangUp(attempt));
+        }
+        self.hand_over(gateway, attempt, self.clients.all[self.clients.open[&attempt].0].request, 0);
+    }
+
+    /// Gives the node a request that has `waited` at its host.
+    pub(super) fn hand_over(&mut self, gateway: NodeId, attempt: RequestId, request: &'s Request, waited: Micros) {
+        let Request { number, http, .. } = request;
         let release = self.machines[gateway as usize].release;
         self.record(Entry::Asked { attempt, number: *number, gateway, release, http });
         let request = becalm_node::Request {
@@ -77,7 +88,20 @@ impl<'s> World<'s> {
             authorization: http.authorization.as_deref().map(str::as_bytes),
             body: Some(http.body.as_bytes()).filter(|body| body.len() <= MAX_BODY),
         };
-        self.handle(gateway, Input::Request { id: attempt, request, waited: 0 });
+        self.handle(gateway, Input::Request { id: attempt, request, waited });
+    }
+
+    /// The node's reply, that the outcome is unknown, has the client try again like any other.
+    pub(super) fn hang_up(&mut self, gateway: NodeId, attempt: RequestId) {
+        if !self.clients.open.contains_key(&attempt) {
+            return;
+        }
+        self.remark(format!("attempt {attempt} hangs up"));
+        self.counts.add("world: clients that hung up", 1);
+        self.handle(gateway, Input::HungUp { id: attempt });
+        if self.clients.open.contains_key(&attempt) {
+            self.violation = Some(Violation::new("a hang-up ends its request", format!("attempt {attempt} goes on")));
+        }
     }
 
     pub(super) fn reply(&mut self, attempt: RequestId, reply: Reply) {

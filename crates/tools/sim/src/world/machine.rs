@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{
-    CallId, Config, Effect, Input, Micros, Node, NodeId, Position, Program, RequestId, Run, Status, Time,
+    CallId, Config, Effect, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, RequestId, Run, SECOND,
+    Status, Time,
 };
 
 use super::clock::Clock;
@@ -14,6 +15,9 @@ use crate::history::{Entry, Process};
 use crate::random::Random;
 use crate::release::Release;
 use crate::scenario::FaultKind;
+
+/// How long a node goes on being told the same delay.
+const SPELL: Micros = 500 * MILLISECOND;
 
 pub struct Machine {
     /// What it runs, or will run when it is started.
@@ -50,6 +54,7 @@ pub struct Machine {
 pub enum Local {
     Wake,
     Request(RequestId),
+    HangUp(RequestId),
     Synced(Position),
     CheckpointWritten,
     Checkpointed,
@@ -178,14 +183,23 @@ impl World<'_> {
     }
 
     pub(super) fn flush(&mut self, id: NodeId) {
+        let delay = self.delay_to_report(id);
         let machine = &mut self.machines[id as usize];
-        machine.record(self.now, || Step::Flush);
+        machine.record(self.now, || Step::Flush { delay });
         let Some(node) = &mut machine.node else { return };
+        node.report_delay(delay);
         node.flush(Time(machine.clock.read(self.now)));
         let next = machine.clock.when_it_shows(node.next_timer().0);
         machine.wakes = Micros::MAX;
         self.perform_effects(id);
         self.wake(id, next.max(self.now));
+    }
+
+    /// Iterations take no time here, but in some spells a node is told that they take long.
+    fn delay_to_report(&self, id: NodeId) -> Micros {
+        let random = &mut Random::of(&[self.scenario.seed, self.now / SPELL, Purpose::Delay as u64, id.into()]);
+        let is_busy = self.in_fault_phase && random.chance(self.fault_phase.profile.busy_rate);
+        if is_busy { random.span(20 * MILLISECOND, SECOND) } else { 0 }
     }
 
     /// Has the node flushed by then, at the latest.
@@ -211,6 +225,7 @@ impl World<'_> {
             Local::Wake if machine.wakes > self.now => {}
             Local::Wake => self.flush(id),
             Local::Request(attempt) => self.ask(id, attempt),
+            Local::HangUp(attempt) => self.hang_up(id, attempt),
             Local::Synced(_) | Local::CheckpointWritten if machine.disk_fails => {
                 self.later(id, self.now, Local::DiskFailed);
             }

@@ -225,4 +225,6 @@ enum Purpose {
     DelayedPackets,
     Group,
     Build,
+    HangUp,
+    Delay,
 }

@@ -37,7 +37,8 @@ pub struct Recording {
 
 #[derive(Clone)]
 pub enum Step {
-    Flush,
+    Flush { delay: Micros },
+    HungUp(RequestId),
     Request { id: RequestId, method: String, target: String, authorization: Option<Vec<u8>>, body: Option<Vec<u8>> },
     CheckpointWritten,
     Packet(NodeId, Vec<u8>),
@@ -91,6 +92,7 @@ impl Step {
                 authorization: request.authorization.map(<[u8]>::to_vec),
                 body: request.body.map(<[u8]>::to_vec),
             },
+            Input::HungUp { id } => Step::HungUp(*id),
             Input::Packet { from, bytes } => Step::Packet(*from, bytes.to_vec()),
             Input::Fetched { from, bytes } => Step::Fetched(*from, bytes.to_vec()),
             Input::Synced(position) => Step::Synced(*position),
@@ -108,7 +110,11 @@ impl Step {
 
     fn repeat(self, now: Time, node: &mut Node, disk: &mut Disk) {
         match self {
-            Step::Flush => node.flush(now),
+            Step::Flush { delay } => {
+                node.report_delay(delay);
+                node.flush(now)
+            }
+            Step::HungUp(id) => node.handle(now, Input::HungUp { id }),
             Step::Request { id, method, target, authorization, body } => {
                 let (authorization, body) = (authorization.as_deref(), body.as_deref());
                 let request = Request { method: &method, target: &target, authorization, body };
