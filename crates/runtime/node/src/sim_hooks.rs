@@ -101,6 +101,11 @@ mod enabled {
         COVERAGE.take()
     }
 
+    /// How many messages a packet has, for the simulator to charge for.
+    pub fn messages_in(packet: &[u8]) -> usize {
+        crate::wire::open_packet(packet).map_or(0, |(_, messages)| messages.count())
+    }
+
     pub(crate) fn planted(bug: Bug) -> bool {
         PLANTED.get() == Some(bug)
     }

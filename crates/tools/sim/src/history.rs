@@ -1,9 +1,12 @@
 //! Everything that was seen to happen in one run, in order. The oracle sees nothing else.
 
-use becalm_node::{Call, Micros, NodeId, Outcome, Reply, RequestId, Run, StepId, Trace};
+use std::ops::Range;
+
+use becalm_ir::{Op, Program};
+use becalm_node::{Call, MILLISECOND, Micros, NodeId, Outcome, Reply, RequestId, Run, SECOND, StepId, Trace};
 
 use crate::release::Release;
-use crate::scenario::Http;
+use crate::scenario::{Client, Http};
 
 /// An index into the history. Unlike times, no two are equal, so "before" is never in doubt.
 pub type Moment = usize;
@@ -54,6 +57,52 @@ pub enum Entry<'s> {
     TargetedScenario,
     /// A fault, or something else that helps to read a trace.
     Remark(String),
+}
+
+/// What else is seen of an overload scenario.
+pub struct Load<'s> {
+    /// When the capacity was measured, and for how much of that time the busiest node worked.
+    pub measured: Range<Micros>,
+    pub busiest: Micros,
+    /// When the first phase began.
+    pub began: Micros,
+    pub visits: Vec<Visit<'s>>,
+    /// What clients sent in the three phases, and what nodes sent again.
+    pub attempts: u64,
+    pub resends: u64,
+    /// The most that any node's account of memory held.
+    pub most_memory: usize,
+}
+
+/// What became of one client's request.
+pub struct Visit<'s> {
+    pub client: &'s Client,
+    /// Whether the request has a `once`, and so more time.
+    pub is_durable: bool,
+    pub began: Micros,
+    pub attempts: Vec<RequestId>,
+    /// The longest that the client waited for a reply, from the attempt's arrival at its machine.
+    pub longest_wait: Micros,
+    /// When the client heard the program's answer, if it ever did.
+    pub answered: Option<Micros>,
+}
+
+impl<'s> Visit<'s> {
+    pub fn new(client: &'s Client, program: &Program, began: Micros) -> Visit<'s> {
+        let steps = program.requests[client.kind].flow.all_steps();
+        let is_durable = steps.iter().any(|step| matches!(step.op, Op::Once { .. }));
+        Visit { client, is_durable, began, attempts: Vec::new(), longest_wait: 0, answered: None }
+    }
+
+    /// An answer within this time is prompt. An impatient client waits no longer.
+    pub fn patience(&self) -> Micros {
+        if self.is_durable { 1500 * MILLISECOND } else { 300 * MILLISECOND }
+    }
+
+    /// The time within which a gateway promises some reply.
+    pub fn time_limit(&self) -> Micros {
+        if self.is_durable { 10 * SECOND } else { 2 * SECOND }
+    }
 }
 
 /// Whether this is the runtime's word that the attempt stored nothing, and never will.

@@ -12,6 +12,8 @@ pub struct Report {
     pub traffic: Traffic,
     /// Empty unless it was asked for.
     pub trace: String,
+    /// What was measured in an overload scenario.
+    pub figures: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -82,6 +82,12 @@ impl ProgramUnderTest {
         self
     }
 
+    /// Whether the program has requests, and shards for them to load.
+    pub(crate) fn can_be_overloaded(&self) -> bool {
+        let program = &self.variants[0].program;
+        !program.requests.is_empty() && !program.roles.is_empty()
+    }
+
     pub(crate) fn step(&self, id: StepId) -> &Step {
         &self.steps[&id]
     }

@@ -13,6 +13,7 @@ mod coverage;
 mod folds;
 mod lattices;
 mod ledger;
+pub mod overload;
 mod replay;
 mod rules;
 mod runs;

@@ -2,6 +2,7 @@
 
 mod builds;
 mod faults;
+mod overload;
 mod shape;
 mod targeted;
 mod traffic;
@@ -13,6 +14,7 @@ use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, TableId, Tuning};
 
 pub use builds::Builds;
 pub use faults::{ClockError, Damage, Fault, FaultKind, StepKind, Treatment, Trigger, Victim, Volume};
+pub use overload::{CALM, CALM_AGAIN, Client, Overload, TROUBLE, Trouble};
 pub use shape::Fronts;
 pub use traffic::{Http, Request};
 
@@ -42,6 +44,8 @@ pub struct Scenario<'s> {
     pub rewound: Option<NodeId>,
     /// The targeted scenario: a second fault phase with one theme, which runs once the cluster has converged.
     pub targeted: Option<FaultPhase>,
+    /// If this is set, it is played in place of all those requests and faults.
+    pub overload: Option<Overload<'s>>,
 }
 
 #[derive(Clone)]
@@ -86,6 +90,9 @@ pub struct FaultProfile {
 
 impl<'s> Scenario<'s> {
     pub fn new(under_test: &'s ProgramUnderTest, seed: u64, options: &Options) -> Scenario<'s> {
+        if options.overload && under_test.can_be_overloaded() {
+            return Scenario::overloaded(under_test, seed, options);
+        }
         let random = &mut Random::of(&[seed]);
         let variant = &under_test.variants[if options.calm { 0 } else { random.below(under_test.variants.len()) }];
         let shape = Shape::draw(seed, variant.program.roles.len(), options);
@@ -113,6 +120,7 @@ impl<'s> Scenario<'s> {
             liveness_requests,
             rewound,
             targeted: None,
+            overload: None,
         };
         if !options.calm && random.chance(0.2) {
             faults::oversleep(random, &mut scenario);

@@ -105,6 +105,9 @@ impl<'s> World<'s> {
     }
 
     pub(super) fn reply(&mut self, attempt: RequestId, reply: Reply) {
+        if self.scenario.overload.is_some() {
+            return self.reply_to_crowd(attempt, reply);
+        }
         if attempt > self.clients.attempts {
             // An inspection, which has no client.
             return self.record(Entry::Replied { attempt, reply });

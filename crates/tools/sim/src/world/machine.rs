@@ -8,6 +8,7 @@ use becalm_node::{
 };
 
 use super::clock::Clock;
+use super::cpu::Cpu;
 use super::disk::Disk;
 use super::rollback::{Recording, Step};
 use super::{Event, Purpose, World};
@@ -28,6 +29,8 @@ pub struct Machine {
     pub node: Option<Node>,
     pub process: Process,
     pub disk: Disk,
+    /// `None` if work takes no time, as it does in all but an overload scenario.
+    pub cpu: Option<Cpu>,
     pub clock: Clock,
     /// The clock that a new process would find, while a fault keeps it wrong.
     pub wrong_clock: Option<Clock>,
@@ -53,6 +56,7 @@ pub struct Machine {
 /// Something that happens to one process.
 pub enum Local {
     Wake,
+    IterationEnds,
     Request(RequestId),
     HangUp(RequestId),
     Synced(Position),
@@ -71,6 +75,7 @@ impl Machine {
             node: None,
             process: Process { node, starts: 0 },
             disk: Disk::default(),
+            cpu: None,
             clock: Clock::RIGHT,
             wrong_clock: None,
             clock_wrong_until: 0,
@@ -152,6 +157,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
         machine.process.starts += 1;
+        machine.cpu.iter_mut().for_each(Cpu::clear);
         machine.heard.clear();
         (machine.deaf_until, machine.recording, machine.revived_in_a_step) = Default::default();
         (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Micros::MAX);
@@ -183,16 +189,24 @@ impl World<'_> {
     }
 
     pub(super) fn flush(&mut self, id: NodeId) {
-        let delay = self.delay_to_report(id);
+        self.flush_after(id, self.delay_to_report(id));
+    }
+
+    /// Flushes the node, and tells it that its last iteration took this long.
+    pub(super) fn flush_after(&mut self, id: NodeId, delay: Micros) {
         let machine = &mut self.machines[id as usize];
         machine.record(self.now, || Step::Flush { delay });
         let Some(node) = &mut machine.node else { return };
         node.report_delay(delay);
         node.flush(Time(machine.clock.read(self.now)));
-        let next = machine.clock.when_it_shows(node.next_timer().0);
         machine.wakes = Micros::MAX;
         self.perform_effects(id);
-        self.wake(id, next.max(self.now));
+        self.wake_for_timer(id);
+    }
+
+    pub(super) fn wake_for_timer(&mut self, id: NodeId) {
+        let Machine { node: Some(node), clock, .. } = &self.machines[id as usize] else { return };
+        self.wake(id, clock.when_it_shows(node.next_timer().0).max(self.now));
     }
 
     /// Iterations take no time here, but in some spells a node is told that they take long.
@@ -223,7 +237,13 @@ impl World<'_> {
         }
         match local {
             Local::Wake if machine.wakes > self.now => {}
+            Local::Wake if machine.cpu.is_some() => self.begin_iteration(id),
             Local::Wake => self.flush(id),
+            Local::IterationEnds => {
+                machine.wakes = Micros::MAX;
+                self.end_iteration(id);
+            }
+            Local::HangUp(attempt) if machine.cpu.is_some() => self.handle(id, Input::HungUp { id: attempt }),
             Local::Request(attempt) => self.ask(id, attempt),
             Local::HangUp(attempt) => self.hang_up(id, attempt),
             Local::Synced(_) | Local::CheckpointWritten if machine.disk_fails => {
@@ -252,35 +272,54 @@ impl World<'_> {
 
     fn perform_effects(&mut self, id: NodeId) {
         let random = &mut self.random(Purpose::Effects, id.into());
-        let latency = self.fault_phase.profile.disk_latency;
         while let Some(effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
-            let machine = &mut self.machines[id as usize];
-            let (process, disk_is_free) = (machine.process, self.now.max(machine.stalled_until));
-            match effect {
-                Effect::Send { to, packet } => self.send(random, id, to, packet),
-                Effect::Respond { id: attempt, reply } => self.reply(attempt, reply),
-                Effect::Append { anchor, batch } => machine.disk.append(anchor, batch),
-                Effect::Checkpoint(checkpoint) => {
-                    machine.disk.begin_checkpoint(checkpoint);
-                    self.later(id, disk_is_free + random.span(latency, 30 * latency), Local::CheckpointWritten);
-                }
-                Effect::Fetch { from, packet, .. } => {
-                    self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
-                }
-                Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
-                Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
-                Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
-                Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
-                    self.note_timekeepers(id, &trace);
-                    self.note_builds(id, &trace);
-                    self.follow_seals(&trace);
-                    self.trigger_faults(id, &trace);
-                    self.record(Entry::Traced(process, trace))
-                }
-                Effect::Trace(_) => {}
+            match &mut self.machines[id as usize].cpu {
+                Some(cpu) if !matches!(effect, Effect::Trace(_)) => cpu.effects.push(effect),
+                _ => self.perform(random, id, effect),
             }
         }
-        // One sync at a time, for all that was written before it began.
+        self.begin_sync(random, id);
+    }
+
+    /// Performs the effects of an iteration that has taken time.
+    pub(super) fn perform_held(&mut self, id: NodeId, effects: Vec<Effect>) {
+        let random = &mut self.random(Purpose::Effects, id.into());
+        effects.into_iter().for_each(|effect| self.perform(random, id, effect));
+        self.begin_sync(random, id);
+    }
+
+    fn perform(&mut self, random: &mut Random, id: NodeId, effect: Effect) {
+        let latency = self.fault_phase.profile.disk_latency;
+        let machine = &mut self.machines[id as usize];
+        let (process, disk_is_free) = (machine.process, self.now.max(machine.stalled_until));
+        match effect {
+            Effect::Send { to, packet } => self.send(random, id, to, packet),
+            Effect::Respond { id: attempt, reply } => self.reply(attempt, reply),
+            Effect::Append { anchor, batch } => machine.disk.append(anchor, batch),
+            Effect::Checkpoint(checkpoint) => {
+                machine.disk.begin_checkpoint(checkpoint);
+                self.later(id, disk_is_free + random.span(latency, 30 * latency), Local::CheckpointWritten);
+            }
+            Effect::Fetch { from, packet, .. } => {
+                self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
+            }
+            Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
+            Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
+            Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
+            Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
+                self.note_timekeepers(id, &trace);
+                self.note_builds(id, &trace);
+                self.follow_seals(&trace);
+                self.trigger_faults(id, &trace);
+                self.record(Entry::Traced(process, trace))
+            }
+            Effect::Trace(_) => {}
+        }
+    }
+
+    /// There is one sync at a time, for all that was written before it began.
+    fn begin_sync(&mut self, random: &mut Random, id: NodeId) {
+        let latency = self.fault_phase.profile.disk_latency;
         let machine = &mut self.machines[id as usize];
         if !machine.syncing && machine.disk.written() > machine.disk.synced() {
             machine.syncing = true;

@@ -3,6 +3,8 @@
 mod builds;
 mod clients;
 mod clock;
+mod cpu;
+mod crowd;
 mod disk;
 mod expiry;
 mod flows;
@@ -13,6 +15,7 @@ mod machine;
 mod network;
 mod operator;
 mod orphans;
+mod overload;
 mod phases;
 mod replacement;
 mod rollback;
@@ -31,6 +34,7 @@ use crate::random::Random;
 use crate::scenario::{FaultPhase, Scenario};
 use crate::{Counts, ProgramUnderTest, Traffic, Violation};
 use clients::Clients;
+use crowd::{Crowd, Move};
 use disk::Backup;
 use flows::Flows;
 use inject::Recovery;
@@ -52,6 +56,7 @@ pub struct World<'s> {
     scheduled: u64,
     machines: Vec<Machine>,
     clients: Clients<'s>,
+    crowd: Crowd<'s>,
     flows: Flows,
     /// For each unfinished workflow, whether the optimised build began it.
     began_optimised: BTreeMap<Run, bool>,
@@ -106,6 +111,7 @@ enum Event {
     Lift(usize, NodeId),
     /// The client with this index sends its request, or sends it again.
     Attempt(usize),
+    Crowd(Move),
     Call(Box<Delivery>),
 }
 
@@ -124,6 +130,7 @@ impl<'s> World<'s> {
             scheduled: 0,
             machines: (0..scenario.machines as NodeId).map(Machine::new).collect(),
             clients: Clients::default(),
+            crowd: Crowd::default(),
             flows: Flows::default(),
             began_optimised: BTreeMap::new(),
             sealing: BTreeMap::new(),
@@ -183,6 +190,12 @@ impl<'s> World<'s> {
                 return self.schedule(resumes, event);
             }
         }
+        if let Some(event) = self.hold_input(event) {
+            self.deliver_event(event);
+        }
+    }
+
+    fn deliver_event(&mut self, event: Event) {
         match event {
             Event::Packet { from, to, sent, bytes } => {
                 let heard = self.machines[to as usize].heard.entry(from).or_default();
@@ -196,6 +209,7 @@ impl<'s> World<'s> {
             Event::BackUp(index) => self.back_up(index),
             Event::Lift(index, node) => self.lift(index, node),
             Event::Attempt(client) => self.attempt(client),
+            Event::Crowd(action) => self.handle_move(action),
             Event::Call(delivery) => self.deliver(*delivery),
         }
     }

@@ -160,7 +160,7 @@ impl World<'_> {
         })
     }
 
-    fn converge(&mut self, promise: &'static str) -> Result<(), Violation> {
+    pub(super) fn converge(&mut self, promise: &'static str) -> Result<(), Violation> {
         let lacking = |world: &World| {
             let not_quiescent = || world.scenario.layout.shards().find_map(|shard| world.not_quiescent(shard));
             not_quiescent().or_else(|| world.unready(world.scenario.gateways()))

@@ -24,6 +24,8 @@ pub struct Service {
     /// By idempotency key: the call, its response, and when it first arrived.
     served: BTreeMap<String, (Call, Response, Micros)>,
     pub down_until: Micros,
+    /// What is added to the time that each response takes.
+    pub delay: Micros,
 }
 
 pub struct Delivery {
@@ -75,7 +77,7 @@ impl World<'_> {
             } else {
                 self.random(Purpose::Service, id).span(100, most)
             };
-            self.schedule(self.now + latency, Event::Local(process, Local::Called(id, response)));
+            self.schedule(self.now + latency + self.service.delay, Event::Local(process, Local::Called(id, response)));
         }
     }
 

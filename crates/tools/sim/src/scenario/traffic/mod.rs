@@ -3,6 +3,8 @@
 //! Values come from small domains that parameters of one name share, so that requests meet on the same keys. How a
 //! name is used in the program decides the shape of its domain.
 
+mod steady;
+
 use std::collections::BTreeMap;
 
 use becalm_interpret::Value;
@@ -10,6 +12,8 @@ use becalm_ir::{self as ir, Expr, ExprKind, Op, Program, Segment, StateKind, Tex
 use becalm_node::{MAX_BODY, MILLISECOND, Micros};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value as Json, json};
+
+pub use steady::Steady;
 
 use crate::ProgramUnderTest;
 use crate::random::Random;
@@ -54,6 +58,7 @@ pub enum Names {
     Fresh,
 }
 
+#[derive(Clone)]
 struct Domains<'s> {
     /// For each name: its use, how many values it has at one time, and how far they move in the whole run.
     names: BTreeMap<&'s str, (Use, usize, usize)>,
@@ -66,6 +71,8 @@ struct Domains<'s> {
     progress: f64,
     /// Set to visit each key in turn.
     key: Option<usize>,
+    /// For some names, the index of the value that they must have.
+    chosen: BTreeMap<&'s str, usize>,
 }
 
 /// The requests of the fault phase and of the liveness phase.
@@ -195,11 +202,13 @@ impl<'s> Domains<'s> {
             literals: &under_test.literals,
             progress: 0.0,
             key: None,
+            chosen: BTreeMap::new(),
         }
     }
 
     fn index(&self, random: &mut Random, name: &str) -> usize {
         match (self.names.get(name), self.key) {
+            _ if let Some(&index) = self.chosen.get(name) => index,
             (Some((Use::Key, width, _)), Some(key)) => key % width,
             (Some((Use::Key, width, _)), None) => random.below(*width),
             (Some((_, width, drift)), _) => {

@@ -1,0 +1,187 @@
+//! Whether a cluster kept serving through an overload scenario. What it answered is judged as in any other.
+//!
+//! Some clients cannot be served promptly however good the runtime is, and are *excused*: those that waited at a
+//! threshold, and those that needed the slow service, the slow shard, or a key that the greedy client or one of these
+//! was using. All others are *bystanders*.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::ops::Range;
+
+use becalm_node::{Bytes, Micros, Op, Outcome, RoleId, Run, SECOND, StepId, Trace};
+
+use crate::Violation;
+use crate::history::{Entry, History, Load, Visit};
+use crate::scenario::{CALM, CALM_AGAIN, Scenario, TROUBLE, Trouble};
+
+/// In a surge, the least share of the measured capacity that must be answered: in all, and of each kind of request.
+const GOODPUT: f64 = 0.7;
+const GOODPUT_OF_A_KIND: f64 = 0.3;
+/// The least share of bystanders that must be answered promptly, in calm and beside any trouble but a surge.
+const PROMPT: f64 = 0.9;
+/// A smaller sample than this says too little.
+const SAMPLE: usize = 30;
+/// While the capacity is measured, some node must be busy for this share of the time, or it is not the capacity.
+const BUSY: f64 = 0.6;
+
+pub struct Verdict {
+    pub violations: Vec<Violation>,
+    /// Each figure that was judged, on a line of its own.
+    pub figures: String,
+}
+
+struct Judged<'l> {
+    visit: &'l Visit<'l>,
+    /// When it was answered, unless that was only to say that a step had given up.
+    served: Option<Micros>,
+    waited: bool,
+    is_excused: bool,
+}
+
+/// What one attempt or workflow did.
+#[derive(Default)]
+struct Footprint<'h> {
+    keys: BTreeSet<(RoleId, &'h Bytes)>,
+    sealed: Vec<(RoleId, &'h Bytes)>,
+    /// The step, key and identity of its `once`.
+    event: Option<(StepId, &'h Bytes, &'h Bytes)>,
+    called: bool,
+    waited: bool,
+    gave_up: bool,
+}
+
+pub fn check(scenario: &Scenario, trouble: Trouble, history: &History, load: &Load) -> Verdict {
+    let mut verdict = Verdict { violations: Vec::new(), figures: String::new() };
+    let visits = judge_visits(scenario, trouble, history, load);
+    let phase = |span: Range<Micros>| load.began + span.start..load.began + span.end;
+
+    let busy = load.busiest as f64 / (load.measured.end - load.measured.start) as f64;
+    verdict.require(busy >= BUSY, "the capacity is used", format!("the busiest node was {} busy", percent(busy)));
+    verdict.promptness("calm traffic is answered promptly", &visits, phase(CALM));
+    if trouble.has_surge() {
+        verdict.goodput(scenario, &visits, load.measured.clone(), phase(TROUBLE));
+    } else {
+        verdict.promptness("bystanders are answered promptly", &visits, phase(TROUBLE));
+    }
+    verdict.promptness("an overload ends with its cause", &visits, phase(CALM_AGAIN));
+
+    let late = load.visits.iter().filter(|visit| visit.longest_wait > visit.time_limit());
+    let (count, longest) = (late.clone().count(), late.map(|visit| visit.longest_wait).max().unwrap_or(0));
+    verdict.require(count == 0, "no answer is late", format!("{count} were, the latest after {longest} µs"));
+    let Load { resends, attempts, most_memory, .. } = load;
+    verdict.require(resends <= attempts, "resends are few", format!("{resends} for {attempts} requests"));
+    // A holder may have the whole budget when another claims its share, and needs time to give some back.
+    let budget = scenario.tuning.flow_bytes;
+    verdict.require(*most_memory <= 2 * budget, "memory is bounded", format!("{most_memory} bytes, of {budget}"));
+    verdict
+}
+
+impl Verdict {
+    fn require(&mut self, holds: bool, promise: &'static str, evidence: String) {
+        _ = writeln!(self.figures, "{} {promise}: {evidence}", if holds { "kept  " } else { "BROKEN" });
+        self.violations.extend((!holds).then(|| Violation::new(promise, evidence)));
+    }
+
+    fn promptness(&mut self, promise: &'static str, visits: &[Judged], span: Range<Micros>) {
+        let bystanders = visits.iter().filter(|it| span.contains(&it.visit.began) && !it.is_excused);
+        let is_prompt = |it: &&Judged| it.served.is_some_and(|at| at <= it.visit.began + it.visit.patience());
+        let (all, prompt) = (bystanders.clone().count(), bystanders.filter(is_prompt).count());
+        self.require(all < SAMPLE || prompt as f64 >= PROMPT * all as f64, promise, format!("{prompt} of {all} were"));
+    }
+
+    /// Each kind of request counts only up to its measured rate, so that cheap ones cannot make up for the others.
+    fn goodput(&mut self, scenario: &Scenario, visits: &[Judged], measured: Range<Micros>, surge: Range<Micros>) {
+        let (mut capacity, mut goodput, mut starved, mut kinds) = (0.0, 0.0, false, Vec::new());
+        for (kind, request) in scenario.variant.program.requests.iter().enumerate() {
+            let of_kind = || visits.iter().filter(move |it| it.visit.client.kind == kind && !it.waited);
+            let served =
+                |span: &Range<Micros>| of_kind().filter_map(|it| it.served).filter(|at| span.contains(at)).count();
+            let rate = |span: &Range<Micros>| (served(span) as u64 * SECOND) as f64 / (span.end - span.start) as f64;
+            // The slow service decides how many of these are answered.
+            if of_kind().any(|it| it.is_excused && surge.contains(&it.visit.began)) && is_durable(of_kind()) {
+                continue;
+            }
+            let (before, during) = (rate(&measured), rate(&surge));
+            (capacity, goodput) = (capacity + before, goodput + during.min(before));
+            starved |= served(&measured) >= SAMPLE && during < GOODPUT_OF_A_KIND * before;
+            kinds.push(format!("{} {during:.0} of {before:.0}", request.name));
+        }
+        let evidence = format!("{goodput:.0} of {capacity:.0} a second");
+        self.require(goodput >= GOODPUT * capacity, "a surge leaves most of the capacity", evidence);
+        self.require(!starved, "a surge starves no kind of request", kinds.join(", "));
+    }
+}
+
+fn is_durable<'l>(mut visits: impl Iterator<Item = &'l Judged<'l>>) -> bool {
+    visits.any(|it| it.visit.is_durable)
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.0}%", 100.0 * share)
+}
+
+fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, load: &'l Load) -> Vec<Judged<'l>> {
+    let footprints = footprints(scenario, history);
+    let is_workflow = |(run, _): &(&Run, _)| matches!(run, Run::Workflow { .. });
+    let workflows: BTreeMap<_, _> =
+        footprints.iter().filter(is_workflow).filter_map(|(_, it)| Some((it.event?, it))).collect();
+    let of = |visit: &'l Visit| {
+        let attempts = visit.attempts.iter().filter_map(|&attempt| footprints.get(&Run::Request(attempt)));
+        attempts.flat_map(|it| [Some(it), it.event.and_then(|event| workflows.get(&event).copied())]).flatten()
+    };
+    let is_slow = |&(role, key): &(RoleId, &Bytes)| trouble.shard() == Some(scenario.layout.shard_of(role, key));
+    let is_held_up =
+        |it: &Footprint| it.waited || it.called && trouble.has_slow_service() || it.keys.iter().any(is_slow);
+    let greedy = load.visits.iter().filter(|visit| visit.client.is_greedy).flat_map(of).flat_map(|it| &it.keys);
+    let frozen = footprints.values().filter(|it| is_held_up(it)).flat_map(|it| &it.sealed);
+    let busy_keys: BTreeSet<_> = greedy.chain(frozen).collect();
+    let judge = |visit: &'l Visit| Judged {
+        visit,
+        served: visit.answered.filter(|_| !of(visit).any(|it| it.gave_up)),
+        waited: of(visit).any(|it| it.waited),
+        is_excused: visit.client.is_greedy
+            || of(visit).any(|it| is_held_up(it) || it.keys.iter().any(|key| busy_keys.contains(key))),
+    };
+    load.visits.iter().map(judge).collect()
+}
+
+fn footprints<'h>(scenario: &Scenario, history: &'h History) -> BTreeMap<Run, Footprint<'h>> {
+    let mut footprints = BTreeMap::<Run, Footprint>::new();
+    for (_, entry) in history {
+        match entry {
+            Entry::Traced(_, Trace::Began { run, step, op }) => {
+                let (footprint, keys) = (footprints.entry(*run).or_default(), keys_of(scenario, op));
+                match op {
+                    Op::Once { key, identity, .. } => footprint.event = Some((*step, key, identity)),
+                    Op::Seal { .. } => footprint.sealed.extend(&keys),
+                    Op::Call { .. } => footprint.called = true,
+                    Op::Poll => footprint.waited = true,
+                    _ => {}
+                }
+                footprint.keys.extend(keys);
+            }
+            Entry::Traced(_, Trace::Admitted { run, step, key, identity, .. }) => {
+                footprints.entry(*run).or_default().event = Some((*step, key, identity))
+            }
+            Entry::Traced(_, Trace::Ended { run, outcome: Outcome::Unavailable, .. }) => {
+                footprints.entry(*run).or_default().gave_up = true
+            }
+            _ => {}
+        }
+    }
+    footprints
+}
+
+fn keys_of<'h>(scenario: &Scenario, op: &'h Op) -> Vec<(RoleId, &'h Bytes)> {
+    let keys: Vec<_> = match op {
+        Op::Once { role, key, .. } => return vec![(*role, key)],
+        Op::Merge { writes, .. } => writes.iter().map(|(key, _)| key).collect(),
+        Op::Increment { increments, .. } => increments.iter().map(|it| &it.key).collect(),
+        Op::Read { keys, .. } | Op::LeaderRead { keys, .. } => keys.iter().collect(),
+        Op::Take { amounts, .. } => amounts.iter().map(|(key, _)| key).collect(),
+        Op::Seal { key, .. } | Op::Fold { key, .. } => vec![key],
+        _ => Vec::new(),
+    };
+    let table = op.table().and_then(|table| scenario.variant.schema.table(table));
+    keys.into_iter().filter_map(|key| Some((table?.role, key))).collect()
+}

@@ -1,0 +1,182 @@
+//! An overload scenario: nothing is lost, but work takes time, and there is too much of it or part of it is slow.
+//!
+//! The cluster's capacity is measured first. Open-loop clients then send at a share of that, through three phases: calm,
+//! trouble, and calm again. The trouble is the seed's [`Trouble`].
+
+use std::cell::OnceCell;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use becalm_node::{Layout, MILLISECOND, Micros, SECOND, Shard, Tuning};
+
+use super::traffic::Steady;
+use super::{Builds, FaultPhase, FaultProfile, Request, Scenario};
+use crate::random::Random;
+use crate::{Options, ProgramUnderTest};
+
+const STREAM: u64 = 5;
+
+/// The phases, counted from the first open-loop request. The cluster has until the last one to recover.
+pub const CALM: Range<Micros> = 0..SECOND;
+pub const TROUBLE: Range<Micros> = CALM.end..5 * SECOND;
+pub const CALM_AGAIN: Range<Micros> = 8 * SECOND..9 * SECOND;
+
+/// The rates of requests in calm and in a surge, as shares of the capacity.
+const CALM_LOAD: f64 = 0.4;
+const SURGE_LOAD: f64 = 3.0;
+/// The number of requests with which the capacity is measured.
+const MEASURED: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    Surge,
+    /// Every external call takes seconds.
+    SlowService,
+    SurgeAndSlowService,
+    /// Each replica of the shard takes twenty times as long over everything.
+    SlowShard(Shard),
+    DeadShard(Shard),
+    /// One client sends a surge of its own, of one kind of request, to a few keys that nobody else uses.
+    GreedyClient,
+}
+
+#[derive(Clone)]
+pub struct Overload<'s> {
+    pub trouble: Trouble,
+    /// The share of clients that hang up and try again if they are not answered promptly.
+    pub impatience: f64,
+    /// Requests that put something in each key, and then those with which the capacity is measured.
+    pub opening: Vec<Client>,
+    pub measured: Vec<Client>,
+    open_loop: OnceCell<Vec<Client>>,
+    traffic: Steady<'s>,
+    random: Random,
+}
+
+/// A client with one request.
+#[derive(Clone)]
+pub struct Client {
+    /// It is `persistent` if the client is impatient. Any other waits for one answer, however long that takes.
+    pub request: Request,
+    /// The request's index in the program.
+    pub kind: usize,
+    pub is_greedy: bool,
+}
+
+impl<'s> Scenario<'s> {
+    pub(super) fn overloaded(under_test: &'s ProgramUnderTest, seed: u64, options: &Options) -> Scenario<'s> {
+        let (variant, mut random) = (&under_test.variants[0], Random::of(&[seed, STREAM]));
+        let trouble = Trouble::of(seed, &mut random, &variant.program);
+        let layout = layout(&mut random, &variant.program, trouble, options);
+        let flow_bytes = random.pick(&[1 << 20, Tuning::default().flow_bytes]);
+        let profile = FaultProfile { proposal_interval: 10 * MILLISECOND, ..FaultProfile::CALM };
+        Scenario {
+            seed,
+            variant,
+            builds: options.builds.unwrap_or(Builds::Optimised),
+            machines: layout.nodes,
+            http_nodes: (0..).take(layout.nodes).filter(|&node| layout.shard_and_index(node).is_none()).collect(),
+            layout: Arc::new(layout),
+            tuning: Tuning { bucket_bits: 12, flow_bytes, ..Tuning::default() },
+            rushed: false,
+            fault_phase: FaultPhase { profile, lasts: 0, requests: Vec::new(), faults: Vec::new() },
+            liveness_requests: Vec::new(),
+            rewound: None,
+            targeted: None,
+            overload: Some(Overload::new(random, under_test, trouble)),
+        }
+    }
+}
+
+impl Trouble {
+    /// Any six seeds in a row have every trouble that the program can have.
+    fn of(seed: u64, random: &mut Random, program: &becalm_ir::Program) -> Trouble {
+        let shard = Shard { role: random.below(program.roles.len()) as becalm_node::RoleId, index: 0 };
+        match (seed % 6, program.services.is_empty()) {
+            (1, _) => Trouble::GreedyClient,
+            (2, _) => Trouble::SlowShard(shard),
+            (3, _) => Trouble::DeadShard(shard),
+            (4, false) => Trouble::SlowService,
+            (5, false) => Trouble::SurgeAndSlowService,
+            _ => Trouble::Surge,
+        }
+    }
+
+    pub fn has_surge(self) -> bool {
+        matches!(self, Trouble::Surge | Trouble::SurgeAndSlowService)
+    }
+
+    pub fn has_slow_service(self) -> bool {
+        matches!(self, Trouble::SlowService | Trouble::SurgeAndSlowService)
+    }
+
+    pub fn shard(self) -> Option<Shard> {
+        let (Trouble::SlowShard(shard) | Trouble::DeadShard(shard)) = self else { return None };
+        Some(shard)
+    }
+}
+
+/// One shard for each role, and another beside one that is in trouble. There are no fronts: a refusal costs a third of
+/// an answer, so a front that had to refuse two requests in three would have no time left for its shard.
+fn layout(random: &mut Random, program: &becalm_ir::Program, trouble: Trouble, options: &Options) -> Layout {
+    let mut ids = 0..;
+    let mut roles = Vec::new();
+    for (role, id) in program.roles.iter().zip(0..) {
+        let shards = if trouble.shard().is_some_and(|shard| shard.role == id) { 2 } else { 1 };
+        roles.push((0..shards).map(|_| ids.by_ref().take(role.replicas).collect()).collect());
+    }
+    let (gateways, groups) = (1 + random.below(3), options.groups.unwrap_or(random.pick(&[1, 1, 3])));
+    Layout::new(1, 0, roles, ids.start as usize + gateways, |_| groups)
+}
+
+impl<'s> Overload<'s> {
+    fn new(mut random: Random, under_test: &'s ProgramUnderTest, trouble: Trouble) -> Overload<'s> {
+        let mut traffic = Steady::new(&mut random, under_test);
+        let patient = |(kind, http)| {
+            let request = Request { number: 0, at: 0, http, persistent: false };
+            Client { request, kind, is_greedy: false }
+        };
+        let opening = traffic.opening(&mut random).into_iter().map(patient).collect();
+        let measured = (0..MEASURED).map(|_| patient(traffic.next(&mut random))).collect();
+        let impatience = random.pick(&[0.0, 0.5, 1.0]);
+        Overload { trouble, impatience, opening, measured, open_loop: OnceCell::new(), traffic, random }
+    }
+
+    /// The clients of the three phases, for a cluster that can take this many requests a second.
+    pub fn open_loop(&self, capacity: f64) -> &[Client] {
+        self.open_loop.get_or_init(|| {
+            let (random, mut traffic) = (&mut self.random.clone(), self.traffic.clone());
+            let mut arrivals = |span: Range<Micros>, load: f64, is_greedy: bool| {
+                let count = load * capacity * (span.end - span.start) as f64 / SECOND as f64;
+                Vec::from_iter((0..count as usize).map(|_| (random.between(span.start, span.end - 1), is_greedy)))
+            };
+            let mut times = arrivals(CALM.start..CALM_AGAIN.end, CALM_LOAD, false);
+            if self.trouble.has_surge() || self.trouble == Trouble::GreedyClient {
+                times.extend(arrivals(TROUBLE, SURGE_LOAD - CALM_LOAD, self.trouble == Trouble::GreedyClient));
+            }
+            times.sort_unstable();
+            let client = |((at, is_greedy), number)| {
+                let (kind, http) = if is_greedy { traffic.greedy(random) } else { traffic.next(random) };
+                let persistent = !is_greedy && random.chance(self.impatience);
+                Client { request: Request { number, at, http, persistent }, kind, is_greedy }
+            };
+            times.into_iter().zip(0..).map(client).collect()
+        })
+    }
+}
+
+impl fmt::Display for Overload<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let clients = self.open_loop.get().map_or(&[][..], Vec::as_slice);
+        write!(
+            f,
+            "{:?}, with {} clients, {}% of them impatient",
+            self.trouble,
+            clients.len(),
+            100.0 * self.impatience
+        )?;
+        let greedy = clients.iter().find(|client| client.is_greedy).map(|client| &client.request.http);
+        greedy.map_or(Ok(()), |http| write!(f, "; the greedy one sends {} {}", http.method, http.target))
+    }
+}

@@ -1,0 +1,68 @@
+//! Requests for a run with thousands of them. They are spread over many keys, and keys that wear out are replaced as
+//! they go, so that the last request costs about as much as the first.
+
+use becalm_ir::{self as ir, Op};
+
+use super::{Domains, Http, Names, Use, http, merges};
+use crate::ProgramUnderTest;
+use crate::random::Random;
+
+/// How many values a key has at one time, and how many the greedy client uses.
+const KEYS: usize = 200;
+const PERISHABLE_KEYS: usize = 60;
+const GREEDY_KEYS: usize = 2;
+/// How many requests are made for each new value of a key that wears out.
+const REQUESTS_PER_KEY: usize = 8;
+/// The index of the greedy client's first key, which is beyond any that others reach.
+const GREEDY_ORIGIN: usize = 100_000;
+
+/// Each request comes with its index in the program.
+#[derive(Clone)]
+pub struct Steady<'s> {
+    under_test: &'s ProgramUnderTest,
+    domains: Domains<'s>,
+    weights: Vec<usize>,
+    greedy_kind: usize,
+    made: usize,
+}
+
+impl<'s> Steady<'s> {
+    pub fn new(random: &mut Random, under_test: &'s ProgramUnderTest) -> Steady<'s> {
+        let requests = &under_test.variants[0].program.requests;
+        let is_workflow = |it: &ir::Request| it.flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
+        let weights = requests.iter().map(|it| random.pick(&[1, 2]) * if is_workflow(it) { 1 } else { 2 }).collect();
+        let domains = Domains::new(random, under_test, 1, Names::First);
+        Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0 }
+    }
+
+    /// A merge into each key that lasts, since deep paths tend to need something there first.
+    pub fn opening(&mut self, random: &mut Random) -> Vec<(usize, Http)> {
+        let program = &self.under_test.variants[0].program;
+        let kinds = (0..program.requests.len()).filter(|&kind| merges(program, &program.requests[kind], false));
+        let all = (0..KEYS).flat_map(|key| kinds.clone().map(move |kind| (key, kind)));
+        all.map(|(key, kind)| self.make(random, kind, key, 1)).collect()
+    }
+
+    pub fn next(&mut self, random: &mut Random) -> (usize, Http) {
+        let kind = random.weighted(&self.weights);
+        self.make(random, kind, 0, KEYS)
+    }
+
+    pub fn greedy(&mut self, random: &mut Random) -> (usize, Http) {
+        self.make(random, self.greedy_kind, GREEDY_ORIGIN, GREEDY_KEYS)
+    }
+
+    /// A request whose keys are among this many, from the `first` on.
+    fn make(&mut self, random: &mut Random, kind: usize, first: usize, keys: usize) -> (usize, Http) {
+        let is_greedy = first == GREEDY_ORIGIN;
+        self.made += usize::from(!is_greedy);
+        let index = |(&name, &(used, ..)): (&&'s str, &(Use, usize, usize))| match used {
+            Use::Identity => (name, self.made + random.below(KEYS)),
+            Use::PerishableKey if !is_greedy => (name, self.made / REQUESTS_PER_KEY + random.below(PERISHABLE_KEYS)),
+            Use::PerishableKey | Use::Key => (name, first + random.below(keys)),
+        };
+        self.domains.chosen = self.domains.names.iter().map(index).collect();
+        let request = &self.under_test.variants[0].program.requests[kind];
+        (kind, http(random, &self.domains, self.under_test, request))
+    }
+}

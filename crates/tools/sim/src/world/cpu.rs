@@ -1,0 +1,138 @@
+//! What work costs, in an overload scenario.
+//!
+//! A node has one processor, and runs as it does in the server's driver. An iteration takes in all the input that has
+//! come, and flushes the node once. Its effects leave when it is over, and whatever comes meanwhile waits for the next.
+//! Clients' requests wait in a queue of their own, of which an iteration takes only so much.
+
+use becalm_node::flow_control::Queue;
+use becalm_node::sim_hooks::messages_in;
+use becalm_node::{Effect, MILLISECOND, Micros, NodeId, RequestId, Time};
+
+use super::machine::Local;
+use super::{Event, World};
+
+type Nanos = u64;
+
+/// Costs on a real machine, where an answer takes about 28 µs in all. A request's is that of reading it, running its
+/// flow and responding. Messages, packets and bytes are paid for at both ends, and bytes also when they are logged.
+const REQUEST: Nanos = 12_000;
+const REFUSAL: Nanos = 9_000;
+const MESSAGE: Nanos = 1_200;
+const PACKET: Nanos = 500;
+const BYTE: Nanos = 2;
+
+/// How many times slower than a real one a storage node is, so that hundreds of requests a second are too many for it.
+/// A gateway is slowed less, since it stands for all those that it takes to read three times what the shards can serve.
+pub const STORAGE_SLOWDOWN: u64 = 300;
+pub const GATEWAY_SLOWDOWN: u64 = 8;
+
+/// An iteration takes no more of the clients' requests once it has this much to do.
+const ENOUGH: Micros = 2 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Cpu {
+    pub slowdown: u64,
+    inbox: Vec<Event>,
+    requests: Queue<RequestId>,
+    /// What the node has asked for in this iteration. Traces are not held back.
+    pub effects: Vec<Effect>,
+    is_busy: bool,
+    last_iteration: Micros,
+    /// The length of all iterations so far.
+    pub worked: Micros,
+    /// The most that the node's account of memory has held at the end of one.
+    pub most_memory: usize,
+}
+
+impl Cpu {
+    /// Drops all that a process which has ended had yet to do.
+    pub fn clear(&mut self) {
+        (self.inbox, self.requests, self.effects, self.is_busy, self.last_iteration) = Default::default();
+    }
+
+    fn takes(&self, work: Nanos) -> Micros {
+        work * self.slowdown / 1000
+    }
+}
+
+impl World<'_> {
+    /// Keeps an input for the next iteration of a node that has a processor. Any other event is given back.
+    pub(super) fn hold_input(&mut self, event: Event) -> Option<Event> {
+        let id = match event {
+            Event::Local(_, Local::Wake | Local::IterationEnds) => return Some(event),
+            Event::Packet { to, .. } => to,
+            Event::Local(process, _) => process.node,
+            _ => return Some(event),
+        };
+        let machine = &mut self.machines[id as usize];
+        let Some(cpu) = machine.cpu.as_mut().filter(|_| machine.node.is_some()) else { return Some(event) };
+        match event {
+            Event::Local(_, Local::Request(attempt)) => cpu.requests.push(Time(self.now), 0, attempt),
+            _ => cpu.inbox.push(event),
+        }
+        self.wake(id, self.now);
+        None
+    }
+
+    pub(super) fn begin_iteration(&mut self, id: NodeId) {
+        if std::mem::replace(&mut self.cpu(id).is_busy, true) {
+            return;
+        }
+        let mut work = 0;
+        for event in std::mem::take(&mut self.cpu(id).inbox) {
+            work += if let Event::Packet { bytes, .. } = &event { cost_of(bytes) } else { 0 };
+            self.deliver_event(event);
+        }
+        work += self.take_requests(id);
+        let delay = self.cpu(id).last_iteration;
+        self.flush_after(id, delay);
+        let memory = self.machines[id as usize].node.as_mut().map_or(0, |node| node.memory().total());
+        let cpu = self.cpu(id);
+        for effect in &cpu.effects {
+            match effect {
+                Effect::Send { packet, .. } => work += cost_of(packet),
+                Effect::Append { batch, .. } => work += PACKET + BYTE * batch.len() as u64,
+                _ => {}
+            }
+        }
+        let takes = cpu.takes(work);
+        (cpu.last_iteration, cpu.worked, cpu.most_memory) = (takes, cpu.worked + takes, cpu.most_memory.max(memory));
+        self.later(id, self.now + takes, Local::IterationEnds);
+    }
+
+    /// Refuses the requests that have waited too long, and hands the node some others. Returns what that cost.
+    fn take_requests(&mut self, id: NodeId) -> Nanos {
+        let (now, mut work) = (Time(self.now), 0);
+        while self.cpu(id).takes(work) < ENOUGH {
+            if let Some((_, attempt)) = self.cpu(id).requests.pop_expired(now) {
+                self.turn_away(attempt);
+                work += REFUSAL;
+            } else if let Some((since, attempt)) = self.cpu(id).requests.pop(now) {
+                work += if self.admit(id, attempt, now - since) { REQUEST } else { REFUSAL };
+            } else {
+                break;
+            }
+        }
+        work
+    }
+
+    pub(super) fn end_iteration(&mut self, id: NodeId) {
+        let cpu = self.cpu(id);
+        cpu.is_busy = false;
+        let (effects, has_input) =
+            (std::mem::take(&mut cpu.effects), !cpu.inbox.is_empty() || !cpu.requests.is_empty());
+        self.perform_held(id, effects);
+        self.wake_for_timer(id);
+        if has_input {
+            self.wake(id, self.now);
+        }
+    }
+
+    pub(super) fn cpu(&mut self, id: NodeId) -> &mut Cpu {
+        self.machines[id as usize].cpu.as_mut().expect("the node has a processor")
+    }
+}
+
+fn cost_of(packet: &[u8]) -> Nanos {
+    PACKET + MESSAGE * messages_in(packet) as u64 + BYTE * packet.len() as u64
+}

@@ -1,0 +1,95 @@
+//! The course of an overload scenario: the cluster forms, its capacity is measured, and then the crowd comes.
+
+use std::ops::Range;
+
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
+
+use super::cpu::{Cpu, GATEWAY_SLOWDOWN, STORAGE_SLOWDOWN};
+use super::{Purpose, World};
+use crate::Violation;
+use crate::history::Load;
+use crate::scenario::{CALM_AGAIN, Client, Overload, TROUBLE, Trouble};
+
+/// The capacity is what this many clients get, if each sends a request as soon as its last is answered. One that has
+/// waited long, as at a threshold, makes way for another.
+const CLOSED_LOOP: usize = 48;
+const MAKES_WAY: Micros = 500 * MILLISECOND;
+const SLOW_CALL: Micros = 3 * SECOND;
+const SLOW_SHARD: u64 = 20;
+
+impl<'s> World<'s> {
+    pub fn run_overload(&mut self, overload: &'s Overload) -> Result<Load<'s>, Violation> {
+        self.machines.iter_mut().for_each(|machine| machine.cpu = Some(Cpu::default()));
+        self.nodes().for_each(|node| self.start(node));
+        self.converge("a new cluster forms")?;
+        self.run_closed_loop(&overload.opening)?;
+        // A shard's groups hand over their leads to the replicas that they prefer.
+        self.advance(9 * SECOND)?;
+        for node in self.nodes() {
+            let is_gateway = self.scenario.http_nodes.contains(&node);
+            self.cpu(node).slowdown = if is_gateway { GATEWAY_SLOWDOWN } else { STORAGE_SLOWDOWN };
+        }
+        let measured = self.run_closed_loop(&overload.measured)?;
+        let busiest = self.nodes().map(|node| self.cpu(node).worked).max().unwrap_or(0);
+        self.advance(2 * SECOND)?;
+
+        let (began, resends, attempts) = (self.now, self.resends(), self.clients.attempts);
+        let capacity = (overload.measured.len() as u64 * SECOND) as f64 / (measured.end - measured.start) as f64;
+        for client in overload.open_loop(capacity) {
+            self.schedule_visit(client, began + client.request.at);
+        }
+        self.advance(TROUBLE.start)?;
+        let forgotten = self.run_trouble(overload.trouble)?;
+        self.advance(CALM_AGAIN.end - TROUBLE.end)?;
+        let (resends, attempts) = (self.resends() + forgotten - resends, self.clients.attempts - attempts);
+        let waiting = |world: &World| Some(world.crowd.waiting_since(0)).filter(|&clients| clients > 0);
+        self.advance(2 * SECOND)?;
+        self.wait("requests finish", 30 * SECOND, |world| Some(format!("{} have no answer", waiting(world)?)))?;
+        let most_memory = self.nodes().map(|node| self.cpu(node).most_memory).max().unwrap_or(0);
+
+        self.nodes().for_each(|node| self.cpu(node).slowdown = 0);
+        self.converge("replicas converge")?;
+        let visits = std::mem::take(&mut self.crowd.visits);
+        Ok(Load { measured, busiest, began, visits, attempts, resends, most_memory })
+    }
+
+    /// Returns the time from the first request to the last.
+    fn run_closed_loop(&mut self, clients: &'s [Client]) -> Result<Range<Micros>, Violation> {
+        let began = self.now;
+        for client in clients {
+            while self.crowd.waiting_since(self.now.saturating_sub(MAKES_WAY)) >= CLOSED_LOOP {
+                self.advance(MILLISECOND)?;
+            }
+            self.schedule_visit(client, self.now);
+            self.advance(10)?;
+        }
+        Ok(began..self.now)
+    }
+
+    /// Returns the number of resends that had been counted by processes that it ended.
+    fn run_trouble(&mut self, trouble: Trouble) -> Result<u64, Violation> {
+        let (lasts, resends) = (TROUBLE.end - TROUBLE.start, self.resends());
+        let replicas: &[NodeId] = trouble.shard().map_or(&[], |shard| self.scenario.layout.replicas(shard));
+        self.remark(format!("the trouble begins: {trouble:?}"));
+        self.service.delay = if trouble.has_slow_service() { SLOW_CALL } else { 0 };
+        for &node in replicas {
+            match trouble {
+                Trouble::DeadShard(_) => {
+                    self.crash_until(&mut self.random(Purpose::Fault, node.into()), node, self.now + lasts)
+                }
+                _ => self.cpu(node).slowdown *= SLOW_SHARD,
+            }
+        }
+        let forgotten = resends - self.resends();
+        self.advance(lasts)?;
+        self.remark("the trouble is over".to_owned());
+        self.service.delay = 0;
+        replicas.iter().for_each(|&node| self.cpu(node).slowdown = STORAGE_SLOWDOWN);
+        Ok(forgotten)
+    }
+
+    fn resends(&self) -> u64 {
+        let counters = self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.counters);
+        counters.filter(|(name, _)| name == "resends").map(|(_, count)| count).sum()
+    }
+}
