@@ -1,7 +1,7 @@
 //! Whether a cluster kept serving through an overload scenario. What it answered is judged as in any other.
 //!
-//! Some clients cannot be served promptly however good the runtime is, and are *excused*: those that waited at a
-//! threshold, and those that needed the slow service, the slow shard, or a key that the greedy client or one of these
+//! Some clients cannot be served promptly however good the runtime is, and are *excused*: those that waited for a
+//! threshold or an operator, and those that needed the slow service, the slow shard, or a key that the greedy client or one of these
 //! was using. All others are *bystanders*.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -163,6 +163,7 @@ fn footprints<'h>(scenario: &Scenario, history: &'h History) -> BTreeMap<Run, Fo
             Entry::Traced(_, Trace::Admitted { run, step, key, identity, .. }) => {
                 footprints.entry(*run).or_default().event = Some((*step, key, identity))
             }
+            Entry::Traced(_, Trace::Errored { run }) => footprints.entry(*run).or_default().waited = true,
             Entry::Traced(_, Trace::Ended { run, outcome: Outcome::Unavailable, .. }) => {
                 footprints.entry(*run).or_default().gave_up = true
             }

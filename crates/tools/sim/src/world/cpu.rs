@@ -37,7 +37,7 @@ pub struct Cpu {
     /// What the node has asked for in this iteration. Traces are not held back.
     pub effects: Vec<Effect>,
     is_busy: bool,
-    last_iteration: Micros,
+    pub last_iteration: Micros,
     /// The length of all iterations so far.
     pub worked: Micros,
     /// The most that the node's account of memory has held at the end of one.

@@ -36,9 +36,9 @@ pub enum Move {
 }
 
 impl Crowd<'_> {
-    /// How many clients are waiting for an attempt that they sent at this time or later.
-    pub fn waiting_since(&self, time: Micros) -> usize {
-        self.open.values().rev().take_while(|attempt| attempt.sent >= time).count()
+    /// The attempts that clients are waiting for, of those that were sent at this time or later.
+    pub fn open_since(&self, time: Micros) -> impl Iterator<Item = RequestId> {
+        self.open.iter().rev().take_while(move |(_, attempt)| attempt.sent >= time).map(|(&id, _)| id)
     }
 }
 

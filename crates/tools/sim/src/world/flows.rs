@@ -100,6 +100,11 @@ impl Flows {
             || self.handed_on.contains(&attempt) && self.some_workflow_waits()
     }
 
+    /// Whether the attempt, or its own workflow, is known to be at a threshold.
+    pub fn is_at_threshold(&self, attempt: RequestId) -> bool {
+        self.waiting.contains_key(&self.limits.workflow_of(attempt).unwrap_or(Run::Request(attempt)))
+    }
+
     pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
         self.limits.is_exempt(attempt, scenario, isolated, |run| self.waiting.contains_key(&run))
     }

@@ -91,6 +91,12 @@ impl Limits {
         facts.iter().for_each(|(path, _)| change(paths.entry(path.to_vec()).or_default()));
     }
 
+    /// The workflow whose answer this attempt is waiting for.
+    pub fn workflow_of(&self, attempt: RequestId) -> Option<Run> {
+        let (step, Op::Once { key, identity, .. }) = self.doing.get(&Run::Request(attempt))? else { return None };
+        self.workflows.get(&(*step, key.clone(), identity.clone())).copied()
+    }
+
     /// `waits` says whether a workflow is at a threshold.
     pub fn is_exempt(
         &self,
@@ -104,12 +110,10 @@ impl Limits {
             self.sealing.iter().any(|((sealer, _), held)| *held == state_key && at_limit(*sealer))
         };
         let stuck = |run: Run| at_limit(run) || self.state_keys(run).into_iter().any(frozen);
-        let Some((step, Op::Once { role, key, identity, .. })) = self.doing.get(&Run::Request(attempt)) else {
+        let Some((_, Op::Once { role, key, .. })) = self.doing.get(&Run::Request(attempt)) else {
             return stuck(Run::Request(attempt));
         };
-        if let Some(&workflow) = self.workflows.get(&(*step, key.clone(), identity.clone()))
-            && stuck(workflow)
-        {
+        if self.workflow_of(attempt).is_some_and(stuck) {
             return true;
         }
         // Or there is no room for it, even once all that can finish have.

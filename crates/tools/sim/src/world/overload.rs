@@ -10,8 +10,8 @@ use crate::Violation;
 use crate::history::Load;
 use crate::scenario::{CALM_AGAIN, Client, Overload, TROUBLE, Trouble};
 
-/// The capacity is what this many clients get, if each sends a request as soon as its last is answered. One that has
-/// waited long, as at a threshold, makes way for another.
+/// The capacity is what this many clients get, if each sends a request as soon as its last is answered. One that is
+/// at a threshold, or has waited long, makes way for another.
 const CLOSED_LOOP: usize = 48;
 const MAKES_WAY: Micros = 500 * MILLISECOND;
 const SLOW_CALL: Micros = 3 * SECOND;
@@ -42,12 +42,14 @@ impl<'s> World<'s> {
         let forgotten = self.run_trouble(overload.trouble)?;
         self.advance(CALM_AGAIN.end - TROUBLE.end)?;
         let (resends, attempts) = (self.resends() + forgotten - resends, self.clients.attempts - attempts);
-        let waiting = |world: &World| Some(world.crowd.waiting_since(0)).filter(|&clients| clients > 0);
+        let unanswered = |world: &World| Some(format!("attempt {} has no reply", world.crowd.open_since(0).next()?));
         self.advance(2 * SECOND)?;
-        self.wait("requests finish", 30 * SECOND, |world| Some(format!("{} have no answer", waiting(world)?)))?;
+        self.wait("requests finish", 30 * SECOND, unanswered)?;
         let most_memory = self.nodes().map(|node| self.cpu(node).most_memory).max().unwrap_or(0);
 
         self.nodes().for_each(|node| self.cpu(node).slowdown = 0);
+        let longest = self.nodes().map(|node| self.cpu(node).last_iteration).max().unwrap_or(0);
+        self.advance(longest)?;
         self.converge("replicas converge")?;
         let visits = std::mem::take(&mut self.crowd.visits);
         Ok(Load { measured, busiest, began, visits, attempts, resends, most_memory })
@@ -56,8 +58,12 @@ impl<'s> World<'s> {
     /// Returns the time from the first request to the last.
     fn run_closed_loop(&mut self, clients: &'s [Client]) -> Result<Range<Micros>, Violation> {
         let began = self.now;
+        let active = |world: &World| {
+            let recent = world.crowd.open_since(world.now.saturating_sub(MAKES_WAY));
+            recent.filter(|&attempt| !world.flows.is_at_threshold(attempt)).count()
+        };
         for client in clients {
-            while self.crowd.waiting_since(self.now.saturating_sub(MAKES_WAY)) >= CLOSED_LOOP {
+            while active(self) >= CLOSED_LOOP {
                 self.advance(MILLISECOND)?;
             }
             self.schedule_visit(client, self.now);
@@ -71,6 +77,7 @@ impl<'s> World<'s> {
         let (lasts, resends) = (TROUBLE.end - TROUBLE.start, self.resends());
         let replicas: &[NodeId] = trouble.shard().map_or(&[], |shard| self.scenario.layout.replicas(shard));
         self.remark(format!("the trouble begins: {trouble:?}"));
+        self.fair_from = self.now + lasts;
         self.service.delay = if trouble.has_slow_service() { SLOW_CALL } else { 0 };
         for &node in replicas {
             match trouble {
