@@ -60,6 +60,8 @@ pub struct Case<'s> {
     judge: Judge<'s>,
     replayed: Replayed<'s>,
     derivable: rules::Derivable,
+    /// Whether to take [`coverage`], which compares every two keys and so is too slow for an overload scenario.
+    takes_coverage: bool,
 }
 
 impl<'s> Case<'s> {
@@ -78,7 +80,7 @@ impl<'s> Case<'s> {
         for state_key in derivable.keys() {
             replayed.ledger.lattices.entry(state_key.clone()).or_default();
         }
-        Ok(Case { judge, replayed, derivable })
+        Ok(Case { judge, replayed, derivable, takes_coverage: scenario.overload.is_none() })
     }
 
     /// The end of the program at which this run answered. An attempt that reached a `once` has none of its own.
@@ -96,9 +98,11 @@ impl<'s> Case<'s> {
     /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over.
     pub fn close(mut self, last: Vec<Outcome>, counts: &mut Counts) -> Result<(), Violation> {
         let last = self.keys().into_iter().map(|(table, key)| (self.judge.state(table), key)).zip(last).collect();
-        let Case { judge, replayed, derivable } = &mut self;
+        let Case { judge, replayed, derivable, takes_coverage } = &mut self;
         replayed.finish(judge, last)?;
-        coverage::take(&replayed.ledger, counts);
+        if *takes_coverage {
+            coverage::take(&replayed.ledger, counts);
+        }
         lattices::attribute_rejections(judge, &mut replayed.ledger, derivable)?;
         lattices::check(judge, &replayed.ledger, derivable)?;
         rules::check(judge, &replayed.ledger)?;
