@@ -5,7 +5,7 @@
 
 use std::cell::OnceCell;
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use becalm_node::{Layout, MILLISECOND, Micros, SECOND, Shard, Tuning};
@@ -27,6 +27,8 @@ const CALM_LOAD: f64 = 0.4;
 const SURGE_LOAD: f64 = 3.0;
 /// The number of requests with which the capacity is measured.
 const MEASURED: usize = 1000;
+/// The nodes are hundreds of times slower than real ones, so they grant fewer credits.
+const CREDITS: RangeInclusive<u32> = 2..=64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
@@ -78,7 +80,7 @@ impl<'s> Scenario<'s> {
             machines: layout.nodes,
             http_nodes: (0..).take(layout.nodes).filter(|&node| layout.shard_and_index(node).is_none()).collect(),
             layout: Arc::new(layout),
-            tuning: Tuning { bucket_bits: 12, flow_bytes, ..Tuning::default() },
+            tuning: Tuning { bucket_bits: 12, credits: CREDITS, flow_bytes, ..Tuning::default() },
             rushed: false,
             fault_phase: FaultPhase { profile, lasts: 0, requests: Vec::new(), faults: Vec::new() },
             liveness_requests: Vec::new(),
