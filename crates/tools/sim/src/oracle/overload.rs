@@ -69,7 +69,12 @@ pub fn check(scenario: &Scenario, trouble: Trouble, history: &History, load: &Lo
     let (count, longest) = (late.clone().count(), late.map(|visit| visit.longest_wait).max().unwrap_or(0));
     verdict.require(count == 0, "no answer is late", format!("{count} were, the latest after {longest} µs"));
     let Load { resends, attempts, most_memory, .. } = load;
-    verdict.require(resends <= attempts, "resends are few", format!("{resends} for {attempts} requests"));
+    // One that is held up asks again every second, which matters only if most requests are held up.
+    let held_up =
+        visits.iter().filter(|it| it.is_excused && !it.visit.client.is_greedy && it.visit.began >= load.began);
+    let renewals: u64 = held_up.map(|it| it.visit.attempts.len() as u64 * it.visit.time_limit() / SECOND).sum();
+    let evidence = format!("{resends} for {attempts} requests, which could wait for {renewals} s");
+    verdict.require(*resends <= renewals.max(*attempts), "resends are few", evidence);
     // A holder may have the whole budget when another claims its share, and needs time to give some back.
     let budget = scenario.tuning.flow_bytes;
     verdict.require(*most_memory <= 2 * budget, "memory is bounded", format!("{most_memory} bytes, of {budget}"));

@@ -29,8 +29,7 @@ pub struct Steady<'s> {
 impl<'s> Steady<'s> {
     pub fn new(random: &mut Random, under_test: &'s ProgramUnderTest) -> Steady<'s> {
         let requests = &under_test.variants[0].program.requests;
-        let is_workflow = |it: &ir::Request| it.flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
-        let weights = requests.iter().map(|it| random.pick(&[1, 2]) * if is_workflow(it) { 1 } else { 2 }).collect();
+        let weights = requests.iter().map(|request| random.pick(&[1, 2]) * weight(request)).collect();
         let domains = Domains::new(random, under_test, 1, Names::First);
         Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0 }
     }
@@ -64,5 +63,17 @@ impl<'s> Steady<'s> {
         self.domains.chosen = self.domains.names.iter().map(index).collect();
         let request = &self.under_test.variants[0].program.requests[kind];
         (kind, http(random, &self.domains, self.under_test, request))
+    }
+}
+
+/// Workflows are fewer than other requests. Those with a threshold are rare, since most will wait for ever, and each
+/// that does takes a little of the capacity away.
+fn weight(request: &ir::Request) -> usize {
+    let has = |is_it: fn(&Op) -> bool| request.flow.all_steps().iter().any(|step| is_it(&step.op));
+    let has_threshold = has(|op| matches!(op, Op::Read { until: Some(_), .. } | Op::Close { .. }));
+    match (has(|op| matches!(op, Op::Once { .. })), has_threshold) {
+        (true, true) => 1,
+        (true, false) => 20,
+        (false, _) => 40,
     }
 }
