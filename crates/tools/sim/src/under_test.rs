@@ -88,6 +88,16 @@ impl ProgramUnderTest {
         !program.requests.is_empty() && !program.roles.is_empty()
     }
 
+    /// Whether every role's keys are many. With few, each grows throughout a run, and so no capacity holds for long.
+    pub(crate) fn has_many_keys(&self) -> bool {
+        let is_wide = |role: &ir::Role| match role.key {
+            ir::Type::Int(range) => range.is_none_or(|(least, most)| most.saturating_sub(least) >= 1000),
+            ir::Type::Bool | ir::Type::Enum(_) => false,
+            _ => true,
+        };
+        self.variants[0].program.roles.iter().all(is_wide)
+    }
+
     pub(crate) fn step(&self, id: StepId) -> &Step {
         &self.steps[&id]
     }

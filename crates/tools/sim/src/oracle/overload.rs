@@ -14,9 +14,11 @@ use crate::Violation;
 use crate::history::{Entry, History, Load, Visit};
 use crate::scenario::{CALM, CALM_AGAIN, Scenario, TROUBLE, Trouble};
 
-/// In a surge, the least share of the measured capacity that must be answered: in all, and of each kind of request.
-const GOODPUT: f64 = 0.7;
-const GOODPUT_OF_A_KIND: f64 = 0.3;
+/// In a surge, the least share of the measured capacity that must be answered. The capacity is what saturates the
+/// cluster, and so is more than any rate that would pass a benchmark.
+const GOODPUT: f64 = 0.6;
+/// The same for each kind of request. One that meets two queues, each of which passes a third, can expect a third.
+const GOODPUT_OF_A_KIND: f64 = 0.2;
 /// The least share of bystanders that must be answered promptly, in calm and beside any trouble but a surge.
 const PROMPT: f64 = 0.9;
 /// A smaller sample than this says too little.
