@@ -74,6 +74,9 @@ bugs! {
     NoCredits,
     GrantIgnoresDelay,
     NoDebts,
+    OldestFirst,
+    WaitersPolled,
+    WaitWithoutLease,
 }
 
 #[cfg(feature = "sim")]

@@ -8,7 +8,7 @@ use super::work::{Exchange, SubRequest};
 use super::{Caller, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::Credits;
-use crate::sim_hooks::covered;
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
 use crate::{Micros, Outcome, Time};
 
@@ -93,7 +93,9 @@ impl Caller {
     /// Leaves a sub-request alone until it is woken, or its lease ends.
     pub(super) fn park(&mut self, now: Time, id: CorrelationId) {
         self.stop_sending(now, id);
-        self.rpcs.schedule(id, now + WAIT_LEASE);
+        if !planted(Bug::WaitWithoutLease) {
+            self.rpcs.schedule(id, now + if planted(Bug::WaitersPolled) { WAIT_LEASE / 30 } else { WAIT_LEASE });
+        }
     }
 
     /// Resends at once what has been sent and is `affected` by some news.

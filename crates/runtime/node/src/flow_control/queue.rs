@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use crate::sim_hooks::{Bug, planted};
 use crate::{MILLISECOND, Micros, Time};
 
 /// A class whose oldest entry has waited this long is served newest first.
@@ -47,7 +48,8 @@ impl<T> Queue<T> {
     pub fn pop(&mut self, now: Time) -> Option<(Time, T)> {
         let entries = self.classes.iter_mut().find(|entries| !entries.is_empty())?;
         self.len -= 1;
-        if now >= entries[0].0 + STANDING { entries.pop_back() } else { entries.pop_front() }
+        let is_standing = now >= entries[0].0 + STANDING && !planted(Bug::OldestFirst);
+        if is_standing { entries.pop_back() } else { entries.pop_front() }
     }
 
     /// Takes an entry that has waited too long, if there is one.
