@@ -38,6 +38,8 @@ struct Judged<'l> {
     served: Option<Micros>,
     waited: bool,
     is_excused: bool,
+    /// Whether it came while a workflow was sealing one of its keys.
+    met_a_seal: bool,
 }
 
 /// What one attempt or workflow did.
@@ -45,6 +47,8 @@ struct Judged<'l> {
 struct Footprint<'h> {
     keys: BTreeSet<(RoleId, &'h Bytes)>,
     sealed: Vec<(RoleId, &'h Bytes)>,
+    /// From when it began to seal until it was over.
+    sealing: Range<Micros>,
     /// The step, key and identity of its `once`.
     event: Option<(StepId, &'h Bytes, &'h Bytes)>,
     called: bool,
@@ -56,16 +60,19 @@ pub fn check(scenario: &Scenario, trouble: Trouble, history: &History, load: &Lo
     let mut verdict = Verdict { violations: Vec::new(), figures: String::new() };
     let visits = judge_visits(scenario, trouble, history, load);
     let phase = |span: Range<Micros>| load.began + span.start..load.began + span.end;
+    let came_in = |span: Range<Micros>| move |it: &Judged| phase(span.clone()).contains(&it.visit.began);
 
     let busy = load.busiest as f64 / (load.measured.end - load.measured.start) as f64;
     verdict.require(busy >= BUSY, "the capacity is used", format!("the busiest node was {} busy", percent(busy)));
-    verdict.promptness("calm traffic is answered promptly", &visits, phase(CALM));
+    verdict.promptness("calm traffic is answered promptly", &visits, came_in(CALM));
     if trouble.has_surge() {
         verdict.goodput(scenario, &visits, load.measured.clone(), phase(TROUBLE));
     } else {
-        verdict.promptness("bystanders are answered promptly", &visits, phase(TROUBLE));
+        verdict.promptness("bystanders are answered promptly", &visits, came_in(TROUBLE));
+        let waits = |it: &Judged| it.met_a_seal && it.visit.began >= load.began;
+        verdict.promptness("those that wait for a seal are woken", &visits, waits);
     }
-    verdict.promptness("an overload ends with its cause", &visits, phase(CALM_AGAIN));
+    verdict.promptness("an overload ends with its cause", &visits, came_in(CALM_AGAIN));
 
     let late = load.visits.iter().filter(|visit| visit.longest_wait > visit.time_limit());
     let (count, longest) = (late.clone().count(), late.map(|visit| visit.longest_wait).max().unwrap_or(0));
@@ -89,8 +96,8 @@ impl Verdict {
         self.violations.extend((!holds).then(|| Violation::new(promise, evidence)));
     }
 
-    fn promptness(&mut self, promise: &'static str, visits: &[Judged], span: Range<Micros>) {
-        let bystanders = visits.iter().filter(|it| span.contains(&it.visit.began) && !it.is_excused);
+    fn promptness(&mut self, promise: &'static str, visits: &[Judged], counts: impl Fn(&Judged) -> bool) {
+        let bystanders = visits.iter().filter(|it| counts(it) && !it.is_excused);
         let is_prompt = |it: &&Judged| it.served.is_some_and(|at| at <= it.visit.began + it.visit.patience());
         let (all, prompt) = (bystanders.clone().count(), bystanders.filter(is_prompt).count());
         self.require(all < SAMPLE || prompt as f64 >= PROMPT * all as f64, promise, format!("{prompt} of {all} were"));
@@ -142,9 +149,13 @@ fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, lo
     let greedy = load.visits.iter().filter(|visit| visit.client.is_greedy).flat_map(of).flat_map(|it| &it.keys);
     let frozen = footprints.values().filter(|it| is_held_up(it)).flat_map(|it| &it.sealed);
     let busy_keys: BTreeSet<_> = greedy.chain(frozen).collect();
+    let seals = Vec::from_iter(footprints.values().flat_map(|it| it.sealed.iter().map(|key| (&it.sealing, key))));
     let judge = |visit: &'l Visit| Judged {
         visit,
         served: visit.answered.filter(|_| !of(visit).any(|it| it.gave_up)),
+        met_a_seal: seals
+            .iter()
+            .any(|(span, key)| span.contains(&visit.began) && of(visit).any(|it| it.keys.contains(key))),
         waited: of(visit).any(|it| it.waited),
         is_excused: visit.client.is_greedy
             || of(visit).any(|it| is_held_up(it) || it.keys.iter().any(|key| busy_keys.contains(key))),
@@ -154,13 +165,16 @@ fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, lo
 
 fn footprints<'h>(scenario: &Scenario, history: &'h History) -> BTreeMap<Run, Footprint<'h>> {
     let mut footprints = BTreeMap::<Run, Footprint>::new();
-    for (_, entry) in history {
+    for &(time, ref entry) in history {
         match entry {
             Entry::Traced(_, Trace::Began { run, step, op }) => {
                 let (footprint, keys) = (footprints.entry(*run).or_default(), keys_of(scenario, op));
                 match op {
                     Op::Once { key, identity, .. } => footprint.event = Some((*step, key, identity)),
-                    Op::Seal { .. } => footprint.sealed.extend(&keys),
+                    Op::Seal { .. } => {
+                        footprint.sealed.extend(&keys);
+                        footprint.sealing = time..Micros::MAX;
+                    }
                     Op::Call { .. } => footprint.called = true,
                     Op::Poll => footprint.waited = true,
                     _ => {}
@@ -170,6 +184,7 @@ fn footprints<'h>(scenario: &Scenario, history: &'h History) -> BTreeMap<Run, Fo
             Entry::Traced(_, Trace::Admitted { run, step, key, identity, .. }) => {
                 footprints.entry(*run).or_default().event = Some((*step, key, identity))
             }
+            Entry::Traced(_, Trace::Finished { run }) => footprints.entry(*run).or_default().sealing.end = time,
             Entry::Traced(_, Trace::Errored { run }) => footprints.entry(*run).or_default().waited = true,
             Entry::Traced(_, Trace::Ended { run, outcome: Outcome::Unavailable, .. }) => {
                 footprints.entry(*run).or_default().gave_up = true
