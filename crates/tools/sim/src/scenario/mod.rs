@@ -263,7 +263,9 @@ fn tuning(random: &mut Random) -> Tuning {
         if drawn.retained_bytes == 500 { usual.suspend_after } else { drawn.bucket_bits as Micros * 30_000 };
     let is_tight = (drawn.cache_bytes, drawn.log_bytes, drawn.chunk_bytes) == (600, 200, 16);
     let flow_bytes = if is_tight { 10_000 } else { usual.flow_bytes };
-    Tuning { large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, suspend_after, ..drawn }
+    // A window shrinks to its least while its node is told of long delays.
+    let credits = if drawn.bucket_bits < 5 { 1..=*drawn.credits.end() } else { drawn.credits.clone() };
+    Tuning { credits, large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5), flow_bytes, suspend_after, ..drawn }
 }
 
 /// The layout, and the nodes that take requests.
