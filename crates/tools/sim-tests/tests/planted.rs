@@ -7,6 +7,18 @@ use becalm_sim_tests as programs;
 /// A search stops at its first failure. The rarest bugs show in about one seed of a thousand.
 const SEEDS: u64 = 20_000;
 
+type Make = fn() -> ProgramUnderTest;
+
+/// Bugs that change no answer, each with the overload scenario that shows it and the promise that it breaks there.
+const FLOW_CONTROL: [(Bug, Make, u64, &str); 6] = [
+    (Bug::NoCredits, programs::quillmart, 0, "a surge leaves most of the capacity"),
+    (Bug::GrantIgnoresDelay, programs::quillmart, 0, "a surge leaves most of the capacity"),
+    (Bug::OldestFirst, programs::quillmart, 6, "a surge leaves most of the capacity"),
+    (Bug::NoDebts, programs::quillmart, 1, "bystanders are answered promptly"),
+    (Bug::WaitersNotWoken, programs::quillmart, 3, "those that wait for a seal are woken"),
+    (Bug::WaitersPolled, programs::poll, 2, "resends are few"),
+];
+
 fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u64, Violation)> {
     survey(under_test, 0..SEEDS, options, programs::cores()).failures.into_iter().next()
 }
@@ -18,6 +30,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     let late_faults = programs::late_faults();
     for &bug in Bug::ALL {
         let under_test = match bug {
+            _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
@@ -40,6 +53,19 @@ fn every_bug_planted_in_the_runtime_is_caught() {
         println!("{bug:?}: seed {seed}, {}", violation.promise);
         assert_eq!(run(under_test, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
+}
+
+/// `overload.rs` has these seeds pass without the bugs.
+#[test]
+fn every_bug_planted_in_flow_control_is_caught() {
+    std::thread::scope(|scope| {
+        for (bug, make, seed, promise) in FLOW_CONTROL {
+            scope.spawn(move || {
+                let report = run(&make(), seed, &Options { plant: Some(bug), overload: true, ..Options::default() });
+                assert_eq!(report.violation.map(|violation| violation.promise), Some(promise), "{bug:?}");
+            });
+        }
+    });
 }
 
 #[test]
