@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::ops::Range;
 
-use becalm_node::{Bytes, Micros, Op, Outcome, RoleId, Run, SECOND, StepId, Trace};
+use becalm_node::{Bytes, Micros, Op, Outcome, RoleId, Run, SECOND, Shard, StepId, Trace};
 
 use crate::Violation;
 use crate::history::{Entry, History, Load, Visit};
@@ -16,9 +16,11 @@ use crate::scenario::{CALM, CALM_AGAIN, Scenario, TROUBLE, Trouble};
 
 /// In a surge, the least share of the measured capacity that must be answered. The capacity is what saturates the
 /// cluster, and so is more than any rate that would pass a benchmark.
-const GOODPUT: f64 = 0.6;
-/// The same for each kind of request. One that meets two queues, each of which passes a third, can expect a third.
-const GOODPUT_OF_A_KIND: f64 = 0.2;
+const GOODPUT: f64 = 0.7;
+/// The same for each kind of request. One with several steps at the gateway meets a queue at each, and if each passes a
+/// third, it can expect only a third.
+const GOODPUT_OF_A_KIND: f64 = 0.3;
+const GOODPUT_OF_SEVERAL_STEPS: f64 = 0.2;
 /// The least share of bystanders that must be answered promptly, in calm and beside any trouble but a surge.
 const PROMPT: f64 = 0.9;
 /// A smaller sample than this says too little.
@@ -38,6 +40,8 @@ struct Judged<'l> {
     served: Option<Micros>,
     waited: bool,
     is_excused: bool,
+    /// The most steps that one of its attempts began at a gateway.
+    steps: usize,
     /// Whether it came while a workflow was sealing one of its keys.
     met_a_seal: bool,
 }
@@ -51,6 +55,9 @@ struct Footprint<'h> {
     sealing: Range<Micros>,
     /// The step, key and identity of its `once`.
     event: Option<(StepId, &'h Bytes, &'h Bytes)>,
+    /// The shard that ran it, if it is a workflow, and otherwise the number of its steps.
+    home: Option<Shard>,
+    steps: usize,
     called: bool,
     waited: bool,
     gave_up: bool,
@@ -111,23 +118,20 @@ impl Verdict {
             let served =
                 |span: &Range<Micros>| of_kind().filter_map(|it| it.served).filter(|at| span.contains(at)).count();
             let rate = |span: &Range<Micros>| (served(span) as u64 * SECOND) as f64 / (span.end - span.start) as f64;
-            // The slow service decides how many of these are answered.
-            if of_kind().any(|it| it.is_excused && surge.contains(&it.visit.began)) && is_durable(of_kind()) {
+            // A slow service or a threshold decides how many of such workflows are answered.
+            if of_kind().any(|it| it.visit.is_durable && it.is_excused && surge.contains(&it.visit.began)) {
                 continue;
             }
             let (before, during) = (rate(&measured), rate(&surge));
             (capacity, goodput) = (capacity + before, goodput + during.min(before));
-            starved |= served(&measured) >= SAMPLE && during < GOODPUT_OF_A_KIND * before;
+            let least = if of_kind().any(|it| it.steps > 1) { GOODPUT_OF_SEVERAL_STEPS } else { GOODPUT_OF_A_KIND };
+            starved |= served(&measured) >= SAMPLE && during < least * before;
             kinds.push(format!("{} {during:.0} of {before:.0}", request.name));
         }
         let evidence = format!("{goodput:.0} of {capacity:.0} a second");
         self.require(goodput >= GOODPUT * capacity, "a surge leaves most of the capacity", evidence);
         self.require(!starved, "a surge starves no kind of request", kinds.join(", "));
     }
-}
-
-fn is_durable<'l>(mut visits: impl Iterator<Item = &'l Judged<'l>>) -> bool {
-    visits.any(|it| it.visit.is_durable)
 }
 
 fn percent(share: f64) -> String {
@@ -144,8 +148,12 @@ fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, lo
         attempts.flat_map(|it| [Some(it), it.event.and_then(|event| workflows.get(&event).copied())]).flatten()
     };
     let is_slow = |&(role, key): &(RoleId, &Bytes)| trouble.shard() == Some(scenario.layout.shard_of(role, key));
-    let is_held_up =
-        |it: &Footprint| it.waited || it.called && trouble.has_slow_service() || it.keys.iter().any(is_slow);
+    let is_held_up = |it: &Footprint| {
+        it.waited
+            || it.called && trouble.has_slow_service()
+            || it.keys.iter().any(is_slow)
+            || it.home.is_some() && it.home == trouble.shard()
+    };
     let greedy = load.visits.iter().filter(|visit| visit.client.is_greedy).flat_map(of).flat_map(|it| &it.keys);
     let frozen = footprints.values().filter(|it| is_held_up(it)).flat_map(|it| &it.sealed);
     let busy_keys: BTreeSet<_> = greedy.chain(frozen).collect();
@@ -156,6 +164,7 @@ fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, lo
         met_a_seal: seals
             .iter()
             .any(|(span, key)| span.contains(&visit.began) && of(visit).any(|it| it.keys.contains(key))),
+        steps: of(visit).map(|it| it.steps).max().unwrap_or(0),
         waited: of(visit).any(|it| it.waited),
         is_excused: visit.client.is_greedy
             || of(visit).any(|it| is_held_up(it) || it.keys.iter().any(|key| busy_keys.contains(key))),
@@ -180,6 +189,10 @@ fn footprints<'h>(scenario: &Scenario, history: &'h History) -> BTreeMap<Run, Fo
                     _ => {}
                 }
                 footprint.keys.extend(keys);
+                match run {
+                    Run::Workflow { shard, .. } => footprint.home = Some(*shard),
+                    Run::Request(_) => footprint.steps += 1,
+                }
             }
             Entry::Traced(_, Trace::Admitted { run, step, key, identity, .. }) => {
                 footprints.entry(*run).or_default().event = Some((*step, key, identity))
