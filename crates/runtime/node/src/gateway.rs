@@ -185,9 +185,17 @@ impl Gateway {
     /// Among equals the newest goes, since the others are nearer their end. An eighth is freed at once, because this
     /// looks at every request. The last is always kept, or one that is large could never be served.
     fn evict(&mut self, env: &mut Env, caller: &mut Caller) {
-        let mut shares: HashMap<_, u64> = env.new_map();
-        self.tasks.values().for_each(|(_, task)| *shares.entry(task.account).or_default() += task.memory as u64);
-        let blame = |task: &Task| (shares[&task.account] * (1 + env.now.since(task.arrived) / SECOND), task.arrived);
+        let (mut shares, mut stages): (HashMap<_, u64>, _) = (env.new_map(), [0; 2]);
+        for (_, task) in self.tasks.values() {
+            *shares.entry(task.account).or_default() += task.memory as u64;
+            stages[usize::from(task.is_sent(caller))] += 1;
+        }
+        // Of the requests that are queued and those that have been sent, the more numerous go first. Otherwise a long
+        // queue would push out the few on which work has been spent.
+        let mut blame = |task: &Task| {
+            let weight = (1 + env.now.since(task.arrived) / SECOND) * stages[usize::from(task.is_sent(caller))];
+            (shares[&task.account] * weight, task.arrived)
+        };
         let mut worst: BinaryHeap<_> = self.tasks.iter().map(|(&id, (_, task))| (blame(task), id)).collect();
         let room = env.memory.allowance(Holder::Requests) / 8 * 7;
         while env.memory.held(Holder::Requests) > room
@@ -263,6 +271,10 @@ impl Gateway {
 }
 
 impl Task {
+    fn is_sent(&self, caller: &mut Caller) -> bool {
+        matches!(self.waits, TaskWait::Read(rpc) | TaskWait::Write(rpc) if caller.was_sent(rpc))
+    }
+
     /// Frees the task's memory and cancels its step. Returns whether it may have written anything.
     fn stop(&self, env: &mut Env, caller: &mut Caller) -> bool {
         env.memory.update(Holder::Requests, self.memory, 0);
