@@ -3,7 +3,7 @@
 //! A sub-request takes credits when it is sent. It gives them back when it is answered, is told to wait, or is due to be
 //! resent. So credits are leases: nothing that is lost or ignored can keep them, and resends are bounded like all else.
 
-use super::debts::class_of;
+use super::debts::{EXPENSIVE, class_of};
 use super::work::{Exchange, SubRequest};
 use super::{Caller, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
@@ -55,7 +55,8 @@ impl Caller {
         env.counts.queued += 1;
         (sub_request.sending.is_queued, sub_request.sending.due) = (true, Time::MAX);
         if let Some(Owner::Request(_)) = rpc.owner {
-            self.debts.charge(sub_request.account, sub_request.cost);
+            // All ordinary work counts alike here, or in a surge every workflow would fall behind every read.
+            self.debts.charge(sub_request.account, if sub_request.cost < EXPENSIVE { 1 } else { sub_request.cost });
         }
         self.windows.enqueue(env.now, sub_request.target, class, id);
     }
