@@ -149,6 +149,11 @@ impl Caller {
         let SubRequest { target, sending, .. } = rpc.work.sub_requests[id.sub_request as usize];
         let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
         let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
+        // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it
+        // is sent the least, until its next packet says otherwise.
+        if sent_at.is_some() && late_until <= env.now {
+            self.windows.of(target).size = *env.config.tuning.credits.start();
+        }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
             None => self.end_cancelled(env, id),
