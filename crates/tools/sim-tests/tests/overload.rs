@@ -24,13 +24,11 @@ fn poll() {
     check(programs::poll(), 6);
 }
 
-/// In seed 0 a gateway that was short of memory dropped the requests that it had sent, and kept those in its queue.
 #[test]
 fn seats() {
     check(programs::seats(), 6);
 }
 
-/// In seed 1 one client's merges kept a leader too busy to lead, since only its followers' grants held them back.
 #[test]
 fn chat() {
     check(programs::chat(), 6);
@@ -39,6 +37,20 @@ fn chat() {
 #[test]
 fn auction() {
     check(programs::auction(), 6);
+}
+
+#[test]
+fn seeds_that_once_collapsed() {
+    let cases = [
+        (programs::chat(), 1, "one client's merges kept a leader too busy to lead"),
+        (programs::seats(), 18, "a long queue pushed the requests that had been sent out of memory"),
+        (programs::ledger(), 16, "workflows were admitted faster than they finished"),
+        (programs::chat(), 12, "every workflow fell behind every read"),
+        (programs::seats(), 116, "a slow shard was sent a full window at each timeout"),
+    ];
+    for (under_test, seed, cause) in cases {
+        assert_eq!(run(&under_test, seed, &overload()).violation, None, "it once failed because {cause}");
+    }
 }
 
 #[test]
