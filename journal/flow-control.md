@@ -12,7 +12,7 @@ under a tenth of the standard one.
 2. **A threshold is a watch.** After a read that falls short, the caller sends the key's replicas a digest of the facts that it saw. One whose facts differ says `Changed` at once. Any other
    says `Waiting`, and remembers the caller as in rule 1. One `Changed` ends the wait. There is no race between the read and the watch, since the digest carries what was seen. The watch begins after
    20 ms, and that doubles whenever a read finds nothing new.
-3. **A leader says `Waiting`** once an event's admission is committed, and at once to a repeat, which joins the same workflow. A caller that learns of a new leader sends it everything that the old one had.
+3. **A leader says `Waiting`** once an event's admission is committed, and at once to a repeat, which joins the same workflow. While its own steps are queued for credits, it says so only to a repeat. A caller that learns of a new leader sends it everything that the old one had.
 4. **A wait is a lease.** A waiter asks again every second, and a replica forgets one after two to four. So a lost `Changed` or a restart costs a second, and a waiter that has gone costs nothing for long.
 5. A seal that meets a changing lock queues on the lock, and is woken when the lock changes.
 
@@ -28,7 +28,7 @@ under a tenth of the standard one.
 9. **Every send needs credits.** A caller has a window for each shard's replicas, and one for each group's leader. A sub-request takes credits when it is sent or resent, and gives them back when it is answered, is told to
    wait, or is due to be resent. So credits are leases, and nothing that is lost or ignored can keep them. A cancelled sub-request keeps them just as long. A coordinator works under its owner's credits.
 10. **The receiver sets the window**, in every packet's header. It shrinks the grant while an iteration of its loop takes over 8 ms, since that is how long a message waits for it, and otherwise grows it back.
-    A majority's window is that of the middle replica, so one slow replica slows nobody.
+    A majority's window is that of the middle replica, so one slow follower slows nobody. It is no larger than any leader of the shard grants. After a timeout a window is at its least, until the receiver's next packet.
 11. **What has no credits waits at the caller**, in the one `Queue`: cheapest class first, and newest first once a queue stands. A client's request that has waited 0.9 s and was never sent is refused. Anything else queues
     again. Settlements are the first class, and Raft needs no credits.
 12. **A key pays what it costs.** A sub-request costs one credit, a workflow more, and each pays for its bytes. A leader reports what an expensive workflow cost. A key that is expensive, or keeps asking while there is a queue,
@@ -52,6 +52,7 @@ under a tenth of the standard one.
 ## What the simulator found
 - **Dropping the oldest request is a livelock.** With room for five requests and clients that came straight back, each was dropped for a newcomer just before its answer. Among equals the newest now goes.
 - **A resend must add nothing to the log.** Every `Waiting` first waited for a commit, and counted towards its entry's size. A slow group then fell further behind with each resend. Only an admission's waits now.
+- Five more came from [simulated overloads](simulating-overload.md#what-it-found).
 
 ## Options not built
 | | |

@@ -363,3 +363,18 @@ These changed because the behaviour that they pinned was replaced ([flow control
 | `a_shard_that_is_full_of_work_…` | The gateway hears of it from `Waiting`, so the request that used to bring the news is gone. |
 | `heavy_requests_are_refused_…`, `reads_that_wait_…` | The bulkheads are gone. The first now floods one key, and the second has the same bound under the shared budget. |
 | The simulator's `max_requests` of 3 | It is a grant of 1 to 3 credits, in the same seeds. |
+
+## Calibrating the overload scenarios
+These [scenarios](simulating-overload.md) are new, so no older check is looser. But their first form was changed after seeds had failed, in these ways.
+
+| Change | Why |
+| --- | --- |
+| A kind of request with several steps at the gateway must keep 20% of its rate in a surge, and not 30% | Two queues that each pass a third leave it 33%, so 30% failed by chance. Other kinds keep 30%. |
+| Workflows with a threshold are twenty times rarer than other workflows | Most wait for ever, and their reminders took the capacity away during the run. That hides what thousands of them cost a slow node. |
+| Clients at a threshold do not count towards the closed loop | They filled it, and so the capacity was measured too low. This is stricter. |
+| A workflow that runs on the slow shard, or waits for an operator, excuses those that wait for its key | Only workflows that *used* the slow shard did so. |
+| A plain search has no overloads if a role has few keys | Each key then grows throughout the run. `--overload` still runs them, and `oddments` and `rules` fail. |
+| The coverage of steps on several keys is not taken in an overload | It judges nothing, and took minutes. |
+
+For a while the surge had to leave only 60%, and resends had an allowance for leases. Both hid faults of the runtime, and both were put back.
+In ordinary seeds, clients now hang up, nodes are told of long delays, and half of the seeds have a least grant of one credit. No rule changed.

@@ -175,7 +175,7 @@ impl Gateway {
             }
         };
         self.tasks.insert(id, (task.deadline, task));
-        if env.memory.is_over(Holder::Requests) {
+        if env.memory.is_over(Holder::Requests) && !planted(Bug::NoEviction) {
             self.evict(env, caller);
         }
     }

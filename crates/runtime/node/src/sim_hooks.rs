@@ -77,6 +77,7 @@ bugs! {
     OldestFirst,
     WaitersPolled,
     WaitWithoutLease,
+    NoEviction,
 }
 
 #[cfg(feature = "sim")]

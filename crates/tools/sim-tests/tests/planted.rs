@@ -10,13 +10,14 @@ const SEEDS: u64 = 20_000;
 type Make = fn() -> ProgramUnderTest;
 
 /// Bugs that change no answer, each with the overload scenario that shows it and the promise that it breaks there.
-const FLOW_CONTROL: [(Bug, Make, u64, &str); 6] = [
+const FLOW_CONTROL: [(Bug, Make, u64, &str); 7] = [
     (Bug::NoCredits, programs::quillmart, 0, "a surge leaves most of the capacity"),
     (Bug::GrantIgnoresDelay, programs::quillmart, 0, "a surge leaves most of the capacity"),
     (Bug::OldestFirst, programs::quillmart, 6, "a surge leaves most of the capacity"),
     (Bug::NoDebts, programs::quillmart, 1, "bystanders are answered promptly"),
     (Bug::WaitersNotWoken, programs::quillmart, 3, "those that wait for a seal are woken"),
     (Bug::WaitersPolled, programs::poll, 2, "resends are few"),
+    (Bug::NoEviction, programs::quillmart, 0, "memory is bounded"),
 ];
 
 fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u64, Violation)> {

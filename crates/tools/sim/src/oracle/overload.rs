@@ -70,7 +70,7 @@ pub fn check(scenario: &Scenario, trouble: Trouble, history: &History, load: &Lo
     let came_in = |span: Range<Micros>| move |it: &Judged| phase(span.clone()).contains(&it.visit.began);
 
     let busy = load.busiest as f64 / (load.measured.end - load.measured.start) as f64;
-    verdict.require(busy >= BUSY, "the capacity is used", format!("the busiest node was {} busy", percent(busy)));
+    verdict.require(busy >= BUSY, "the capacity is used", format!("the busiest node was {:.0}% busy", 100.0 * busy));
     verdict.promptness("calm traffic is answered promptly", &visits, came_in(CALM));
     if trouble.has_surge() {
         verdict.goodput(scenario, &visits, load.measured.clone(), phase(TROUBLE));
@@ -85,15 +85,14 @@ pub fn check(scenario: &Scenario, trouble: Trouble, history: &History, load: &Lo
     let (count, longest) = (late.clone().count(), late.map(|visit| visit.longest_wait).max().unwrap_or(0));
     verdict.require(count == 0, "no answer is late", format!("{count} were, the latest after {longest} µs"));
     let Load { resends, attempts, most_memory, .. } = load;
-    // One that is held up asks again every second, which matters only if most requests are held up.
-    let held_up =
-        visits.iter().filter(|it| it.is_excused && !it.visit.client.is_greedy && it.visit.began >= load.began);
-    let renewals: u64 = held_up.map(|it| it.visit.attempts.len() as u64 * it.visit.time_limit() / SECOND).sum();
-    let evidence = format!("{resends} for {attempts} requests, which could wait for {renewals} s");
-    verdict.require(*resends <= renewals.max(*attempts), "resends are few", evidence);
-    // A holder may have the whole budget when another claims its share, and needs time to give some back.
+    verdict.require(resends <= attempts, "resends are few", format!("{resends} for {attempts} requests"));
+    // A holder may have the whole budget when another claims half of it, and needs time to give some back.
     let budget = scenario.tuning.flow_bytes;
-    verdict.require(*most_memory <= 2 * budget, "memory is bounded", format!("{most_memory} bytes, of {budget}"));
+    verdict.require(
+        *most_memory <= budget + budget / 2,
+        "memory is bounded",
+        format!("{most_memory} bytes, of {budget}"),
+    );
     verdict
 }
 
@@ -132,10 +131,6 @@ impl Verdict {
         self.require(goodput >= GOODPUT * capacity, "a surge leaves most of the capacity", evidence);
         self.require(!starved, "a surge starves no kind of request", kinds.join(", "));
     }
-}
-
-fn percent(share: f64) -> String {
-    format!("{:.0}%", 100.0 * share)
 }
 
 fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, load: &'l Load) -> Vec<Judged<'l>> {
