@@ -376,5 +376,5 @@ These [scenarios](simulating-overload.md) are new, so no older check is looser. 
 | A plain search has no overloads if a role has few keys | Each key then grows throughout the run. `--overload` still runs them, and `oddments` and `rules` fail. |
 | The coverage of steps on several keys is not taken in an overload | It judges nothing, and took minutes. |
 
-For a while the surge had to leave only 60%, and resends had an allowance for leases. Both hid faults of the runtime, and both were put back.
+For a while the surge had to leave only 60%, every kind only 20%, and resends had an allowance for leases. All three were put back, and the runtime was fixed instead.
 In ordinary seeds, clients now hang up, nodes are told of long delays, and half of the seeds have a least grant of one credit. No rule changed.
