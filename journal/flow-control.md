@@ -32,7 +32,7 @@ under a tenth of the standard one.
 11. **What has no credits waits at the caller**, in the one `Queue`: cheapest class first, and newest first once a queue stands. A client's request that has waited 0.9 s and was never sent is refused. Anything else queues
     again. Settlements are the first class, and Raft needs no credits.
 12. **A key pays what it costs.** A sub-request costs one credit, a workflow more, and each pays for its bytes. A leader reports what an expensive workflow cost. A key that is expensive, or keeps asking while there is a queue,
-    runs up a debt that drains with time, and its debt is its class. Those in debt may use only half of a window.
+    runs up a debt that drains with time, and its debt is its class. Those in debt may use only half of a window, and those deep in debt an eighth.
 
 ### Memory
 13. **One account.** Sockets, requests, reads, workflows and rules share one budget, fairly. A gateway that is over its share drops the requests whose key has the most bytes, weighted by the seconds that each has waited. That is 503 if they wrote nothing, and otherwise 504.

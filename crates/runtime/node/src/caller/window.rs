@@ -78,9 +78,10 @@ impl Window {
     }
 
     /// Expensive work may only begin in the first half of the window. With [`Window::take`], that leaves ordinary work
-    /// a quarter of it.
+    /// a quarter of it. The dearest may begin only in the first eighth: the grant shrinks until the receiver keeps up with
+    /// such work, and must then still be enough for a leader's requests, which take several round trips.
     fn has_room(&self, class: usize) -> bool {
-        self.used < if class > ORDINARY { self.size.div_ceil(2) } else { self.size } || planted(Bug::NoCredits)
+        self.used < self.size.div_ceil(1 << class.saturating_sub(ORDINARY).min(3)) || planted(Bug::NoCredits)
     }
 
     /// Takes credits for work of this cost, and returns how many.
