@@ -374,6 +374,7 @@ These [scenarios](simulating-overload.md) are new, so no older check is looser. 
 | Clients at a threshold do not count towards the closed loop | They filled it, and so the capacity was measured too low. This is stricter. |
 | A workflow that runs on the slow shard, or waits for an operator, excuses those that wait for its key | Only workflows that *used* the slow shard did so. |
 | A plain search has no overloads if a role has few keys | Each key then grows throughout the run. `--overload` still runs them, and `oddments` and `rules` fail. |
+| Beside a greedy client, nodes are 100 times slower than real ones, and not 300 | At 300, one credit from each of three gateways saturated a leader, so no window could have helped. The limits are the same. At 100 the seeds still failed, until the runtime was fixed. |
 | The coverage of steps on several keys is not taken in an overload | It judges nothing, and took minutes. |
 
 For a while the surge had to leave only 60%, every kind only 20%, and resends had an allowance for leases. All three were put back, and the runtime was fixed instead.

@@ -16,6 +16,9 @@ const CLOSED_LOOP: usize = 48;
 const MAKES_WAY: Micros = 500 * MILLISECOND;
 const SLOW_CALL: Micros = 3 * SECOND;
 const SLOW_SHARD: u64 = 20;
+/// Beside a greedy client, nodes are this many times faster. Otherwise one credit from each gateway would be enough to
+/// saturate a shard, and no share of a window could be small.
+const SPEED_FOR_GREED: u64 = 3;
 
 impl<'s> World<'s> {
     pub fn run_overload(&mut self, overload: &'s Overload) -> Result<Load<'s>, Violation> {
@@ -25,9 +28,10 @@ impl<'s> World<'s> {
         self.run_closed_loop(&overload.opening)?;
         // A shard's groups hand over their leads to the replicas that they prefer.
         self.advance(9 * SECOND)?;
+        let speed = if overload.trouble == Trouble::GreedyClient { SPEED_FOR_GREED } else { 1 };
         for node in self.nodes() {
             let is_gateway = self.scenario.http_nodes.contains(&node);
-            self.cpu(node).slowdown = if is_gateway { GATEWAY_SLOWDOWN } else { STORAGE_SLOWDOWN };
+            self.cpu(node).slowdown = if is_gateway { GATEWAY_SLOWDOWN } else { STORAGE_SLOWDOWN }.div_ceil(speed);
         }
         let measured = self.run_closed_loop(&overload.measured)?;
         let busiest = self.nodes().map(|node| self.cpu(node).worked).max().unwrap_or(0);
