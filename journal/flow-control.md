@@ -52,7 +52,7 @@ under a tenth of the standard one.
 ## What the simulator found
 - **Dropping the oldest request is a livelock.** With room for five requests and clients that came straight back, each was dropped for a newcomer just before its answer. Among equals the newest now goes.
 - **A resend must add nothing to the log.** Every `Waiting` first waited for a commit, and counted towards its entry's size. A slow group then fell further behind with each resend. Only an admission's waits now.
-- Five more came from [simulated overloads](simulating-overload.md#what-it-found).
+- Six more came from [simulated overloads](simulating-overload.md#what-it-found).
 
 ## Options not built
 | | |
