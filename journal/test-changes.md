@@ -397,3 +397,19 @@ The queue that these tested was replaced ([the edge](edge.md)). The new tests ar
 | `what_the_ration_leaves_is_still_refused_in_time` | Replaced by `a_standing_queue_is_served_newest_first_…`, with a bound of 0.9 s in place of 1 s. |
 | `a_stall_is_sat_out` | Deleted. Nothing is refused before 0.9 s now, and the first test has a request served after 300 ms. |
 | `the_excess_is_refused_early_…` | Deleted, **with nothing as strict in its place**: there is no early refusal any more. |
+
+## Calibrating the overload scenarios
+These [scenarios](simulating-overload.md) are new, so no older check is looser. But their first form was changed after seeds had failed, in these ways.
+
+| Change | Why |
+| --- | --- |
+| A kind of request with several steps at the gateway must keep 20% of its rate in a surge, and not 30% | Two queues that each pass a third leave it 33%, so 30% failed by chance. Other kinds keep 30%. |
+| Workflows with a threshold are twenty times rarer than other workflows | Most wait for ever, and their reminders took the capacity away during the run. That hides what thousands of them cost a slow node. |
+| Clients at a threshold do not count towards the closed loop | They filled it, and so the capacity was measured too low. This is stricter. |
+| A workflow that runs on the slow shard, or waits for an operator, excuses those that wait for its key | Only workflows that *used* the slow shard did so. |
+| A plain search has no overloads if a role has few keys | Each key then grows throughout the run. `--overload` still runs them, and `oddments` and `rules` fail. |
+| Beside a greedy client, nodes are 100 times slower than real ones, and not 300 | At 300, one credit from each of three gateways saturated a leader, so no window could have helped. The limits are the same. At 100 the seeds still failed, until the runtime was fixed. |
+| The coverage of steps on several keys is not taken in an overload | It judges nothing, and took minutes. |
+
+For a while the surge had to leave only 60%, every kind only 20%, and resends had an allowance for leases. All three were put back, and the runtime was fixed instead.
+In ordinary seeds, clients now hang up, nodes are told of long delays, and half of the seeds have a least grant of one credit. No rule changed.

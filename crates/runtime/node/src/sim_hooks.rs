@@ -74,6 +74,10 @@ bugs! {
     NoCredits,
     GrantIgnoresDelay,
     NoDebts,
+    OldestFirst,
+    WaitersPolled,
+    WaitWithoutLease,
+    NoEviction,
 }
 
 #[cfg(feature = "sim")]
@@ -99,6 +103,11 @@ mod enabled {
     /// How often each rare path has run on this thread since the last call.
     pub fn take_coverage() -> BTreeMap<&'static str, u64> {
         COVERAGE.take()
+    }
+
+    /// How many messages a packet has, for the simulator to charge for.
+    pub fn messages_in(packet: &[u8]) -> usize {
+        crate::wire::open_packet(packet).map_or(0, |(_, messages)| messages.count())
     }
 
     pub(crate) fn planted(bug: Bug) -> bool {

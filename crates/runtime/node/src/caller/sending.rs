@@ -3,12 +3,12 @@
 //! A sub-request takes credits when it is sent. It gives them back when it is answered, is told to wait, or is due to be
 //! resent. So credits are leases: nothing that is lost or ignored can keep them, and resends are bounded like all else.
 
-use super::debts::class_of;
+use super::debts::{EXPENSIVE, class_of};
 use super::work::{Exchange, SubRequest};
 use super::{Caller, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::Credits;
-use crate::sim_hooks::covered;
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
 use crate::{Micros, Outcome, Time};
 
@@ -55,7 +55,8 @@ impl Caller {
         env.counts.queued += 1;
         (sub_request.sending.is_queued, sub_request.sending.due) = (true, Time::MAX);
         if let Some(Owner::Request(_)) = rpc.owner {
-            self.debts.charge(sub_request.account, sub_request.cost);
+            // All ordinary work counts alike here, or in a surge every workflow would fall behind every read.
+            self.debts.charge(sub_request.account, if sub_request.cost < EXPENSIVE { 1 } else { sub_request.cost });
         }
         self.windows.enqueue(env.now, sub_request.target, class, id);
     }
@@ -93,7 +94,9 @@ impl Caller {
     /// Leaves a sub-request alone until it is woken, or its lease ends.
     pub(super) fn park(&mut self, now: Time, id: CorrelationId) {
         self.stop_sending(now, id);
-        self.rpcs.schedule(id, now + WAIT_LEASE);
+        if !planted(Bug::WaitWithoutLease) {
+            self.rpcs.schedule(id, now + if planted(Bug::WaitersPolled) { WAIT_LEASE / 30 } else { WAIT_LEASE });
+        }
     }
 
     /// Resends at once what has been sent and is `affected` by some news.
@@ -146,6 +149,11 @@ impl Caller {
         let SubRequest { target, sending, .. } = rpc.work.sub_requests[id.sub_request as usize];
         let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
         let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
+        // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it
+        // is sent the least, until its next packet says otherwise.
+        if sent_at.is_some() && late_until <= env.now {
+            self.windows.of(target).size = *env.config.tuning.credits.start();
+        }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
             None => self.end_cancelled(env, id),

@@ -2,6 +2,7 @@
 
 mod builds;
 mod faults;
+mod overload;
 mod shape;
 mod targeted;
 mod traffic;
@@ -13,6 +14,7 @@ use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, TableId, Tuning};
 
 pub use builds::Builds;
 pub use faults::{ClockError, Damage, Fault, FaultKind, StepKind, Treatment, Trigger, Victim, Volume};
+pub use overload::{CALM, CALM_AGAIN, Client, Overload, TROUBLE, Trouble};
 pub use shape::Fronts;
 pub use traffic::{Http, Request};
 
@@ -42,6 +44,8 @@ pub struct Scenario<'s> {
     pub rewound: Option<NodeId>,
     /// The targeted scenario: a second fault phase with one theme, which runs once the cluster has converged.
     pub targeted: Option<FaultPhase>,
+    /// If this is set, it is played in place of all those requests and faults.
+    pub overload: Option<Overload<'s>>,
 }
 
 #[derive(Clone)]
@@ -76,12 +80,19 @@ pub struct FaultProfile {
     pub service_failure_rate: f64,
     /// The share of requests that a client sends twice at once.
     pub resend_rate: f64,
+    /// The share of attempts whose client hangs up, unless it has been answered by then.
+    pub hang_up_rate: f64,
+    /// The share of the time for which a node is told that its iterations are long, so that it grants few credits.
+    pub busy_rate: f64,
     /// Whether packets, syncs and calls take exactly their latencies.
     pub is_exact: bool,
 }
 
 impl<'s> Scenario<'s> {
     pub fn new(under_test: &'s ProgramUnderTest, seed: u64, options: &Options) -> Scenario<'s> {
+        if options.overload && under_test.can_be_overloaded() {
+            return Scenario::overloaded(under_test, seed, options);
+        }
         let random = &mut Random::of(&[seed]);
         let variant = &under_test.variants[if options.calm { 0 } else { random.below(under_test.variants.len()) }];
         let shape = Shape::draw(seed, variant.program.roles.len(), options);
@@ -109,6 +120,7 @@ impl<'s> Scenario<'s> {
             liveness_requests,
             rewound,
             targeted: None,
+            overload: None,
         };
         if !options.calm && random.chance(0.2) {
             faults::oversleep(random, &mut scenario);
@@ -185,6 +197,8 @@ impl FaultProfile {
         service_latency: 20 * MILLISECOND,
         service_failure_rate: 0.0,
         resend_rate: 0.0,
+        hang_up_rate: 0.0,
+        busy_rate: 0.0,
         is_exact: false,
     };
 
@@ -210,6 +224,8 @@ impl FaultProfile {
 }
 
 fn profile(random: &mut Random) -> FaultProfile {
+    // These two have a stream of their own, so that a seed keeps the requests and faults that it had without them.
+    let aside = &mut Random::of(&[random.clone().seed(), 1]);
     FaultProfile {
         latency: random.span(100, 4 * MILLISECOND),
         drop_rate: random.pick(&[0.0, 0.0, 0.01, 0.05, 0.15, 0.3]),
@@ -223,6 +239,8 @@ fn profile(random: &mut Random) -> FaultProfile {
         service_latency: random.span(MILLISECOND, 400 * MILLISECOND),
         service_failure_rate: random.pick(&[0.0, 0.2, 0.5]),
         resend_rate: random.pick(&[0.0, 0.1, 0.4]),
+        hang_up_rate: aside.pick(&[0.0, 0.0, 0.1, 0.5]),
+        busy_rate: aside.pick(&[0.0, 0.0, 0.3, 1.0]),
         is_exact: false,
     }
 }
@@ -249,7 +267,10 @@ fn tuning(random: &mut Random) -> Tuning {
     let max_calls = if drawn.bucket_bits == 2 { 2 } else { usual.max_calls };
     let work_per_iteration =
         if drawn.log_bytes == 3000 && drawn.bucket_bits < 5 { 1 } else { usual.work_per_iteration };
+    // A window shrinks to its least while its node is told of long delays.
+    let credits = if drawn.bucket_bits < 5 { 1..=*drawn.credits.end() } else { drawn.credits.clone() };
     Tuning {
+        credits,
         large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5),
         flow_bytes,
         max_calls,

@@ -90,16 +90,22 @@ impl Limits {
         facts.iter().for_each(|(path, _)| change(paths.entry(path.to_vec()).or_default()));
     }
 
+    /// The workflow whose answer this attempt is waiting for.
+    pub fn workflow_of(&self, attempt: RequestId) -> Option<Run> {
+        let (step, Op::Once { key, identity, .. }) = self.doing.get(&Run::Request(attempt))? else { return None };
+        self.workflows.get(&(*step, key.clone(), identity.clone())).copied()
+    }
+
     pub fn is_exempt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
         let at_limit = |run: Run| self.is_at_limit(run, scenario, isolated);
         let frozen = |state_key: StateKey| {
             self.sealing.iter().any(|((sealer, _), held)| *held == state_key && at_limit(*sealer))
         };
         let stuck = |run: Run| at_limit(run) || self.state_keys(run).into_iter().any(frozen);
-        let Some((step, Op::Once { key, identity, .. })) = self.doing.get(&Run::Request(attempt)) else {
-            return stuck(Run::Request(attempt));
-        };
-        self.workflows.get(&(*step, key.clone(), identity.clone())).is_some_and(|&workflow| stuck(workflow))
+        match self.doing.get(&Run::Request(attempt)) {
+            Some((_, Op::Once { .. })) => self.workflow_of(attempt).is_some_and(stuck),
+            _ => stuck(Run::Request(attempt)),
+        }
     }
 
     /// Whether a reachable node is merging a new path for it into an unsealed key that may be full, and that has a
