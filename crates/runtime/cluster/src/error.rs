@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use becalm_node::{MAX_GROUPS, PARTITIONS};
 
+use crate::Https;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot read {}: {source}", path.display())]
@@ -41,6 +43,18 @@ pub enum Error {
          `trust_network = true` if nobody else can see or change what these machines send"
     )]
     NeedsTls(String),
+    #[error("{} does not hold an X.509 certificate (version 3) in PEM form", .0.display())]
+    NoCertificate(PathBuf),
+    #[error(
+        "{} does not hold a private key in PEM form: it must have no passphrase, and be ECDSA (P-256 or P-384), \
+         Ed25519, or RSA of 2048 to 4096 bits", .0.display()
+    )]
+    NoPrivateKey(PathBuf),
+    #[error(
+        "{} is not the key of the first certificate in {}, which must be the server's own",
+        .0.key.display(), .0.certificate.display()
+    )]
+    WrongPrivateKey(Https),
     #[error("node `{node}` has the role `{role}`, but the program's roles are: {known}")]
     UnknownRole { node: String, role: String, known: String },
     #[error(

@@ -12,6 +12,10 @@
 //! secrets = "cluster.secrets" # optional: the file with the cluster's own keys and seed
 //! tls = "certificates"        # optional: a folder with ca.pem, and NODE.pem and NODE.key for each node
 //!
+//! [https]                     # optional: gateways and fronts serve their clients over TLS
+//! certificate = "site.pem"
+//! key = "site.key"
+//!
 //! [settings]
 //! region = "north"
 //! token = { file = "/run/secrets/token" }
@@ -48,6 +52,7 @@ mod error;
 mod fingerprint;
 #[cfg(feature = "folders")]
 mod folder;
+mod https;
 mod hubs;
 mod layout;
 mod secrets;
@@ -71,6 +76,7 @@ pub use error::Error;
 pub use fingerprint::differences;
 #[cfg(feature = "folders")]
 pub use folder::own_folder;
+pub use https::Https;
 pub use hubs::suggested_hubs;
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
@@ -119,6 +125,9 @@ pub struct Cluster {
     /// Does without TLS off loopback. Whoever is on the path between two nodes can then read and change everything.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_network: bool,
+    /// With this, gateways and fronts take clear text only from their own machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub https: Option<Https>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub settings: BTreeMap<String, SettingValue>,
     #[serde(rename = "machine")]
@@ -163,6 +172,7 @@ impl Cluster {
         let folder = path.parent().unwrap_or(Path::new(""));
         cluster.secrets = Some(folder.join(cluster.secrets_file()));
         cluster.tls = cluster.tls.map(|tls| folder.join(tls));
+        cluster.https = cluster.https.map(|https| https.within(folder));
         for value in cluster.settings.values_mut() {
             if let SettingValue::File { file } = value {
                 *file = folder.join(&file);

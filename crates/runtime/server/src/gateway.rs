@@ -1,5 +1,6 @@
 //! The public port of a gateway or a front: two routes of its own, and the rest for the program.
 
+use anyhow::Context;
 use becalm_node::flow_control::Holder;
 use becalm_node::{Input, Node, Reply, RequestId, Time};
 use mio::Registry;
@@ -29,7 +30,11 @@ impl Gateway {
         let (memory, files) = (setup.for_clients(setup.memory), setup.for_clients(sockets));
         // The limit on buffers is set at each iteration, from the node's account of memory.
         let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: 0 };
-        Ok(Some(Gateway { server: Server::listen(address, limits, registry, Source::Gateway)?, shed: 0, openapi }))
+        let mut server = Server::listen(address, limits, registry, Source::Gateway)?;
+        if let Some(https) = &setup.cluster.https {
+            server = server.with_tls(https).context("cannot serve clients over TLS, as `[https]` asks")?;
+        }
+        Ok(Some(Gateway { server, shed: 0, openapi }))
     }
 
     /// Hands the node the requests that have come and those whose clients have gone. Returns the number that came.

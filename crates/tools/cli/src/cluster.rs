@@ -2,7 +2,7 @@
 
 use crate::load::{Source, load};
 use crate::up::count;
-use crate::{settings, shape};
+use crate::{https, settings, shape};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, DEFAULT_GROUPS, Secrets, SettingValue, Size};
 use becalm_ir::Program;
@@ -42,6 +42,8 @@ pub struct Args {
     /// Do without TLS: whoever is on the path between two nodes can then read and change everything
     #[arg(long)]
     trust_network: bool,
+    #[command(flatten)]
+    https: https::Args,
     /// Each node takes two ports, counting up from this one on each machine
     #[arg(long, default_value_t = 7000)]
     first_port: u16,
@@ -98,6 +100,7 @@ pub fn run(args: Args) -> Result<()> {
         secrets: secrets.file_name().map(PathBuf::from),
         tls: (!args.trust_network).then(|| "certificates".into()),
         trust_network: args.trust_network,
+        https: args.https.checked()?,
         settings: all_settings(&args, &loaded.program)?,
         machines: parse_machines(&list.with_context(|| format!("cannot read {}", args.machines.display()))?)?,
         nodes: Vec::new(),
@@ -128,11 +131,12 @@ fn all_settings(args: &Args, program: &Program) -> Result<BTreeMap<String, Setti
 /// One line a node, for people and for `awk`.
 fn print_places(cluster: &Cluster, roles: &[(&str, usize)]) -> Result<()> {
     let (layout, mut out) = (cluster.layout(roles)?, std::io::stdout().lock());
+    let scheme = if cluster.https.is_some() { "https" } else { "http" };
     writeln!(out, "node\trole\tshard\tmachine\tzone\thttp")?;
     for (node, id) in cluster.nodes.iter().zip(0..) {
         let machine = cluster.machine_of(node);
         let shard = layout.shard_and_index(id).map_or("-".into(), |(shard, _)| shard.index.to_string());
-        let http = node.http.map_or("-".into(), |http| format!("http://{}", machine.endpoint(http.port())));
+        let http = node.http.map_or("-".into(), |http| format!("{scheme}://{}", machine.endpoint(http.port())));
         writeln!(out, "{}\t{}\t{shard}\t{}\t{}\t{http}", node.name, node.role, machine.name, machine.zone)?;
     }
     let crowded = |replicas: &&Vec<u32>| {

@@ -10,6 +10,7 @@ mod explain;
 mod fmt;
 mod force_recover;
 mod fuzz;
+mod https;
 mod init;
 mod load;
 mod new;

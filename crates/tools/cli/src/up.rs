@@ -1,7 +1,7 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
 use crate::load::load;
-use crate::{build, settings, shape};
+use crate::{build, https, settings, shape};
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -15,6 +15,8 @@ pub struct Args {
     #[arg(long, value_name = "ADDR", value_parser = address)]
     listen: Option<SocketAddr>,
     #[command(flatten)]
+    https: https::Args,
+    #[command(flatten)]
     settings: settings::Args,
     /// The number of nodes of a role, of `gateway` or of `hub` [default: as before, or to suit the cores]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
@@ -26,13 +28,13 @@ pub struct Args {
     memory: Option<Size>,
 }
 
-pub fn run(Args { build, listen, settings, nodes, shape, memory }: Args) -> Result<()> {
+pub fn run(Args { build, listen, https, settings, nodes, shape, memory }: Args) -> Result<()> {
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let shape::Args { groups, fronts } = shape;
-    let options =
-        becalm_launch::Options { folder, dir: build.dir(&loaded), listen, settings, nodes, groups, fronts, memory };
+    let (dir, https) = (build.dir(&loaded), https.checked()?);
+    let options = becalm_launch::Options { folder, dir, listen, https, settings, nodes, groups, fronts, memory };
     let earlier = build.earlier(&loaded)?;
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)

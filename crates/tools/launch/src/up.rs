@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, DEFAULT_GROUPS, Fronts, Node, SECRETS_FILE, Secrets, Size, Storage};
+use becalm_cluster::{Cluster, DEFAULT_GROUPS, Fronts, Https, Node, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::Init;
@@ -38,6 +38,7 @@ pub struct Options {
     /// The cluster's folder.
     pub dir: PathBuf,
     pub listen: Option<SocketAddr>,
+    pub https: Option<Https>,
     pub settings: Vec<(String, String)>,
     pub nodes: Vec<(String, usize)>,
     pub groups: Option<usize>,
@@ -119,8 +120,11 @@ fn without_nodes(program: &str, before: Option<Cluster>, options: &Options) -> R
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
         bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
     }
-    let Cluster { name, version, groups, memory, .. } = cluster;
-    Ok(Cluster { name, version, groups, memory: options.memory.or(memory), ..Cluster::default() })
+    let Cluster { name, version, groups, memory, https, .. } = cluster;
+    // A certificate stays, since forgetting the option must not make a port take clear text from everyone.
+    let https = options.https.clone().or(https);
+    https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
+    Ok(Cluster { name, version, groups, https, memory: options.memory.or(memory), ..Cluster::default() })
 }
 
 struct Running {
@@ -225,6 +229,9 @@ impl Running {
             roles.map(|nodes| format!("{} {}{}", nodes.len(), nodes[0].role, kind(&nodes[0]))).collect();
         println!("\n{name} is up at {base}\n");
         println!("  nodes: {}; see {}", roles.join(", "), dir.join(LISTING_FILE).display());
+        if let Some(https) = &self.cluster.https {
+            println!("  HTTPS: on the same ports, with {}; other machines must use it", https.certificate.display());
+        }
         self.settings.generated().for_each(|name| println!("  {name}: in {}", dir.join(secret_file(name)).display()));
         println!("\nTry:");
         for request in tries {

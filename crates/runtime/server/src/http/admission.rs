@@ -16,6 +16,7 @@ use mio::net::TcpStream;
 
 use super::connection::{Connection, LONG_READ, SHORT_READ};
 use super::parse::Parser;
+use super::transport::Transport;
 use super::{Caller, Handler, Server};
 use crate::net::Socket;
 use crate::os::tcp;
@@ -32,14 +33,18 @@ pub enum Work {
     Accept,
     /// A connection has more of a request that did not fit in one read.
     Upload(RequestId),
+    /// A stream of HTTP/2 has a complete request.
+    Stream(RequestId),
+    /// The same, on a connection that has had the server do much work for nothing.
+    IndebtedStream(RequestId),
 }
 
 impl Work {
     fn class(self) -> usize {
         match self {
-            Work::Serve(_) => 0,
+            Work::Serve(_) | Work::Stream(_) => 0,
             Work::Accept => 1,
-            Work::Upload(_) => 2,
+            Work::Upload(_) | Work::IndebtedStream(_) => 2,
         }
     }
 }
@@ -57,7 +62,7 @@ impl Server {
             if socket.has_hung_up() {
                 self.close(connection_id);
             } else {
-                let unread_for = if was_away { tcp::state(&socket.stream).silent_for } else { 0 };
+                let unread_for = if was_away { tcp::state(socket.stream()).silent_for } else { 0 };
                 self.enqueue(before(now, unread_for).max(previous), connection_id);
             }
         }
@@ -74,12 +79,16 @@ impl Server {
             && !std::mem::replace(&mut connection.queued, true)
         {
             let id = connection.caller.id;
-            let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
-            self.push(since, work);
+            if let Some(http2) = &connection.http2 {
+                self.unread.push(since, http2.is_in_debt(self.last_iteration).into(), id);
+            } else {
+                let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
+                self.push(since, work);
+            }
         }
     }
 
-    fn push(&mut self, since: Time, work: Work) {
+    pub(super) fn push(&mut self, since: Time, work: Work) {
         self.queue.push(since, work.class(), work);
     }
 
@@ -95,6 +104,9 @@ impl Server {
             done += match item {
                 Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
                 Work::Upload(id) => self.serve(now, Turn { since, item: id, expired }, LONG_READ, handler),
+                Work::Stream(id) | Work::IndebtedStream(id) => {
+                    self.serve_stream(now, Turn { since, item: id, expired }, handler)
+                }
                 Work::Accept => {
                     match self.accept(now, expired, registry) {
                         Ok(since) => self.push(since, Work::Accept),
@@ -117,27 +129,36 @@ impl Server {
         }
     }
 
-    /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was.
+    /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was: a TLS
+    /// handshake takes two turns, and up to a millisecond, so four of them fill an iteration.
     fn serve(&mut self, now: Time, turn: Turn<RequestId>, limit: usize, handler: &mut Handler) -> usize {
         let Some(connection_id) = self.connection_of(turn.item) else { return 0 };
         let connection = &mut self.connections[connection_id];
+        let is_handshaking = connection.socket.is_handshaking();
+        if turn.expired && is_handshaking {
+            // To refuse this client in words would take the very work that there is no time for.
+            self.close(connection_id);
+            return 1;
+        }
         connection.begin_turn(now.since(turn.since), turn.expired);
         let mut requests = 0;
         let outcome = connection.advance(now, limit, &mut self.buffers, &mut |caller, request| {
             requests += 1;
             handler(caller, request)
         });
-        let is_uploading = connection.is_uploading();
-        if !is_uploading && connection.has_work() {
+        let (is_uploading, is_http2) = (connection.is_uploading(), connection.http2.is_some());
+        if !is_uploading && !is_http2 && connection.has_work() {
             // The next request of a pipeline waits for the next iteration, so that one client cannot fill this one.
             self.ready.push(connection_id);
         }
         self.review(now, connection_id, outcome);
-        if is_uploading {
+        if is_http2 {
+            self.enqueue(turn.since, connection_id);
+        } else if is_uploading {
             // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
             self.enqueue(if turn.expired { now } else { turn.since }, connection_id);
         }
-        requests.max(limit / SHORT_READ)
+        requests.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 }
     }
 
     /// Accepts one connection, and returns since when the next may have waited. If none can be accepted, the error says
@@ -172,6 +193,7 @@ impl Server {
         let caller = Caller { id: u64::from(self.accepted) << 32 | connection_id as u64, late, waited: 0 };
         let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
         socket.assume_readable();
+        let Ok(socket) = Transport::new(socket, self.tls.as_ref()) else { return };
         self.connections.insert(Connection::new(now, socket, caller, Parser::new(self.own_name.clone())));
         self.enqueue(arrived, connection_id);
     }

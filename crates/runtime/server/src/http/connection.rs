@@ -1,13 +1,13 @@
 //! One client's connection, and its time limits.
 
 use std::io;
-use std::net::Shutdown;
 
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
+use super::http2::{Http2, PREFACE_START};
 use super::parse::{Parsed, Parser, ResponseMode};
+use super::transport::Transport;
 use super::{Caller, Handler, Response};
-use crate::net::Socket;
 
 const IDLE_LIMIT: Micros = 300 * SECOND;
 /// A connection counts as idle only after this long, because a client that has just connected, or just been answered,
@@ -23,7 +23,7 @@ pub const LONG_READ: usize = 64 << 10;
 
 /// Shared by all connections, which keep memory of their own only for what is unfinished.
 pub struct Buffers {
-    input: Vec<u8>,
+    pub input: Vec<u8>,
     pub output: Vec<u8>,
 }
 
@@ -62,13 +62,15 @@ impl Activity {
 }
 
 pub struct Connection {
-    pub socket: Socket,
+    pub socket: Transport,
+    /// Set while the connection speaks HTTP/2. Its own state is then `Idle`, and `multiplexing` gives it its turns.
+    pub http2: Option<Box<Http2>>,
     pub caller: Caller,
     /// Whether this connection is in the server's queue.
     pub queued: bool,
     /// The connection was accepted when there was no room or no time for it, so its first request is refused and it is
     /// then closed.
-    over_limit: bool,
+    pub over_limit: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     /// Since when `held` has been above zero.
@@ -84,9 +86,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Time, socket: Socket, caller: Caller, parser: Parser) -> Connection {
+    pub fn new(now: Time, socket: Transport, caller: Caller, parser: Parser) -> Connection {
         Connection {
             socket,
+            http2: None,
             caller,
             queued: false,
             over_limit: caller.late,
@@ -131,12 +134,28 @@ impl Connection {
         self.send(now, mode)
     }
 
+    /// Writes what HTTP/2 has to say. If that is its last, the requests that are still `unanswered` are added there.
+    pub fn flush_streams(&mut self, now: Time, unanswered: &mut Vec<RequestId>) -> io::Result<()> {
+        let Some(http2) = &mut self.http2 else { return Ok(()) };
+        if http2.flush(now, &mut self.socket)? {
+            return Ok(());
+        }
+        unanswered.extend(self.unanswered());
+        self.http2 = None;
+        self.enter(now, State::Sending(ResponseMode::LAST));
+        self.send(now, ResponseMode::LAST)
+    }
+
     /// The requests that the handler has been given, and has yet to answer.
     pub fn unanswered(&self) -> impl Iterator<Item = RequestId> {
-        matches!(self.state, State::Handling(_)).then_some(self.caller.id).into_iter()
+        let streams = self.http2.iter().flat_map(|http2| http2.streams.unanswered());
+        streams.chain(matches!(self.state, State::Handling(_)).then_some(self.caller.id))
     }
 
     pub fn has_work(&self) -> bool {
+        if let Some(http2) = &self.http2 {
+            return http2.has_work(&self.socket);
+        }
         match self.state {
             State::Idle => self.socket.is_readable() || !self.input.is_empty(),
             State::Receiving => self.socket.is_readable() || self.socket.can_flush(),
@@ -152,6 +171,9 @@ impl Connection {
     }
 
     pub fn activity(&self) -> Activity {
+        if let Some(http2) = &self.http2 {
+            return http2.activity();
+        }
         match self.state {
             State::Idle if self.answered => Activity::KeepingAlive,
             State::Idle => Activity::Silent,
@@ -161,11 +183,15 @@ impl Connection {
     }
 
     pub fn holding_since(&self) -> Option<Time> {
-        (self.held > 0).then_some(self.held_since)
+        self.http2.as_ref().map(|http2| http2.holding_since()).or((self.held > 0).then_some(self.held_since))
     }
 
     /// Returns since when the client has been silent, or `None` if the connection may not be evicted for a new one.
     pub fn idle_since(&self, now: Time) -> Option<Time> {
+        if let Some(http2) = &self.http2 {
+            let may_go = !self.queued && !http2.streams.owes_an_answer();
+            return may_go.then(|| http2.holding_since()).filter(|&since| now > since + IDLE_AFTER);
+        }
         let idle = match self.state {
             State::Handling(_) => false,
             State::Lingering => true,
@@ -174,7 +200,16 @@ impl Connection {
         idle.then_some(self.since)
     }
 
+    /// Resets the streams whose transfers are overdue, and returns whether there were any.
+    pub fn reset_overdue_streams(&mut self, now: Time) -> bool {
+        self.http2.as_mut().is_some_and(|http2| http2.streams.reset_transfers(|since, _| now > since + TRANSFER_LIMIT))
+    }
+
     pub fn is_overdue(&self, now: Time) -> bool {
+        if let Some(http2) = &self.http2 {
+            let is_blocked = http2.blocked_since.is_some_and(|since| now > since + TRANSFER_LIMIT);
+            return is_blocked || now > http2.last_request + IDLE_LIMIT && !http2.streams.owes_an_answer();
+        }
         let limit = match self.state {
             State::Handling(_) => return false,
             State::Idle => IDLE_LIMIT,
@@ -185,8 +220,9 @@ impl Connection {
 
     /// The memory that this connection's buffers take.
     pub fn measure(&mut self, now: Time) -> usize {
-        self.held_since = self.holding_since().unwrap_or(now);
-        self.held = self.input.capacity() + self.parser.held() + self.socket.held();
+        self.held_since = if self.held > 0 { self.held_since } else { now };
+        let http2 = self.http2.as_ref().map_or(0, |http2| http2.held());
+        self.held = self.input.capacity() + self.parser.held() + self.socket.held() + http2;
         self.held
     }
 
@@ -212,6 +248,12 @@ impl Connection {
             Parsed::Request(mode, response) => {
                 (ResponseMode { close: mode.close || self.over_limit, ..mode }, response)
             }
+            // The preface of HTTP/2 is designed to be malformed in HTTP/1, so looking for it costs other clients nothing.
+            Parsed::Malformed(_) if self.begins_http2() => {
+                self.http2 = Some(Box::new(Http2::new(now, self.caller.id, &std::mem::take(&mut self.input))));
+                self.enter(now, State::Idle);
+                return Ok(());
+            }
             Parsed::Malformed(response) => (ResponseMode::LAST, Some(response)),
             Parsed::Unfinished { expects_continue } => {
                 self.enter(now, State::Receiving);
@@ -222,13 +264,17 @@ impl Connection {
         response.map_or(Ok(()), |response| self.respond(now, &mut buffers.output, &response))
     }
 
+    fn begins_http2(&self) -> bool {
+        self.input.starts_with(PREFACE_START) && !self.answered && !self.parser.is_closed_to_pages()
+    }
+
     fn send(&mut self, now: Time, mode: ResponseMode) -> io::Result<()> {
         if !self.socket.flush()? {
             return Ok(());
         }
         if mode.close {
             self.input = Vec::new();
-            self.socket.stream.shutdown(Shutdown::Write)?;
+            self.socket.finish()?;
         }
         self.enter(now, if mode.close { State::Lingering } else { State::Idle });
         Ok(())

@@ -9,7 +9,7 @@ use httparse::Status;
 
 use super::{Response, browsers};
 
-const MAX_HEAD: usize = 16 << 10;
+pub const MAX_HEAD: usize = 16 << 10;
 const MAX_HEADERS: usize = 100;
 
 /// How a request wants to be answered.
@@ -78,6 +78,11 @@ fn invalid(detail: &str) -> Malformed {
 impl Parser {
     pub fn new(own_name: Option<Rc<str>>) -> Parser {
         Parser { partial: None, own_name }
+    }
+
+    /// Whether requests from web pages are refused, which only this parser knows how to do.
+    pub fn is_closed_to_pages(&self) -> bool {
+        self.own_name.is_some()
     }
 
     /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`.

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use hyper::StatusCode;
+use http::{HeaderValue, StatusCode, header};
 
 use super::parse::ResponseMode;
 
@@ -40,12 +40,38 @@ impl<'a> Response<'a> {
         if ready { Response::json(200, &b"{}"[..]) } else { Response::problem(503, "refused", "Not ready yet.") }
     }
 
+    /// Whether a response with this status has a body. A client would take one that it does not expect for the start of
+    /// the next response.
+    pub(super) fn has_body(&self) -> bool {
+        !matches!(self.status, 204 | 304)
+    }
+
+    /// The status and the headers, for HTTP/2. That is not offered on the admin port, which alone sets `header`.
+    pub(super) fn head(&self) -> http::Response<()> {
+        let mut head = http::Response::new(());
+        *head.status_mut() = self.status_code();
+        let headers = head.headers_mut();
+        if self.has_body() {
+            headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(self.content_type));
+            headers.insert(header::CONTENT_LENGTH, self.body.len().into());
+        }
+        match self.status {
+            503 => headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1")),
+            401 => headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            _ => None,
+        };
+        head
+    }
+
+    fn status_code(&self) -> StatusCode {
+        StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR)
+    }
+
+    /// Encodes the response for HTTP/1.1.
     pub(super) fn write(&self, mode: ResponseMode, out: &mut Vec<u8>) {
         let mut put = |parts: &[&str]| parts.iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
-        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let (status, has_body) = (self.status_code(), self.has_body());
         put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"]);
-        // A client would take a body after these for the start of the next response.
-        let has_body = !matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
         if has_body {
             put(&["Content-Type: ", self.content_type, "\r\n"]);
             put(&["Content-Length: ", itoa::Buffer::new().format(self.body.len()), "\r\n"]);

@@ -24,4 +24,4 @@ metadata:
   name: gateway
 spec:
   selector: { app.kubernetes.io/name: becalm, becalm/serves-http: "true" }
-  ports: [{ name: http, port: 80, targetPort: @http_port@ }]
+  ports: [{ @service@, targetPort: @http_port@ }]

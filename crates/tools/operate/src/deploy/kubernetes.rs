@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use becalm_cluster::{Cluster, GATEWAY, Machine, Node, SECRETS_FILE, SettingValue, Size};
+use becalm_cluster::{Cluster, GATEWAY, Https, Machine, Node, SECRETS_FILE, SettingValue, Size};
 use becalm_ir::{Program, Type};
 use serde_json::json;
 
@@ -33,7 +33,8 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
     let layout = cluster.layout(&roles)?;
     let indented: Vec<_> = cluster.to_toml().lines().map(|line| format!("    {line}").trim_end().to_owned()).collect();
     let (admin_port, http_port) = (ADMIN_PORT.to_string(), HTTP_PORT.to_string());
-    let values = [("cluster", &*indented.join("\n")), ("admin_port", &admin_port), ("http_port", &http_port)];
+    let service = if cluster.https.is_some() { "name: https, port: 443" } else { "name: http, port: 80" };
+    let values = [("cluster", &*indented.join("\n")), ("admin_port", &admin_port), ("http_port", &http_port), ("service", service)];
     let mut manifests = fill(include_str!("cluster.yaml"), &values);
 
     let mut groups = BTreeSet::new();
@@ -58,6 +59,7 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
 fn in_pods(given: &Cluster, program: &Program) -> Result<Cluster> {
     let mut cluster =
         Cluster { tls: given.tls.as_ref().map(|_| ".".into()), secrets: None, machines: Vec::new(), ..given.clone() };
+    cluster.https = cluster.https.map(|_| Https { certificate: "site.https.pem".into(), key: "site.https.key".into() });
     for node in &mut cluster.nodes {
         let (name, zone) = (label(&node.name), given.machine_of(node).zone.clone());
         cluster.machines.push(Machine { address: format!("{name}-0.nodes"), name: name.clone(), zone });
@@ -85,6 +87,11 @@ fn stateful_set(cluster: &Cluster, node: &Node, group: &str, options: &Options) 
     let mut sources = "{ configMap: { name: cluster } }, { secret: { name: settings } }".to_owned();
     if cluster.tls.is_some() {
         sources += &format!(", {{ secret: {{ name: tls-{name} }} }}");
+    }
+    if cluster.https.is_some() && node.http.is_some() {
+        // The files are renamed, because a node that was called `tls` would have a `tls.key` of its own.
+        let items = "[{ key: tls.crt, path: site.https.pem }, { key: tls.key, path: site.https.key }]";
+        sources += &format!(", {{ secret: {{ name: https, items: {items} }} }}");
     }
     let values = [
         ("name", &*name),
@@ -132,6 +139,10 @@ fn secrets_script(cluster: &Cluster) -> Result<String> {
                 script += &format!(" \\\n  --from-file={}", quoted(&folder.join(file))?);
             }
         }
+    }
+    if let Some(Https { certificate, key }) = &cluster.https {
+        script += "\nkubectl \"$@\" create secret tls https";
+        script += &format!(" \\\n  --cert={} \\\n  --key={}", quoted(certificate)?, quoted(key)?);
     }
     Ok(script + "\n")
 }

@@ -1,0 +1,101 @@
+//! What the server does for connections that speak HTTP/2, and so carry many requests at once.
+//!
+//! A request cannot wait unread in such a socket, since the fresh requests and the resets behind it would wait too. So
+//! these connections are read from a queue of their own, with an allowance of their own in each iteration, and it is
+//! their streams that stand in the main queue.
+
+use becalm_node::flow_control::Turn;
+use becalm_node::{RequestId, Time};
+
+use super::admission::{WORK_PER_ITERATION, Work};
+use super::connection::Connection;
+use super::{Caller, Handler, Response, Server};
+
+impl Server {
+    /// Writes to each HTTP/2 connection that has been read or answered since the last time. Call it once in each
+    /// iteration, after the last [`Server::respond`].
+    pub fn flush(&mut self, now: Time) {
+        while let Some(connection_id) = self.unflushed.pop() {
+            let Some(connection) = self.connections.get_mut(connection_id) else { continue };
+            let outcome = connection.flush_streams(now, &mut self.abandoned);
+            self.review(now, connection_id, outcome);
+            self.enqueue(now, connection_id);
+        }
+    }
+
+    /// Asks every HTTP/2 client, and any that comes later, to take its next requests elsewhere. Each connection ends
+    /// once those that it has begun are answered.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn go_away(&mut self) {
+        self.going_away = true;
+        let all = self.connections.iter().map(|(connection_id, _)| connection_id);
+        all.collect::<Vec<_>>().into_iter().for_each(|connection_id| self.flush_later(connection_id));
+    }
+
+    /// Reads the HTTP/2 connections that have something, as far as one iteration allows.
+    pub(super) fn read_frames(&mut self, now: Time) {
+        let mut done = 0;
+        while done < WORK_PER_ITERATION
+            && let Some(Turn { since, item: id, expired }) = self.unread.next_turn(now)
+        {
+            let Some(connection_id) = self.connection_of(id) else { continue };
+            let Connection { socket, http2: Some(http2), queued, .. } = &mut self.connections[connection_id] else {
+                continue;
+            };
+            *queued = false;
+            let outcome = http2.receive(now, since, socket, &mut self.buffers.input);
+            let work = if http2.is_in_debt(now) { Work::IndebtedStream } else { Work::Stream };
+            done += 1;
+            let outcome = outcome.map(|news| {
+                done += news.work;
+                news.requests.into_iter().for_each(|id| self.push(since, work(id)));
+                self.abandoned.extend(news.abandoned);
+            });
+            self.flush_later(connection_id);
+            self.review(now, connection_id, outcome);
+            // What is left in the socket may be as old. Once that is too old, it must not go first at every turn.
+            self.enqueue(if expired { now } else { since }, connection_id);
+        }
+    }
+
+    /// Gives the handler a stream's request. Returns how much work that was.
+    pub(super) fn serve_stream(&mut self, now: Time, turn: Turn<RequestId>, handler: &mut Handler) -> usize {
+        let connection_id = turn.item as u32 as usize;
+        let Some(Connection { http2: Some(http2), over_limit, .. }) = self.connections.get_mut(connection_id) else {
+            return 0;
+        };
+        let caller = Caller { id: turn.item, late: turn.expired || *over_limit, waited: now.since(turn.since) };
+        let served = http2.streams.serve(now, caller, turn.since, handler);
+        self.flush_later(connection_id);
+        served.into()
+    }
+
+    pub(super) fn respond_to_stream(&mut self, now: Time, id: RequestId, response: &Response) {
+        let connection_id = id as u32 as usize;
+        if let Some(Connection { http2: Some(http2), .. }) = self.connections.get_mut(connection_id) {
+            http2.streams.respond(now, id, response);
+            self.flush_later(connection_id);
+        }
+    }
+
+    /// Takes memory back from a connection. One that speaks HTTP/2 may be a balancer's, so it first loses only its
+    /// worst streams.
+    pub(super) fn evict(&mut self, now: Time, connection_id: usize) {
+        let connection = &mut self.connections[connection_id];
+        if connection.http2.as_mut().is_some_and(|http2| http2.streams.shed(now)) {
+            self.buffered_bytes = self.buffered_bytes - connection.held + connection.measure(now);
+            self.flush_later(connection_id);
+        } else {
+            self.close(connection_id);
+        }
+    }
+
+    pub(super) fn flush_later(&mut self, connection_id: usize) {
+        if let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] {
+            http2.going_away |= self.going_away || *over_limit;
+            if !std::mem::replace(&mut http2.listed, true) {
+                self.unflushed.push(connection_id);
+            }
+        }
+    }
+}
