@@ -37,6 +37,7 @@ def arguments():
     add("--seconds", type=int, default=60)
     add("--threads", type=int, help="of all the generators together (default: one for every 20,000/s, and two)")
     add("--generators", type=int, default=1, help="processes, each with 16,000 connections (default: 1)")
+    add("--http2", type=int, metavar="CONNECTIONS", help="for Becalm: send the traffic over so many, in all, of HTTP/2")
     add("--faults", help="for Becalm, such as kill:cart.0@40+10; see `quillmart-load run --help`")
     add("--up", action="append", default=[], metavar="OPTION", help="for `becalm up`, such as --up=--nodes=Cart=6")
     add("--provider", action="append", default=[], metavar="OPTION", help="such as --provider=--instant")
@@ -46,7 +47,7 @@ def arguments():
     add("--commit", help="what to call the checkout in the results")
     add("run_options", nargs="*", help=argparse.SUPPRESS)
     args = parser.parse_args()
-    args.system = args.system or (["becalm"] if args.faults else list(SERVICES))
+    args.system = args.system or (["becalm"] if args.faults or args.http2 else list(SERVICES))
     args.checkout = args.checkout.resolve()
     args.commit = args.commit or commit(args.checkout)
     is_cold = bool({"cold", "--traffic=cold"} & set(args.run_options))
@@ -81,6 +82,8 @@ def describe(result):
     roles = " ".join(f"{role}={micros}" for role, micros in result["cpu_us_by_role"].items())
     p99 = "inf" if result["p99_ms"] is None else result["p99_ms"]
     figures = f"cpu_us={result['cpu_us_per_request']} p99_ms={p99}"
+    if result.get("http2_connections"):
+        figures += f" http2_connections={result['http2_connections']}"
     return f"{result['system']} {result['offered_per_s']:.0f}/s {verdict} ({roles}) {figures}"
 
 

@@ -71,6 +71,7 @@ def share_out(rate, args):
 
 def run_options(rate, args):
     options = ["--rate", rate, "--warm-up", args.warm_up, "--seconds", args.seconds, "--pin", *args.run_options]
+    options += ["--http2", args.http2] if args.http2 else []
     return options + (["--faults", args.faults] if args.faults else []) + ([] if args.rate else ["--give-up"])
 
 

@@ -47,6 +47,8 @@ pub struct Report {
     pub items: u32,
     pub traffic: String,
     pub generators: usize,
+    /// `null` if the traffic was sent over HTTP/1.1, as the workload has it.
+    pub http2_connections: Option<usize>,
     pub started_unix_s: f64,
     pub warm_up_s: f64,
     pub seconds: f64,
@@ -159,6 +161,7 @@ impl Report {
             items: plan.shop.items,
             traffic: plan.traffic.clone(),
             generators: summary.generators.len(),
+            http2_connections: plan.http2_connections,
             started_unix_s: seconds(plan.started_unix),
             warm_up_s: seconds(plan.measured.start),
             seconds: length,
@@ -232,10 +235,11 @@ fn misses(Summary { plan, tally, faults, .. }: &Summary, slow_network: bool) -> 
 fn caveats(summary: &Summary, slow_network: bool) -> Vec<String> {
     let Summary { plan, tally, .. } = summary;
     let short = plan.measured.start < 30 * SECOND || plan.measured.end - plan.measured.start < 60 * SECOND;
-    let lag = tally.lag.milliseconds_at(0.99);
+    let (lag, links) = (tally.lag.milliseconds_at(0.99), plan.http2_connections);
     let behind = tally.timeline.iter().filter(|second| second.lag.milliseconds_at(0.5) > 20.0).count();
     let caveats = [
         (short, "shorter than the workload's 30 s of warm-up and 60 s".into()),
+        (links.is_some(), format!("sent over {} connections of HTTP/2", links.unwrap_or(0))),
         (slow_network, "judged by the limits for a slow network".into()),
         (lag > 2.0, format!("the generator itself lagged (p99 {lag:.1} ms), which is in every latency")),
         (tally.queued > 0, format!("{} attempts waited for one of the generator's connections", tally.queued)),

@@ -33,6 +33,8 @@ pub struct Plan {
     pub rate: f64,
     pub generators: u32,
     pub nodes: Option<usize>,
+    /// Those of all generators, if the traffic was sent over HTTP/2.
+    pub http2_connections: Option<usize>,
     pub started_unix: Micros,
     /// The time after warm-up.
     pub measured: Range<Micros>,

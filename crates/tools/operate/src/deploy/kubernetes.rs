@@ -34,7 +34,12 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
     let indented: Vec<_> = cluster.to_toml().lines().map(|line| format!("    {line}").trim_end().to_owned()).collect();
     let (admin_port, http_port) = (ADMIN_PORT.to_string(), HTTP_PORT.to_string());
     let service = if cluster.https.is_some() { "name: https, port: 443" } else { "name: http, port: 80" };
-    let values = [("cluster", &*indented.join("\n")), ("admin_port", &admin_port), ("http_port", &http_port), ("service", service)];
+    let values = [
+        ("cluster", &*indented.join("\n")),
+        ("admin_port", &admin_port),
+        ("http_port", &http_port),
+        ("service", service),
+    ];
     let mut manifests = fill(include_str!("cluster.yaml"), &values);
 
     let mut groups = BTreeSet::new();

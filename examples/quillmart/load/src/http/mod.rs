@@ -1,12 +1,15 @@
 //! A small HTTP/1.1 client for one thread: keep-alive connections, each with at most one request in flight.
 //!
 //! A request costs one `write` and one `read`. A general client would cost more CPU than the service under test.
+//! The same pool can instead send everything over a few connections of HTTP/2.
 
 mod dial;
+mod http2;
 mod response;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -18,6 +21,7 @@ use rustix::process::{Resource, Rlimit};
 use slab::Slab;
 
 use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
+use http2::Link;
 pub use response::Response;
 
 /// How long a server that refused a connection is passed over, as a load balancer would.
@@ -27,10 +31,12 @@ const AVOID_FOR: Micros = 250 * MILLISECOND;
 const LOOK_EVERY: Micros = 250;
 const BUSY_FOR: Micros = 2 * MILLISECOND;
 const REPLIES_PER_LOOK: usize = 256;
+/// The token of every connection of HTTP/2. There are few, so each look is at all of them.
+const ANY_LINK: Token = Token(usize::MAX);
 
 pub enum Reply<'a> {
     Http(Response<'a>),
-    /// Not one byte left this machine.
+    /// Not one byte left this machine, or HTTP/2 has said that the server did nothing with them.
     Unsent,
     Lost,
 }
@@ -43,6 +49,7 @@ pub struct Pool<T> {
     servers: Vec<Server>,
     connections: Slab<Connection<T>>,
     limit_per_server: usize,
+    links: Vec<Link<T>>,
     next_substitute: usize,
     starved: u64,
     failed: Vec<(T, Reply<'static>)>,
@@ -56,6 +63,8 @@ struct Server {
     /// A stack, so that few connections are warm.
     idle: Vec<usize>,
     open: usize,
+    /// How many connections of HTTP/2 it is to have.
+    links: usize,
     avoid_until: Micros,
 }
 
@@ -71,7 +80,7 @@ struct Connection<T> {
 
 impl<T> Pool<T> {
     pub fn new(addresses: &[SocketAddr], limit: usize, clock: Clock) -> io::Result<Pool<T>> {
-        let server = |&address| Server { address, idle: Vec::new(), open: 0, avoid_until: 0 };
+        let server = |&address| Server { address, idle: Vec::new(), open: 0, links: 0, avoid_until: 0 };
         Ok(Pool {
             clock,
             poll: Poll::new()?,
@@ -79,6 +88,7 @@ impl<T> Pool<T> {
             servers: addresses.iter().map(server).collect(),
             connections: Slab::new(),
             limit_per_server: limit.div_ceil(addresses.len()),
+            links: Vec::new(),
             next_substitute: 0,
             starved: 0,
             failed: Vec::new(),
@@ -88,12 +98,19 @@ impl<T> Pool<T> {
         })
     }
 
+    /// A pool that speaks HTTP/2. The connections of all threads are numbered, and dealt out to the servers in turn.
+    pub fn http2(addresses: &[SocketAddr], numbers: Range<usize>, clock: Clock) -> io::Result<Pool<T>> {
+        let mut pool = Pool::new(addresses, 0, clock)?;
+        numbers.for_each(|number| pool.servers[number % addresses.len()].links += 1);
+        Ok(pool)
+    }
+
     /// A server with a connection to spare: `preferred` if it is up, and otherwise each of those that are, in turn.
     pub fn choose(&mut self, preferred: usize, now: Micros) -> Option<usize> {
         let count = self.servers.len();
         let is_free = |&index: &usize| {
             let server = &self.servers[index];
-            !server.idle.is_empty() || server.open < self.limit_per_server
+            !server.idle.is_empty() || server.open < self.limit_per_server || server.links > 0 && self.has_stream(index)
         };
         let others = (self.next_substitute..self.next_substitute + count).map(|index| index % count);
         let mut free = std::iter::once(preferred % count).chain(others).filter(is_free);
@@ -105,7 +122,7 @@ impl<T> Pool<T> {
     }
 
     pub fn any_up(&self, now: Micros) -> bool {
-        self.servers.iter().any(|server| server.avoid_until <= now)
+        self.servers.iter().any(|server| server.avoid_until <= now && server.links + self.limit_per_server > 0)
     }
 
     /// How often this machine had no file or no port for a connection.
@@ -124,6 +141,9 @@ impl<T> Pool<T> {
 
     /// The reply comes from `wait`: `Lost`, if `expire` is called after the deadline.
     pub fn send(&mut self, server: usize, bytes: &[u8], request: T, deadline: Micros) {
+        if self.servers[server].links > 0 {
+            return self.send_on_link(server, bytes, request, deadline);
+        }
         let Some(key) = self.servers[server].idle.pop().or_else(|| self.connect(server).ok()) else {
             self.servers[server].avoid_until = self.clock.now() + AVOID_FOR;
             return self.failed.push((request, Reply::Unsent));
@@ -136,9 +156,10 @@ impl<T> Pool<T> {
     }
 
     pub fn wait(&mut self, timeout: Micros, mut on_reply: impl FnMut(T, Reply)) -> io::Result<()> {
+        let replied = self.advance_links(false, &mut on_reply);
         if self.clock.now() < self.busy_until {
             self.clock.sleep_until(self.next_look);
-        } else if timeout > 0 && self.failed.is_empty() {
+        } else if timeout > 0 && self.failed.is_empty() && !replied {
             // `epoll_wait` counts in milliseconds, which would bunch arrivals together.
             let timeout = Duration::from_micros(timeout).try_into().map_err(io::Error::other)?;
             match rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) {
@@ -153,7 +174,8 @@ impl<T> Pool<T> {
             self.busy_until = now + BUSY_FOR;
         }
         let mut broken = Vec::new();
-        for event in &self.events {
+        self.advance_links(true, &mut on_reply);
+        for event in self.events.iter().filter(|event| event.token() != ANY_LINK) {
             let key = event.token().0;
             let connection = &mut self.connections[key];
             match connection.advance(&mut self.scratch, event.is_read_closed() || event.is_error(), &mut on_reply) {
@@ -168,22 +190,68 @@ impl<T> Pool<T> {
     }
 
     pub fn in_flight(&self) -> impl Iterator<Item = &T> {
-        self.connections.iter().filter_map(|(_, connection)| connection.request.as_ref())
+        let streams = self.links.iter().flat_map(Link::in_flight);
+        self.connections.iter().filter_map(|(_, connection)| connection.request.as_ref()).chain(streams)
     }
 
     pub fn expire(&mut self, now: Micros) {
         let late = self.connections.iter().filter(|(_, it)| it.request.is_some() && it.deadline <= now);
         late.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.close(key));
+        self.links.iter_mut().for_each(|link| link.expire(now, &mut self.failed));
     }
 
-    fn connect(&mut self, server: usize) -> io::Result<usize> {
+    fn links_to(&self, server: usize) -> impl Iterator<Item = &Link<T>> {
+        self.links.iter().filter(move |link| link.server == server && !link.is_retired)
+    }
+
+    fn has_stream(&self, server: usize) -> bool {
+        self.links_to(server).any(Link::has_room) || self.links_to(server).count() < self.servers[server].links
+    }
+
+    /// Uses the server's least busy link, after opening another if it has too few.
+    fn send_on_link(&mut self, server: usize, bytes: &[u8], request: T, deadline: Micros) {
+        if self.links_to(server).count() < self.servers[server].links {
+            let link = self.open(server, ANY_LINK).and_then(|stream| Link::new(server, stream));
+            self.links.extend(link);
+        }
+        let links = self.links.iter_mut().filter(|link| link.server == server && !link.is_retired);
+        let outcome = match links.min_by_key(|link| link.load()) {
+            Some(link) => link.send(bytes, request, deadline),
+            None => Err(request),
+        };
+        if let Err(request) = outcome {
+            self.servers[server].avoid_until = self.clock.now() + AVOID_FOR;
+            self.failed.push((request, Reply::Unsent));
+        }
+    }
+
+    /// Drops the links that have ended. Returns whether there was any reply.
+    fn advance_links(&mut self, may_read: bool, on_reply: &mut impl FnMut(T, Reply)) -> bool {
+        let mut replied = false;
+        self.links.retain_mut(|link| {
+            let before = link.load();
+            let is_open = link.advance(may_read, on_reply);
+            replied |= link.load() < before;
+            if !is_open && !link.has_connected() {
+                self.servers[link.server].avoid_until = self.clock.now() + AVOID_FOR;
+            }
+            is_open
+        });
+        replied
+    }
+
+    fn open(&mut self, server: usize, token: Token) -> io::Result<TcpStream> {
         let mut stream = dial::dial(self.servers[server].address).inspect_err(|error| {
             let ours = matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL));
             self.starved += u64::from(ours);
         })?;
         stream.set_nodelay(true)?;
-        let key = self.connections.vacant_key();
-        self.poll.registry().register(&mut stream, Token(key), Interest::READABLE | Interest::WRITABLE)?;
+        self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(stream)
+    }
+
+    fn connect(&mut self, server: usize) -> io::Result<usize> {
+        let stream = self.open(server, Token(self.connections.vacant_key()))?;
         self.servers[server].open += 1;
         let (unwritten, partial) = Default::default();
         let connection = Connection { stream, server, request: None, deadline: 0, wrote: false, unwritten, partial };

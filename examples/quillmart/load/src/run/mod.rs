@@ -22,7 +22,7 @@ use crate::clock::{Clock, NEVER, SECOND};
 use crate::faults::Nemesis;
 use crate::fill::{cart_writes, interleaved_writes, item_writes, store};
 use crate::history::{Answer, Event, Op, Part};
-use crate::http::{self, allow_many_connections, reserve_files};
+use crate::http::{self, Pool, allow_many_connections, reserve_files};
 use crate::ids::hash;
 use crate::notebook::Notebook;
 use crate::provider::{Behaviour, Changed};
@@ -72,6 +72,7 @@ pub fn run(options: &Options) -> Result<Summary> {
         rate: options.rate.into(),
         generators: run.share.count,
         nodes: options.target.cluster.as_deref().map(Cluster::read).transpose()?.map(|it| it.nodes.len()),
+        http2_connections: run.links_per_thread().map(|each| each * (run.threads * run.share.count) as usize),
         started_unix,
         measured,
         then_flash: options.then_flash * SECOND,
@@ -250,6 +251,14 @@ impl<'a> Run<'a> {
         Ok(leftovers)
     }
 
+    /// With `--http2`, each thread's connections. All threads have the same number, and so do all gateways, or some
+    /// would get more of the traffic. A thread has two gateways if it can, so that a retry has somewhere to go.
+    fn links_per_thread(&self) -> Option<usize> {
+        let (threads, gateways) = ((self.threads * self.share.count) as usize, self.client.gateways.len());
+        let least = self.options.http2?.get().div_ceil(threads).max(gateways.min(2));
+        (least..).find(|each| (each * threads).is_multiple_of(gateways))
+    }
+
     fn work(&self, thread: u32, live: &Live, spill: &Spill) -> Result<Leftovers> {
         if self.options.pin {
             pin(thread as usize)?;
@@ -258,8 +267,13 @@ impl<'a> Run<'a> {
         let shoppers = Shoppers::new(self.shop, self.profile, hot, self.stored_carts(thread), first_new);
         let connections =
             self.options.connections.min(allow_many_connections() * 4 / 5).div_ceil(self.threads as usize);
+        let (Client { gateways, clock, .. }, first) = (&self.client, self.share.index * self.threads + thread);
+        let pool = match self.links_per_thread() {
+            Some(each) => Pool::http2(gateways, first as usize * each..(first as usize + 1) * each, *clock)?,
+            None => Pool::new(gateways, connections, *clock)?,
+        };
         let (schedule, seed) = (self.schedule.clone(), hash(self.shop.seed, first_new.0));
-        let mut worker = Worker::new(&self.client, live, schedule, shoppers, spill.recorder(), connections, seed)?;
+        let mut worker = Worker::new(&self.client, live, schedule, shoppers, spill.recorder(), pool, seed);
         if let (0, Some(cart)) = (thread, self.stuck_cart()) {
             worker.script(0, cart, Op::Checkout { id: 0, seen: None, stuck: true });
         }

@@ -1,5 +1,6 @@
 //! What a run can be told.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use super::patience::Patience;
@@ -73,6 +74,10 @@ pub struct Options {
     /// The most connections to open, over all threads and gateways.
     #[arg(long, default_value_t = 16_000, help_heading = "The generator")]
     pub connections: usize,
+    /// Send the traffic over this many connections of HTTP/2, in clear text, over all generators and gateways. The number
+    /// is rounded up to share out evenly, and the report gives it. Preparing and settling still use HTTP/1.1.
+    #[arg(long, value_name = "CONNECTIONS", help_heading = "The generator")]
+    pub http2: Option<NonZero<usize>>,
     /// Give each thread a core, from the first that this process may use. Linux otherwise leaves two on one core at times.
     #[arg(long, help_heading = "The generator")]
     pub pin: bool,

@@ -89,7 +89,7 @@ struct Request {
 }
 
 #[derive(Clone, Copy)]
-struct Attempt {
+pub struct Attempt {
     request: usize,
     number: u8,
     sent: Micros,
@@ -113,16 +113,16 @@ impl<'a> Worker<'a> {
         schedule: Schedule,
         shoppers: Shoppers,
         recorder: Recorder,
-        connections: usize,
+        pool: Pool<Attempt>,
         seed: u64,
-    ) -> Result<Worker<'a>> {
-        Ok(Worker {
+    ) -> Worker<'a> {
+        Worker {
             client,
             live,
             schedule,
             shoppers,
             recorder,
-            pool: Pool::new(&client.gateways, connections, client.clock)?,
+            pool,
             random: SmallRng::seed_from_u64(seed),
             buffers: Buffers::default(),
             requests: Slab::new(),
@@ -131,7 +131,7 @@ impl<'a> Worker<'a> {
             behind_since: None,
             window: Window::default(),
             leftovers: Leftovers::default(),
-        })
+        }
     }
 
     /// Adds a request that is no shopper's.

@@ -76,7 +76,8 @@ mod tests {
     #[test]
     fn frames_are_counted_however_they_are_split() {
         let frame = |kind, length| [&[0, 0, length, kind, 0, 0, 0, 0, 0][..], &vec![SETTINGS; length.into()]].concat();
-        let wire = [vec![SETTINGS; PREFACE_LENGTH], frame(SETTINGS, 0), frame(1, 20), frame(0, 0), frame(6, 8)].concat();
+        let wire =
+            [vec![SETTINGS; PREFACE_LENGTH], frame(SETTINGS, 0), frame(1, 20), frame(0, 0), frame(6, 8)].concat();
         for size in 1..=wire.len() {
             let mut debt = Debt::new();
             wire.chunks(size).for_each(|piece| debt.count_frames(piece));

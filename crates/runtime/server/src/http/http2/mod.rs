@@ -89,13 +89,7 @@ impl Http2 {
     }
 
     /// Reads once, and finds what the frames mean. They reached the machine at `arrived`.
-    pub fn receive(
-        &mut self,
-        now: Time,
-        arrived: Time,
-        socket: &mut Transport,
-        buffer: &mut [u8],
-    ) -> io::Result<News> {
+    pub fn receive(&mut self, now: Time, arrived: Time, socket: &mut Transport, buffer: &mut [u8]) -> io::Result<News> {
         let mut news = News::default();
         // A client that does not listen is not heard, or the answers to its pings would pile up.
         if !socket.flush()? {

@@ -63,7 +63,8 @@ impl Stream {
             send(now, &mut responder, &refusal, true);
             return None;
         }
-        if head.headers.get(header::EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue")) {
+        if head.headers.get(header::EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"))
+        {
             let mut go_on = http::Response::new(());
             *go_on.status_mut() = StatusCode::CONTINUE;
             // It fails only if the stream has been reset, which `poll` then finds.
@@ -98,7 +99,8 @@ impl Stream {
 
     /// Lends out the request, and then forgets it.
     pub fn hand_over<T>(&mut self, handle: impl FnOnce(Request) -> T) -> T {
-        let (target, authorization, body) = (std::mem::take(&mut self.target), self.authorization.take(), self.body.take());
+        let (target, authorization, body) =
+            (std::mem::take(&mut self.target), self.authorization.take(), self.body.take());
         self.stage = Stage::Handling;
         let (method, authorization, body) = (self.method.as_str(), authorization.as_deref(), body.as_deref());
         handle(Request { method, target: &target, authorization, body })
