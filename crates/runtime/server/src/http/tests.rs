@@ -1,6 +1,9 @@
 //! Odd and hostile clients: first against the parser alone, then against a server whose clock the test holds.
 
 mod admission;
+mod client;
+mod http2;
+mod tls;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
@@ -139,6 +142,7 @@ impl Rig {
             self.later.extend((request.target == "/later").then_some(caller.id));
             (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
         });
+        self.server.flush(self.now);
     }
 
     fn run_until(&mut self, mut done: impl FnMut(&Rig) -> bool) {
