@@ -9,12 +9,13 @@
 
 use std::io::ErrorKind;
 
-use becalm_node::flow_control::{STANDING, Turn};
+use becalm_node::flow_control::{LONGEST_WAIT, STANDING, Turn};
 use becalm_node::{Micros, RequestId, Time};
 use mio::Registry;
 use mio::net::TcpStream;
 
 use super::connection::{Connection, LONG_READ, SHORT_READ};
+use super::multiplexing::{Batch, REFUSALS_PER_ITERATION};
 use super::parse::Parser;
 use super::transport::Transport;
 use super::{Caller, Handler, Server};
@@ -25,7 +26,6 @@ use crate::os::tcp;
 pub const WORK_PER_ITERATION: usize = 256;
 
 /// An entry of the queue. A connection is named by its caller's id, since it may be closed while it waits.
-#[derive(Clone, Copy)]
 pub enum Work {
     /// A connection has a request to read, or room for more of a response.
     Serve(RequestId),
@@ -33,18 +33,17 @@ pub enum Work {
     Accept,
     /// A connection has more of a request that did not fit in one read.
     Upload(RequestId),
-    /// A stream of HTTP/2 has a complete request.
-    Stream(RequestId),
-    /// The same, on a connection that has had the server do much work for nothing.
-    IndebtedStream(RequestId),
+    /// One read of an HTTP/2 connection has completed these requests.
+    Streams(Box<Batch>),
 }
 
 impl Work {
-    fn class(self) -> usize {
+    fn class(&self) -> usize {
         match self {
-            Work::Serve(_) | Work::Stream(_) => 0,
+            Work::Streams(batch) if batch.in_debt => 2,
+            Work::Serve(_) | Work::Streams(_) => 0,
             Work::Accept => 1,
-            Work::Upload(_) | Work::IndebtedStream(_) => 2,
+            Work::Upload(_) => 2,
         }
     }
 }
@@ -80,7 +79,7 @@ impl Server {
         {
             let id = connection.caller.id;
             if let Some(http2) = &connection.http2 {
-                self.unread.push(since, http2.is_in_debt(self.last_iteration).into(), id);
+                self.unread.push(since, http2.debt.is_overdrawn(self.last_iteration).into(), id);
             } else {
                 let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
                 self.push(since, work);
@@ -97,15 +96,19 @@ impl Server {
         if self.next_accept.is_none() {
             let _ = self.accept(now, false, registry);
         }
-        let mut done = 0;
+        let (mut done, mut refused) = (0, 0);
         while done < WORK_PER_ITERATION
-            && let Some(Turn { since, item, expired }) = self.queue.next_turn(now)
+            && let Some(Turn { since, item, expired }) = self.next_turn(now, refused < REFUSALS_PER_ITERATION)
         {
             done += match item {
                 Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
                 Work::Upload(id) => self.serve(now, Turn { since, item: id, expired }, LONG_READ, handler),
-                Work::Stream(id) | Work::IndebtedStream(id) => {
-                    self.serve_stream(now, Turn { since, item: id, expired }, handler)
+                Work::Streams(item) if expired && refused < REFUSALS_PER_ITERATION => {
+                    refused += self.serve_streams(now, Turn { since, item, expired }, usize::MAX, handler);
+                    0
+                }
+                Work::Streams(item) => {
+                    self.serve_streams(now, Turn { since, item, expired }, WORK_PER_ITERATION - done, handler)
                 }
                 Work::Accept => {
                     match self.accept(now, expired, registry) {
@@ -116,6 +119,13 @@ impl Server {
                 }
             };
         }
+    }
+
+    fn next_turn(&mut self, now: Time, expired_first: bool) -> Option<Turn<Work>> {
+        if expired_first {
+            return self.queue.next_turn(now);
+        }
+        self.queue.pop(now).map(|(since, item)| Turn { since, item, expired: now >= since + LONGEST_WAIT })
     }
 
     /// Has the kernel ignore new connections from when its backlog is half full until that is empty. If the backlog were

@@ -11,6 +11,18 @@ use super::admission::{WORK_PER_ITERATION, Work};
 use super::connection::Connection;
 use super::{Caller, Handler, Response, Server};
 
+/// The streams that are refused in one iteration, on top of its other work. It is as many as one iteration can read. If
+/// they took the place of other work, a few connections with thousands of streams would leave time for nothing else.
+pub const REFUSALS_PER_ITERATION: usize = 4 * WORK_PER_ITERATION;
+
+/// The requests that one read has completed. They share an entry of the queue, since they came together.
+pub struct Batch {
+    connection: RequestId,
+    requests: std::vec::IntoIter<RequestId>,
+    /// Whether the connection has had the server do much work for nothing.
+    pub in_debt: bool,
+}
+
 impl Server {
     /// Writes to each HTTP/2 connection that has been read or answered since the last time. Call it once in each
     /// iteration, after the last [`Server::respond`].
@@ -44,11 +56,14 @@ impl Server {
             };
             *queued = false;
             let outcome = http2.receive(now, since, socket, &mut self.buffers.input);
-            let work = if http2.is_in_debt(now) { Work::IndebtedStream } else { Work::Stream };
+            let in_debt = http2.debt.is_overdrawn(now);
             done += 1;
             let outcome = outcome.map(|news| {
                 done += news.work;
-                news.requests.into_iter().for_each(|id| self.push(since, work(id)));
+                if !news.requests.is_empty() {
+                    let batch = Batch { connection: id, requests: news.requests.into_iter(), in_debt };
+                    self.push(since, Work::Streams(Box::new(batch)));
+                }
                 self.abandoned.extend(news.abandoned);
             });
             self.flush_later(connection_id);
@@ -58,16 +73,25 @@ impl Server {
         }
     }
 
-    /// Gives the handler a stream's request. Returns how much work that was.
-    pub(super) fn serve_stream(&mut self, now: Time, turn: Turn<RequestId>, handler: &mut Handler) -> usize {
-        let connection_id = turn.item as u32 as usize;
-        let Some(Connection { http2: Some(http2), over_limit, .. }) = self.connections.get_mut(connection_id) else {
-            return 0;
-        };
-        let caller = Caller { id: turn.item, late: turn.expired || *over_limit, waited: now.since(turn.since) };
-        let served = http2.streams.serve(now, caller, turn.since, handler);
+    /// Gives the handler at `most` so many of a batch's requests, and queues the rest again. Returns how many it gave.
+    pub(super) fn serve_streams(
+        &mut self,
+        now: Time,
+        Turn { since, item: mut batch, expired }: Turn<Box<Batch>>,
+        most: usize,
+        handler: &mut Handler,
+    ) -> usize {
+        let Some(connection_id) = self.connection_of(batch.connection) else { return 0 };
+        let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] else { return 0 };
+        let (late, waited) = (expired || *over_limit, now.since(since));
+        let serve = |&id: &RequestId| http2.streams.serve(now, Caller { id, late, waited }, since, handler);
+        let served = batch.requests.by_ref().filter(serve).take(most).count();
+        http2.debt.charge_for_refusals(now, if late { served } else { 0 });
         self.flush_later(connection_id);
-        served.into()
+        if batch.requests.len() > 0 {
+            self.push(since, Work::Streams(batch));
+        }
+        served
     }
 
     pub(super) fn respond_to_stream(&mut self, now: Time, id: RequestId, response: &Response) {

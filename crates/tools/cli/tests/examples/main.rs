@@ -9,6 +9,7 @@ mod edits;
 mod fleet;
 #[cfg(target_os = "linux")]
 mod fronts;
+mod https;
 #[cfg(target_os = "linux")]
 mod intruders;
 #[cfg(target_os = "linux")]

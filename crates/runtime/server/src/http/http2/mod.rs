@@ -34,6 +34,7 @@ const BYTES_PER_CONNECTION: usize = 64 << 10;
 
 pub struct Http2 {
     pub streams: Streams,
+    pub debt: Debt,
     /// Whether this connection is on the server's list of those to flush.
     pub listed: bool,
     /// When the last request was complete, or else when the connection began.
@@ -45,7 +46,6 @@ pub struct Http2 {
     pub going_away: bool,
     protocol: Protocol,
     pipe: Pipe,
-    debt: Debt,
     has_asked: bool,
 }
 
@@ -143,10 +143,6 @@ impl Http2 {
             true => socket.can_flush(),
             false => !self.pipe.is_full() && (socket.is_readable() || self.pipe.is_stalled()),
         }
-    }
-
-    pub fn is_in_debt(&self, now: Time) -> bool {
-        self.debt.is_overdrawn(now)
     }
 
     pub fn activity(&self) -> Activity {

@@ -205,6 +205,21 @@ fn streams_wait_in_the_queue_and_are_late_when_it_is() {
 }
 
 #[test]
+fn a_heap_of_streams_to_refuse_does_not_keep_fresh_requests_waiting() {
+    let mut rig = rig();
+    let [mut greedy, mut modest] = [(); 2].map(|()| connected(&mut rig));
+    let streams = Vec::from_iter((0..4000).map(|_| greedy.get("/")));
+    greedy.until(&mut rig, |client, rig| {
+        client.output.is_empty() && !rig.handled.is_empty() && rig.server.unread.is_empty()
+    });
+    rig.now += LONGEST_WAIT;
+    modest.assert_served(&mut rig);
+    assert!(rig.handled.len() < streams.len());
+    greedy.until(&mut rig, |client, _| client.answers.len() == streams.len());
+    assert!(rig.server.connections[0].http2.as_ref().unwrap().debt.is_overdrawn(rig.now));
+}
+
+#[test]
 fn streams_beyond_the_limit_are_refused() {
     let mut rig = rig();
     let mut client = connected(&mut rig);
