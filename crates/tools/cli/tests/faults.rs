@@ -29,6 +29,13 @@ fn a_node_of_each_role_is_killed() {
 }
 
 #[test]
+fn gateways_are_killed_and_paused_under_impatient_clients_on_http2() {
+    let faults = "kill:gateway.0@2+2,pause:gateway.1@6+2,kill:checkout.0@9+2";
+    let report = check(12, &format!("{RACING} --http2 4 --impatient --faults {faults}"));
+    assert_eq!(report.http2_connections, Some(4));
+}
+
+#[test]
 fn a_restarted_node_counts_while_a_peer_is_away() {
     let faults = "kill:cart.0/checkout.0/stock.0@2+3,kill:cart.1/checkout.1/stock.1@5";
     check(10, &format!("{RACING} --faults {faults}"));

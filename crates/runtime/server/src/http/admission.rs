@@ -1,7 +1,7 @@
 //! Admission: what the server does next, when it has more to do than time to do it in.
 //!
 //! The excess waits in the kernel, where it costs this thread nothing: a request unread in its socket, and a new
-//! connection unaccepted. Both stand in one [`Queue`](becalm_node::flow_control::Queue), which decides their order.
+//! connection unaccepted. Both stand in one [`Queue`], which decides their order.
 //!
 //! Opening and closing a connection costs more than answering a request, so connections are accepted only with the time
 //! that open ones leave. In an overload the server therefore keeps as many connections as it can serve. The
@@ -9,7 +9,7 @@
 
 use std::io::ErrorKind;
 
-use becalm_node::flow_control::{LONGEST_WAIT, STANDING, Turn};
+use becalm_node::flow_control::{LONGEST_WAIT, Queue, STANDING, Turn};
 use becalm_node::{Micros, RequestId, Time};
 use mio::Registry;
 use mio::net::TcpStream;
@@ -40,7 +40,7 @@ pub enum Work {
 impl Work {
     fn class(&self) -> usize {
         match self {
-            Work::Streams(batch) if batch.in_debt => 2,
+            Work::Streams(batch) if batch.rank > 0 => 1 + batch.rank,
             Work::Serve(_) | Work::Streams(_) => 0,
             Work::Accept => 1,
             Work::Upload(_) => 2,
@@ -79,7 +79,7 @@ impl Server {
         {
             let id = connection.caller.id;
             if let Some(http2) = &connection.http2 {
-                self.unread.push(since, http2.debt.is_overdrawn(self.last_iteration).into(), id);
+                self.unread.push(since, http2.rank(self.last_iteration), id);
             } else {
                 let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
                 self.push(since, work);
@@ -98,7 +98,8 @@ impl Server {
         }
         let (mut done, mut refused) = (0, 0);
         while done < WORK_PER_ITERATION
-            && let Some(Turn { since, item, expired }) = self.next_turn(now, refused < REFUSALS_PER_ITERATION)
+            && let Some(Turn { since, item, expired }) =
+                next_turn(&mut self.queue, now, refused < REFUSALS_PER_ITERATION)
         {
             done += match item {
                 Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
@@ -119,13 +120,6 @@ impl Server {
                 }
             };
         }
-    }
-
-    fn next_turn(&mut self, now: Time, expired_first: bool) -> Option<Turn<Work>> {
-        if expired_first {
-            return self.queue.next_turn(now);
-        }
-        self.queue.pop(now).map(|(since, item)| Turn { since, item, expired: now >= since + LONGEST_WAIT })
     }
 
     /// Has the kernel ignore new connections from when its backlog is half full until that is empty. If the backlog were
@@ -207,6 +201,14 @@ impl Server {
         self.connections.insert(Connection::new(now, socket, caller, Parser::new(self.own_name.clone())));
         self.enqueue(arrived, connection_id);
     }
+}
+
+/// The next turn. Expired entries go first only while there is an allowance for them.
+pub fn next_turn<T>(queue: &mut Queue<T>, now: Time, expired_first: bool) -> Option<Turn<T>> {
+    if expired_first {
+        return queue.next_turn(now);
+    }
+    queue.pop(now).map(|(since, item)| Turn { since, item, expired: now >= since + LONGEST_WAIT })
 }
 
 fn before(now: Time, by: Micros) -> Time {

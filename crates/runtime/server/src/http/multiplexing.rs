@@ -7,7 +7,7 @@
 use becalm_node::flow_control::Turn;
 use becalm_node::{RequestId, Time};
 
-use super::admission::{WORK_PER_ITERATION, Work};
+use super::admission::{WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
 use super::{Caller, Handler, Response, Server};
 
@@ -19,8 +19,8 @@ pub const REFUSALS_PER_ITERATION: usize = 4 * WORK_PER_ITERATION;
 pub struct Batch {
     connection: RequestId,
     requests: std::vec::IntoIter<RequestId>,
-    /// Whether the connection has had the server do much work for nothing.
-    pub in_debt: bool,
+    /// How far back their connection stood when they came.
+    pub rank: usize,
 }
 
 impl Server {
@@ -44,11 +44,13 @@ impl Server {
         all.collect::<Vec<_>>().into_iter().for_each(|connection_id| self.flush_later(connection_id));
     }
 
-    /// Reads the HTTP/2 connections that have something, as far as one iteration allows.
+    /// Reads the HTTP/2 connections that have something, as far as one iteration allows. Those that have been passed
+    /// over for too long have an allowance of their own, so that a crowd of them does not keep the others unread.
     pub(super) fn read_frames(&mut self, now: Time) {
-        let mut done = 0;
+        let (mut done, mut overdue) = (0, 0);
         while done < WORK_PER_ITERATION
-            && let Some(Turn { since, item: id, expired }) = self.unread.next_turn(now)
+            && let Some(Turn { since, item: id, expired }) =
+                next_turn(&mut self.unread, now, overdue < WORK_PER_ITERATION / 4)
         {
             let Some(connection_id) = self.connection_of(id) else { continue };
             let Connection { socket, http2: Some(http2), queued, .. } = &mut self.connections[connection_id] else {
@@ -56,15 +58,14 @@ impl Server {
             };
             *queued = false;
             let outcome = http2.receive(now, since, socket, &mut self.buffers.input);
-            let in_debt = http2.debt.is_overdrawn(now);
-            done += 1;
+            let (rank, work) = (http2.rank(now), 1 + outcome.as_ref().map_or(0, |news| news.work));
+            *(if expired && overdue < WORK_PER_ITERATION / 4 { &mut overdue } else { &mut done }) += work;
             let outcome = outcome.map(|news| {
-                done += news.work;
+                self.abandoned.extend(news.abandoned);
                 if !news.requests.is_empty() {
-                    let batch = Batch { connection: id, requests: news.requests.into_iter(), in_debt };
+                    let batch = Batch { connection: id, requests: news.requests.into_iter(), rank };
                     self.push(since, Work::Streams(Box::new(batch)));
                 }
-                self.abandoned.extend(news.abandoned);
             });
             self.flush_later(connection_id);
             self.review(now, connection_id, outcome);
@@ -86,7 +87,6 @@ impl Server {
         let (late, waited) = (expired || *over_limit, now.since(since));
         let serve = |&id: &RequestId| http2.streams.serve(now, Caller { id, late, waited }, since, handler);
         let served = batch.requests.by_ref().filter(serve).take(most).count();
-        http2.debt.charge_for_refusals(now, if late { served } else { 0 });
         self.flush_later(connection_id);
         if batch.requests.len() > 0 {
             self.push(since, Work::Streams(batch));

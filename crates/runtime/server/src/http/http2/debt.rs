@@ -64,11 +64,6 @@ impl Debt {
         self.paid_off_at = now + owed.saturating_sub(FRAMES_PER_REQUEST * requests as u64 * PER_FRAME).min(2 * GRACE);
     }
 
-    /// A request that is refused pays for nothing either. So whoever causes an overload soon stands behind the others.
-    pub fn charge_for_refusals(&mut self, now: Time, count: usize) {
-        self.charge(now, 0, count);
-    }
-
     pub fn is_overdrawn(&self, now: Time) -> bool {
         self.paid_off_at > now + GRACE
     }

@@ -29,12 +29,13 @@ pub const PREFACE_START: &[u8] = b"PRI * HTTP/2";
 const READ: usize = 16 << 10;
 /// The most open streams. A balancer has only a few connections, and workflows can keep thousands of requests waiting.
 const MAX_STREAMS: u32 = 4096;
+/// A connection with fewer streams than this in the queue is served as soon as one of HTTP/1.1 is.
+const FEW_STREAMS: usize = 64;
 /// What `h2` takes for its buffers and its tables of headers.
 const BYTES_PER_CONNECTION: usize = 64 << 10;
 
 pub struct Http2 {
     pub streams: Streams,
-    pub debt: Debt,
     /// Whether this connection is on the server's list of those to flush.
     pub listed: bool,
     /// When the last request was complete, or else when the connection began.
@@ -46,6 +47,7 @@ pub struct Http2 {
     pub going_away: bool,
     protocol: Protocol,
     pipe: Pipe,
+    debt: Debt,
     has_asked: bool,
 }
 
@@ -143,6 +145,13 @@ impl Http2 {
             true => socket.can_flush(),
             false => !self.pipe.is_full() && (socket.is_readable() || self.pipe.is_stalled()),
         }
+    }
+
+    /// How far back this connection stands: 0 if it has few streams queued, one more for each doubling, and last of all
+    /// if it is in debt. So thousands of streams gain a client no more than a few dozen connections would.
+    pub fn rank(&self, now: Time) -> usize {
+        let queued = if self.debt.is_overdrawn(now) { 2 * MAX_STREAMS as usize } else { self.streams.queued() };
+        (queued / FEW_STREAMS).checked_ilog2().map_or(0, |doublings| doublings as usize + 1)
     }
 
     pub fn activity(&self) -> Activity {

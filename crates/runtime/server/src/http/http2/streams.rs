@@ -24,6 +24,7 @@ pub struct Streams {
     unsent: Vec<Unsent>,
     /// The memory that the requests in `open` and the responses in `unsent` take.
     bytes: usize,
+    queued: usize,
 }
 
 /// What a connection's turn has brought.
@@ -53,7 +54,7 @@ impl Wake for SlotWaker {
 impl Streams {
     pub fn new(connection: RequestId) -> Streams {
         let (open, wakers, woken, unsent) = Default::default();
-        Streams { connection, open, wakers, woken, unsent, bytes: 0 }
+        Streams { connection, open, wakers, woken, unsent, bytes: 0, queued: 0 }
     }
 
     /// Adds a stream whose head reached the machine at `arrived`.
@@ -79,7 +80,7 @@ impl Streams {
         let Some(stream) = stream.filter(|it| matches!(it.stage, Stage::Queued) && it.since == since) else {
             return false;
         };
-        self.bytes -= stream.held();
+        (self.bytes, self.queued) = (self.bytes - stream.held(), self.queued - 1);
         let response = stream.hand_over(|request| handler(caller, request));
         self.bytes += stream.held();
         response.iter().for_each(|response| self.respond(now, caller.id, response));
@@ -128,6 +129,11 @@ impl Streams {
         requests.chain(self.unsent.iter().map(|unsent| (unsent.since, unsent.held())))
     }
 
+    /// How many of the streams wait in the server's queue.
+    pub fn queued(&self) -> usize {
+        self.queued
+    }
+
     /// Whether any complete request has yet to be answered.
     pub fn owes_an_answer(&self) -> bool {
         self.open.iter().any(|(_, stream)| matches!(stream.stage, Stage::Queued | Stage::Handling))
@@ -153,6 +159,7 @@ impl Streams {
             (Progress::Complete, _) => {
                 (stream.stage, stream.since) = (Stage::Queued, arrived);
                 news.requests.push(id);
+                self.queued += 1;
             }
             (Progress::Reset, Stage::Handling) => {
                 stream.stage = Stage::Abandoned;
@@ -171,8 +178,10 @@ impl Streams {
     }
 
     fn remove(&mut self, slot: usize) -> Stream {
-        self.bytes -= self.open[slot].held();
-        self.open.remove(slot)
+        let stream = self.open.remove(slot);
+        self.bytes -= stream.held();
+        self.queued -= usize::from(matches!(stream.stage, Stage::Queued));
+        stream
     }
 
     fn id_of(&self, slot: usize) -> RequestId {

@@ -216,7 +216,17 @@ fn a_heap_of_streams_to_refuse_does_not_keep_fresh_requests_waiting() {
     modest.assert_served(&mut rig);
     assert!(rig.handled.len() < streams.len());
     greedy.until(&mut rig, |client, _| client.answers.len() == streams.len());
-    assert!(rig.server.connections[0].http2.as_ref().unwrap().debt.is_overdrawn(rig.now));
+}
+
+#[test]
+fn a_connection_with_thousands_of_streams_does_not_go_before_the_others() {
+    let mut rig = rig();
+    let [mut greedy, mut modest] = [(); 2].map(|()| connected(&mut rig));
+    let streams = Vec::from_iter((0..4000).map(|_| greedy.get("/")));
+    greedy.until(&mut rig, |_, rig| !rig.handled.is_empty());
+    modest.assert_served(&mut rig);
+    assert!(rig.handled.len() <= 4 * WORK_PER_ITERATION);
+    greedy.until(&mut rig, |client, _| client.answers.len() == streams.len());
 }
 
 #[test]
