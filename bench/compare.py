@@ -35,7 +35,7 @@ def arguments():
     add("--items", type=int, help="default: one for every 20 carts")
     add("--warm-up", type=int, default=30, metavar="SECONDS")
     add("--seconds", type=int, default=60)
-    add("--threads", type=int, help="of all the generators together (default: one for every 20,000/s, and two)")
+    add("--threads", type=int, help="of all generators (default: 2, and 1 per 20,000/s, or 60,000 with --http2)")
     add("--generators", type=int, default=1, help="processes, each with 16,000 connections (default: 1)")
     add("--http2", type=int, metavar="CONNECTIONS", help="for Becalm: send the traffic over so many, in all, of HTTP/2")
     add("--faults", help="for Becalm, such as kill:cart.0@40+10; see `quillmart-load run --help`")

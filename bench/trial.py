@@ -64,7 +64,8 @@ def share_out(rate, args):
     """The cores of each generator's threads, and the rest. A late thread counts against the service, so each has its own."""
     spare = 2 if len(args.load_cores) > 4 else 1
     peak = rate * max(EFFORT.get(option, 1) for option in ["", *args.run_options])
-    each = max(1, min(len(args.load_cores) - spare, args.threads or 2 + peak // 20_000) // args.generators)
+    needed = 2 + peak // (60_000 if args.http2 else 20_000)
+    each = max(1, min(len(args.load_cores) - spare, args.threads or needed) // args.generators)
     shares = [args.load_cores[index * each :][:each] for index in range(args.generators)]
     return shares, args.load_cores[each * args.generators :]
 

@@ -24,7 +24,10 @@ fn options(fleet: &Fleet, certificate: &str, key: &str) -> [String; 2] {
 fn health_over_tls(fleet: &Fleet, cluster: &Cluster) -> String {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(&fs::read(fleet.path("certificates/ca.pem")).unwrap()).unwrap()).unwrap();
-    let config = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
+    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config = Arc::new(
+        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth(),
+    );
     let session = ClientConnection::new(config, becalm_cluster::certificate_name(SITE).try_into().unwrap()).unwrap();
     let (mut stream, mut answer) =
         (StreamOwned::new(session, TcpStream::connect(cluster.address).unwrap()), String::new());
