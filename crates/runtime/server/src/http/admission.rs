@@ -57,9 +57,12 @@ impl Server {
         let was_away = now >= previous + STANDING;
         let mut ready = std::mem::take(&mut self.ready);
         for connection_id in ready.drain(..) {
-            let Some(Connection { socket, .. }) = self.connections.get(connection_id) else { continue };
+            let Some(Connection { socket, http2, .. }) = self.connections.get(connection_id) else { continue };
             if socket.has_hung_up() {
                 self.close(connection_id);
+            } else if was_away && http2.as_ref().is_some_and(|http2| previous < http2.busy_until()) {
+                // The kernel knows only when the last of many requests came, and the first may have waited all along.
+                self.enqueue(previous, connection_id);
             } else {
                 let unread_for = if was_away { tcp::state(socket.stream()).silent_for } else { 0 };
                 self.enqueue(before(now, unread_for).max(previous), connection_id);

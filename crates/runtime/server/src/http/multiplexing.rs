@@ -4,7 +4,7 @@
 //! these connections are read from a queue of their own, with an allowance of their own in each iteration, and it is
 //! their streams that stand in the main queue.
 
-use becalm_node::flow_control::Turn;
+use becalm_node::flow_control::{STANDING, Turn};
 use becalm_node::{RequestId, Time};
 
 use super::admission::{WORK_PER_ITERATION, Work, next_turn};
@@ -44,6 +44,18 @@ impl Server {
         all.collect::<Vec<_>>().into_iter().for_each(|connection_id| self.flush_later(connection_id));
     }
 
+    /// When the HTTP/2 connections need the next iteration. While any is busy the server never sleeps for long, so that
+    /// a long gap between iterations can only be a stall.
+    pub(super) fn next_iteration_for_streams(&self) -> Time {
+        if !self.unread.is_empty() || !self.unflushed.is_empty() {
+            Time::MIN
+        } else if self.last_iteration < self.busy_until {
+            self.last_iteration + STANDING / 2
+        } else {
+            Time::MAX
+        }
+    }
+
     /// Reads the HTTP/2 connections that have something, as far as one iteration allows. Those that have been passed
     /// over for too long have an allowance of their own, so that a crowd of them does not keep the others unread.
     pub(super) fn read_frames(&mut self, now: Time) {
@@ -58,6 +70,7 @@ impl Server {
             };
             *queued = false;
             let outcome = http2.receive(now, since, socket, &mut self.buffers.input);
+            self.busy_until = self.busy_until.max(http2.busy_until());
             let (rank, work) = (http2.rank(now), 1 + outcome.as_ref().map_or(0, |news| news.work));
             *(if expired && overdue < WORK_PER_ITERATION / 4 { &mut overdue } else { &mut done }) += work;
             let outcome = outcome.map(|news| {

@@ -24,6 +24,7 @@ fn options(fleet: &Fleet, certificate: &str, key: &str) -> [String; 2] {
 fn health_over_tls(fleet: &Fleet, cluster: &Cluster) -> String {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(&fs::read(fleet.path("certificates/ca.pem")).unwrap()).unwrap()).unwrap();
+    #[allow(deprecated, reason = "the server has no post-quantum key exchange either")]
     let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
     let config = Arc::new(
         config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth(),

@@ -12,7 +12,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
-use becalm_node::{RequestId, Time};
+use becalm_node::{RequestId, SECOND, Time};
 use h2::server::{Builder, Connection, Handshake};
 
 use super::connection::Activity;
@@ -152,6 +152,11 @@ impl Http2 {
     pub fn rank(&self, now: Time) -> usize {
         let queued = if self.debt.is_overdrawn(now) { 2 * MAX_STREAMS as usize } else { self.streams.queued() };
         (queued / FEW_STREAMS).checked_ilog2().map_or(0, |doublings| doublings as usize + 1)
+    }
+
+    /// Until when the client is taken to be sending requests all the time.
+    pub fn busy_until(&self) -> Time {
+        self.last_request + SECOND
     }
 
     pub fn activity(&self) -> Activity {

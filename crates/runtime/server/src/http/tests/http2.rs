@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::flow_control::LONGEST_WAIT;
+use becalm_node::flow_control::{LONGEST_WAIT, STANDING};
 
 use super::client::*;
 use super::*;
@@ -205,15 +205,32 @@ fn streams_wait_in_the_queue_and_are_late_when_it_is() {
 }
 
 #[test]
+fn after_a_stall_a_busy_connections_requests_have_waited_all_along() {
+    let mut rig = rig();
+    let mut client = connected(&mut rig);
+    assert!(rig.server.next_iteration() < rig.now + STANDING);
+    rig.now += 300 * MILLISECOND;
+    client.assert_served(&mut rig);
+    assert_eq!(rig.handled[0].0.waited, 300 * MILLISECOND);
+
+    // Once it has been quiet, a gap may be the server's sleep.
+    rig.now += SECOND;
+    rig.iterate();
+    rig.now += LONGEST_WAIT;
+    client.assert_served(&mut rig);
+}
+
+#[test]
 fn a_heap_of_streams_to_refuse_does_not_keep_fresh_requests_waiting() {
     let mut rig = rig();
-    let [mut greedy, mut modest] = [(); 2].map(|()| connected(&mut rig));
+    let mut greedy = connected(&mut rig);
     let streams = Vec::from_iter((0..4000).map(|_| greedy.get("/")));
     greedy.until(&mut rig, |client, rig| {
         client.output.is_empty() && !rig.handled.is_empty() && rig.server.unread.is_empty()
     });
     rig.now += LONGEST_WAIT;
-    modest.assert_served(&mut rig);
+    let modest = rig.client("GET /modest HTTP/1.1\r\n\r\n");
+    assert!(rig.read(&modest, "GET /modest ").starts_with("HTTP/1.1 200"));
     assert!(rig.handled.len() < streams.len());
     greedy.until(&mut rig, |client, _| client.answers.len() == streams.len());
 }

@@ -1,0 +1,42 @@
+# HTTP/2 and TLS for clients
+
+**The problem.** Over HTTP/1.1 a request costs a gateway a read and a write, some 9 µs of kernel, and every waiting request holds a connection. A client can cancel only by hanging up.
+
+## The choice
+The `h2` crate, polled by the node's own loop over two buffers. Prototypes at 100,000 requests a second on four connections cost 4.1 µs a request that way, 10.6 with hyper on tokio,
+and 2.3 with nghttp2, which would put C and unsafe callbacks on the public port. `io_uring` gained nothing.
+
+- **A stream waits in the same queue as any request**, and has the same deadline and the same account of memory. But it cannot wait *unread*, since resets and fresher requests are behind it in the
+  socket. So connections of HTTP/2 are read first, within an allowance of their own.
+- **The version is found by failing.** The preface is malformed HTTP/1, so it is looked for only after the parser has given up. ALPN only advertises.
+- **Waste is a debt, and not an offence.** By default `h2` closes a connection after 20 early resets or 1,024 malformed requests, which behind a balancer fails everyone for what a few did. Both are
+  off. A connection whose frames outrun its requests is served last instead.
+- **Clear text stays open to the same machine** when there is a certificate. Otherwise `up` and every local check would need a TLS client, and a name that the certificate has.
+- `h2` logs a warning for each stray ping, so its log is off.
+
+This replaces no limiter, and adds two: the rank of a connection, and its debt.
+
+## Measurements
+All were single runs on a machine with three times as many busy threads as cores, so only the ratios mean anything. The table is one gateway's CPU in µs a request, under `h2load` flat out, in two runs.
+
+| | HTTP/1.1, 400 connections | with TLS | HTTP/2, 4 connections | with TLS | HTTP/2, 400 connections, one stream each |
+| --- | --- | --- | --- | --- | --- |
+| `/healthz` | 10.2, 13.1 | 12.0, 16.4 | 2.9, 4.3 | 3.4, 4.4 | |
+| A view of a cart | 20.3, 18.4 | 20.7, 23.1 | 6.8, 8.4 | 8.8, 9.2 | 24.9 |
+
+- A request over plain HTTP/1.1 went from 5,294 instructions to 5,347 (a 404, under cachegrind), with the same system calls.
+- A new connection with an ECDSA handshake cost about 0.3 ms.
+- The generator spent 9 µs a request over HTTP/2, and 15 over HTTP/1.1.
+
+## Tried by hand
+- **curl 7.88:** prior knowledge, ALPN for either version, and TLS 1.2. A body of 5 MB got 413, a header of 20 kB 431, and clear text from another address 400.
+- **HAProxy 2.6**, with HTTP/1.1 in and HTTP/2 over TLS out: Quillmart's 43 conformance cases passed, and 500 clients shared one connection. In clear text we paused the gateway for 300 ms, while 150 clients gave up
+  and then while 3,000 did. All 30 who waited got 200 both times. Its health check with `ssl proto h2` times out, also against HAProxy itself.
+- **Floods** from 20 connections, beside 15,000 honest views a second over both versions: resets at once, resets 2,000 streams later, and (before the ranks below) pings and window updates. Also 8 and 100 connections
+  that kept 4,096 streams open each. Every honest request got 200. Their median went from 3 ms to between 9 and 27, and the 99th percentile to between 16 and 150. The gateway peaked at 460 MiB of its 1 GiB.
+
+## Wrong guesses
+- *That the limit on streams and the debt would be enough.* A client that merely keeps thousands of streams open wastes nothing, yet it buried everyone else in the queue, and its refusals, which go first, took all the time.
+  Honest requests waited 0.9 s and got 503. Refusals of streams now have an allowance of their own, and a connection ranks by its backlog.
+- *That two ranks would do.* An honest connection with a burst of 100 then stood with the flood, and up to 6% of its requests were refused. Each doubling of the backlog is now a rank.
+- *That the kernel could say how long a request has waited.* It knows only when the *last* bytes came, which on a busy connection is just now. After a stall, the gateway now assumes the worst.
