@@ -17,7 +17,7 @@ and 2.3 with nghttp2, which would put C and unsafe callbacks on the public port.
 This replaces no limiter, and adds two: the rank of a connection, and its debt.
 
 ## Measurements
-All were single runs on a machine with three times as many busy threads as cores, so only the ratios mean anything. The table is one gateway's CPU in µs a request, under `h2load` flat out, in two runs.
+All were single runs on a machine with two to eight times as many busy threads as cores, so only the ratios mean anything. The table is one gateway's CPU in µs a request, under `h2load` flat out, in two runs.
 
 | | HTTP/1.1, 400 connections | with TLS | HTTP/2, 4 connections | with TLS | HTTP/2, 400 connections, one stream each |
 | --- | --- | --- | --- | --- | --- |
@@ -26,14 +26,21 @@ All were single runs on a machine with three times as many busy threads as cores
 
 - A request over plain HTTP/1.1 went from 5,294 instructions to 5,347 (a 404, under cachegrind), with the same system calls.
 - A new connection with an ECDSA handshake cost about 0.3 ms.
-- The generator spent 9 µs a request over HTTP/2, and 15 over HTTP/1.1.
+- The standard traffic, on four gateways and 16 connections, in runs of 8 s. **None passed the limits on latency**, over either version, and none broke a promise. The goal of 400,000/s has not been tried.
+
+  | Offered | Gateways' µs, HTTP/1.1 | HTTP/2 | Generator's µs, HTTP/1.1 | HTTP/2 |
+  | --- | --- | --- | --- | --- |
+  | 30,000/s | | 27.2 | | |
+  | 60,000/s | 21.8 | 21.0 | 19.4 | 16.5 |
+  | 80,000/s, with stalls of seconds | 15.4 | 13.2 | 15.0 | 9.4 |
+  | 250,000/s, of which 180,000 were answered | | 8.7 | | 8.1 |
 
 ## Tried by hand
 - **curl 7.88:** prior knowledge, ALPN for either version, and TLS 1.2. A body of 5 MB got 413, a header of 20 kB 431, and clear text from another address 400.
 - **HAProxy 2.6**, with HTTP/1.1 in and HTTP/2 over TLS out: Quillmart's 43 conformance cases passed, and 500 clients shared one connection. In clear text we paused the gateway for 300 ms, while 150 clients gave up
   and then while 3,000 did. All 30 who waited got 200 both times. Its health check with `ssl proto h2` times out, also against HAProxy itself.
 - **Floods** from 20 connections, beside 15,000 honest views a second over both versions: resets at once, resets 2,000 streams later, and (before the ranks below) pings and window updates. Also 8 and 100 connections
-  that kept 4,096 streams open each. Every honest request got 200. Their median went from 3 ms to between 9 and 27, and the 99th percentile to between 16 and 150. The gateway peaked at 460 MiB of its 1 GiB.
+  that kept 4,096 streams open each. Every honest request got 200. Their median went from 3 ms to at most 27, and the 99th percentile to at most 152. The gateway peaked at 460 MiB of its 1 GiB.
 
 ## Wrong guesses
 - *That the limit on streams and the debt would be enough.* A client that merely keeps thousands of streams open wastes nothing, yet it buried everyone else in the queue, and its refusals, which go first, took all the time.
