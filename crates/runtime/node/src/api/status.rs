@@ -6,13 +6,18 @@ use crate::{NodeId, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
-    /// Whether the node is ready. A replica is when it counts towards majorities. A gateway is once it has heard from a
-    /// majority of every shard, and of a leader in each group; or after 15 s, if that holds for some shard.
-    /// A front is ready when both hold.
+    /// Whether the node is ready. A replica is when it counts towards majorities, and has drawn level with its shard since
+    /// it started. A gateway is once it has heard from a majority of every shard, and of a leader in each group; or
+    /// after 15 s, if that holds for some shard; but not while it is cut off from every replica. A front is ready when
+    /// both hold. No node is while it drains.
     pub ready: bool,
+    /// Whether the node has been told to stop, and is finishing its work.
+    pub draining: bool,
     pub disk_failed: bool,
     /// Whether the node's disk is nearly full, so that it asks not to be sent new writes.
     pub disk_low: bool,
+    /// Whether the disk has lately been slow to sync, so that the node leaves the lead to its peers.
+    pub disk_slow: bool,
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
     /// say that they can do without what it had.
     pub data_missing: bool,
@@ -63,10 +68,11 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 10] {
+    pub fn problems(&self) -> [(&'static str, u64); 11] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_low", self.disk_low.into()),
+            ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),

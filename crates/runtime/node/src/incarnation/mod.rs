@@ -44,6 +44,7 @@ pub struct Lifecycle {
     /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
     heartbeat_at: Time,
+    is_draining: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +84,7 @@ impl Lifecycle {
             begins_at: Position(0),
             heard: Default::default(),
             heartbeat_at: env.now,
+            is_draining: false,
         };
         // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with
         // it.
@@ -93,9 +95,10 @@ impl Lifecycle {
         lifecycle
     }
 
-    /// The replica that should lead the group with this index.
-    pub fn preferred_leader(&self, group: u8) -> usize {
-        usize::from(group) % (self.peers.len() + 1)
+    /// A replica's place in the order in which the group with this index prefers its leaders, from 0.
+    pub fn rank(&self, group: u8, replica_index: usize) -> usize {
+        let replicas = self.peers.len() + 1;
+        (replica_index + replicas - usize::from(group) % replicas) % replicas
     }
 
     pub fn own(&self) -> Incarnation {

@@ -35,7 +35,8 @@ impl Member {
     ) {
         let (group, sender) = (&mut self.group, from.header.incarnations[from.replica_index]);
         match message {
-            GroupMessage::Raft(message) => group.handle_raft_message(env, sender, &message),
+            GroupMessage::Raft(message) => group.handle_raft_message(env, lifecycle, sender, &message),
+            GroupMessage::Probe => group.handle_probe(),
             // This says only that no vote has been cast in a later term, which no crash can make untrue.
             GroupMessage::Confirm { term, round } if term == group.term() => {
                 let confirmed = PeerMessage::Group(group.id.index, GroupMessage::Confirmed { term, round });

@@ -36,6 +36,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         "disk_low" => {
             ("A disk is nearly full", "Free some space or enlarge the volume. New writes resume by themselves.")
         }
+        "disk_slow" => (
+            "A disk is slow",
+            "Look for what else uses it, or replace it. The node leads meanwhile only if its peers are no better off.",
+        ),
         "data_missing" => (
             "A node waits, because its data or its anchor is blank, old or damaged",
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
@@ -95,6 +99,7 @@ mod tests {
         let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
+            (Status { disk_slow: true, ..well() }, "what else uses it"),
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),

@@ -1,0 +1,44 @@
+//! Whether a node that takes requests is cut off from every replica, and so should not be sent any.
+//!
+//! Silence alone says nothing, since an idle gateway hears nothing. So only a request sets this off.
+
+use crate::caller::Caller;
+use crate::env::Env;
+use crate::{Micros, SECOND, Time};
+
+/// After a silence this long the node pings every replica, and after twice as long it is cut off.
+const SILENCE: Micros = SECOND;
+
+#[derive(Default)]
+pub struct Isolation {
+    /// When the first request came that no packet from a serving replica has followed.
+    asked_at: Option<Time>,
+    ping_at: Time,
+}
+
+impl Isolation {
+    pub fn asked(&mut self, now: Time) {
+        if self.asked_at.is_none() {
+            (self.asked_at, self.ping_at) = (Some(now), now + SILENCE);
+        }
+    }
+
+    pub fn heard(&mut self) {
+        self.asked_at = None;
+    }
+
+    pub fn fire_timers(&mut self, env: &mut Env, caller: &mut Caller) {
+        if env.now >= self.next_timer() {
+            self.ping_at = env.now + SILENCE / 4;
+            env.config.layout.clone().shards().for_each(|shard| caller.peers.ping(env, shard));
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.asked_at.map_or(Time::MAX, |_| self.ping_at)
+    }
+
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.asked_at.is_some_and(|at| now >= at + 2 * SILENCE)
+    }
+}
