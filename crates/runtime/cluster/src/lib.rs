@@ -62,6 +62,7 @@ mod validate;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,9 @@ pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
 pub use storage::{LOCK_FILE, Storage};
+
+/// The longest that a node drains for after SIGTERM. It is longer than any request may take.
+pub const DRAIN_LIMIT: Duration = Duration::from_secs(12);
 
 /// The role of the nodes that serve HTTP and keep nothing.
 pub const GATEWAY: &str = "gateway";

@@ -4,7 +4,7 @@
 //! block is done elsewhere, and reports through the `mailbox`: syncing the log, writing the store, and making external
 //! calls.
 //!
-//! There is no orderly shutdown. A node must survive being killed at any moment, so that is also how it stops.
+//! SIGTERM makes a node finish its work before it exits (`drain`). Any other signal ends it at once, which is as safe.
 
 mod admin;
 
@@ -14,6 +14,7 @@ mod batch_interval;
 mod calls;
 mod clock;
 mod disk;
+mod drain;
 mod driver;
 mod gateway;
 mod http;

@@ -10,9 +10,12 @@ pub struct Args {
     /// Stop only this node. May be repeated
     #[arg(long)]
     node: Vec<String>,
+    /// Kill the nodes at once. Otherwise they hand over what they lead, and finish the requests that they have begun
+    #[arg(long)]
+    kill: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    becalm_operate::machine::stop(&args.dir, &args.node)?.iter().for_each(|name| println!("{name} stopped"));
+    becalm_operate::machine::stop(&args.dir, &args.node, args.kill)?.iter().for_each(|name| println!("{name} stopped"));
     Ok(())
 }

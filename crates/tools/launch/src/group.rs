@@ -7,9 +7,10 @@ use std::fs::OpenOptions;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::files;
 
@@ -69,6 +70,22 @@ impl Process {
     /// The process's id, unless it has been found dead, when the id may have passed to another.
     pub fn pid(&self) -> Option<u32> {
         self.ended.is_none().then(|| self.child.id())
+    }
+
+    /// Asks the process to stop, if it is running.
+    pub fn terminate(&mut self) {
+        if matches!(self.child.try_wait(), Ok(None)) {
+            let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
+        }
+    }
+
+    /// Waits for the process to end, and kills it if it has not by the deadline.
+    pub fn end_by(&mut self, deadline: Instant) {
+        while matches!(self.child.try_wait(), Ok(None)) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        // Neither fails, except for a process that has already gone.
+        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 
     /// Whether it was found to have stopped with an error, and not because somebody stopped it.

@@ -236,15 +236,15 @@ impl Running {
 }
 
 impl Drop for Running {
+    /// The gateways and fronts drain first, while the other replicas and the stubs that their requests need are still there.
     fn drop(&mut self) {
-        self.group.terminate();
         let deadline = Instant::now() + STOP_TIMEOUT;
-        for Process { child, .. } in self.nodes.iter_mut().chain(&mut self.stubs) {
-            while matches!(child.try_wait(), Ok(None)) && Instant::now() < deadline {
-                std::thread::sleep(POLL / 10);
-            }
-            // Neither fails, except for a process that has already gone.
-            let _ = child.kill().and_then(|()| child.wait());
-        }
+        let nodes = self.cluster.nodes.iter().zip(&mut self.nodes);
+        let mut gateways: Vec<_> = nodes.filter(|(node, _)| node.http.is_some()).map(|(_, process)| process).collect();
+        gateways.iter_mut().for_each(|process| process.terminate());
+        gateways.iter_mut().for_each(|process| process.end_by(deadline));
+        self.group.terminate();
+        let deadline = deadline.max(Instant::now() + STOP_TIMEOUT / 3);
+        self.nodes.iter_mut().chain(&mut self.stubs).for_each(|process| process.end_by(deadline));
     }
 }

@@ -12,10 +12,10 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use becalm_cluster::{Node, Storage, own_folder};
+use becalm_cluster::{DRAIN_LIMIT, Node, Storage, own_folder};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Long enough for a node to find fault with its cluster file or its data folder.
@@ -81,9 +81,10 @@ impl Starter {
     }
 }
 
-/// Stops the nodes that were started in `dir`, or only those `named`, and returns their names once they are gone.
-pub fn stop(dir: &Path, named: &[String]) -> Result<Vec<String>> {
-    let mut stopped = Vec::new();
+/// Stops the nodes that were started in `dir`, or only those `named`, and returns their names once they are gone. They
+/// drain first, unless they are to be killed `at_once`.
+pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> {
+    let mut running = Vec::new();
     let entries = dir.join("pids").read_dir().with_context(|| format!("nothing was started in {}", dir.display()))?;
     // Whoever can write there chooses which processes are killed.
     [dir, &dir.join("pids")].into_iter().try_for_each(own_folder)?;
@@ -92,12 +93,23 @@ pub fn stop(dir: &Path, named: &[String]) -> Result<Vec<String>> {
         let (name, pid_file) = (entry.file_name().to_string_lossy().into_owned(), open(&entry.path())?);
         if (named.is_empty() || named.contains(&name)) && is_locked(&pid_file)? {
             let pid = fs::read_to_string(entry.path())?.trim().parse().ok().and_then(Pid::from_raw);
-            // A node has no orderly shutdown, and this also ends one that is paused.
-            kill_process(pid.with_context(|| format!("`{name}` is still being started"))?, Signal::KILL)?;
-            pid_file.lock()?;
-            stopped.push(name);
+            let pid = pid.with_context(|| format!("`{name}` is still being started"))?;
+            kill_process(pid, if at_once { Signal::KILL } else { Signal::TERM })?;
+            running.push((name, pid, pid_file));
         }
     }
+    // A node keeps to the limit by itself, unless it is paused.
+    let deadline = Instant::now() + DRAIN_LIMIT + Duration::from_secs(1);
+    for (_, pid, pid_file) in &running {
+        while is_locked(pid_file)? {
+            if Instant::now() > deadline {
+                // This fails only if the node has just gone.
+                _ = kill_process(*pid, Signal::KILL);
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+    let mut stopped: Vec<_> = running.into_iter().map(|(name, ..)| name).collect();
     stopped.sort();
     Ok(stopped)
 }

@@ -69,6 +69,8 @@ pub struct Connection {
     /// The connection was accepted over the limit on connections, so its first request is refused and it is then
     /// closed.
     pub over_limit: bool,
+    /// Whether the server is draining, so that the next response is the last.
+    pub is_closing: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     /// Since when `held` has been above zero.
@@ -88,6 +90,7 @@ impl Connection {
             caller,
             listed: false,
             over_limit: caller.late,
+            is_closing: false,
             held: 0,
             held_since: now,
             answered: false,
@@ -110,6 +113,7 @@ impl Connection {
 
     pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: &Response) -> io::Result<()> {
         let State::Handling(mode) = self.state else { return Ok(()) };
+        let mode = ResponseMode { close: mode.close || self.is_closing, ..mode };
         self.answered = true;
         output.clear();
         response.write(mode, output);

@@ -22,6 +22,7 @@ mod tests;
 mod tls;
 mod token_bucket;
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
@@ -56,6 +57,9 @@ const MOST_WARNINGS: usize = 32;
 pub type Deliver<'a> = dyn FnMut(NodeId, &[u8]) + 'a;
 
 pub struct Peers {
+    /// The peers that have closed their last link or refused a new one, which is a hint that their process has died. The
+    /// driver empties this.
+    pub disconnected: BTreeSet<NodeId>,
     router: Router,
     directory: PeerDirectory,
     listener: TcpListener,
@@ -129,6 +133,7 @@ impl Peers {
             Peer { links: [None; 2], process: 0, write_limit, redial: Redial::default(), in_use: false }
         };
         Ok(Peers {
+            disconnected: BTreeSet::new(),
             listener: net::listen(directory.address, registry, Source::Peers)?,
             may_accept: false,
             peers: (0..nodes as NodeId).map(peer).collect(),
@@ -376,7 +381,16 @@ impl Peers {
         {
             tracing::info!(peer = %self.directory.members[id as usize].name, %error, "lost a connection");
         }
+        let gone = match (link.stage, error.kind()) {
+            (Stage::Connecting, ErrorKind::ConnectionRefused) => link.dialed,
+            // The link of a direct fallback is also closed when it is no longer needed.
+            (Stage::Open(id), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) => {
+                Some(id).filter(|&id| self.router.contacts[id as usize].kind != PeerKind::ViaHub)
+            }
+            _ => None,
+        };
         self.close(link_id);
+        self.disconnected.extend(gone.filter(|&id| self.peers[id as usize].link().is_none()));
     }
 
     fn close(&mut self, link_id: usize) {

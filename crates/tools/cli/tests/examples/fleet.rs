@@ -175,7 +175,7 @@ impl Fleet {
     }
 
     pub fn stop(&self, machine: usize) {
-        self.ok(&format!("stop --dir m{machine}"));
+        self.ok(&format!("stop --kill --dir m{machine}"));
     }
 
     #[track_caller]
@@ -194,6 +194,6 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        MACHINES.into_iter().for_each(|machine| drop(self.becalm(&format!("stop --dir m{machine}"))));
+        MACHINES.into_iter().for_each(|machine| drop(self.becalm(&format!("stop --kill --dir m{machine}"))));
     }
 }

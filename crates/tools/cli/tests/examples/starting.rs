@@ -134,7 +134,7 @@ fn a_replaced_machine_does_not_count_as_one_that_has_its_data() {
 fn old_volumes_are_not_believed_after_each_replica_was_rebuilt_without_its_own() {
     let fleet = Fleet::running();
     let volumes = |machine| ["data", "anchors"].map(|name| format!("m{machine}/{name}"));
-    let stop = |machine| fleet.ok(&format!("stop --dir m{machine} --node desk-{machine}"));
+    let stop = |machine| fleet.ok(&format!("stop --kill --dir m{machine} --node desk-{machine}"));
     note(&fleet, 1);
     for machine in MACHINES {
         stop(machine);
@@ -185,7 +185,7 @@ fn a_shard_of_counters_that_starts_again_empty_works() {
 fn shard_starts_again(role: &str) {
     let fleet = Fleet::plan_two_roles();
     fleet.launch();
-    let stop = |machine| fleet.ok(&format!("stop --dir m{machine} --node {role}-{machine}"));
+    let stop = |machine| fleet.ok(&format!("stop --kill --dir m{machine} --node {role}-{machine}"));
     let leader = || {
         let nodes = fleet.status()["nodes"].take();
         let leads = |machine: &usize| {

@@ -15,6 +15,8 @@ spec:
       labels: { app.kubernetes.io/name: becalm, becalm/node: @name@, becalm/group: @group@, becalm/serves-http: "@serves_http@" }
     spec:
       nodeSelector: { topology.kubernetes.io/zone: @zone@ }
+      # The pause before SIGTERM, and then up to 12 s of draining.
+      terminationGracePeriodSeconds: 20
       automountServiceAccountToken: false
       securityContext: { runAsNonRoot: true, fsGroup: 10001, seccompProfile: { type: RuntimeDefault } }
       containers:
@@ -25,6 +27,8 @@ spec:
           readinessProbe:
             httpGet: { path: /ready, port: @admin_port@ }
             periodSeconds: 2
+          # A draining node refuses new connections, so first let the Service learn that the pod is going.
+          lifecycle: { preStop: { sleep: { seconds: 5 } } }
           resources:
             requests: { cpu: "1", memory: "@memory@" }
           securityContext:

@@ -52,6 +52,7 @@ pub enum State {
     Ready,
     /// A replica that counts towards no majority yet, or a gateway or front that has not heard from every shard.
     CatchingUp,
+    Draining,
     DiskFailed,
     Down,
 }
@@ -174,6 +175,7 @@ impl Node {
         let (node, silent) = (&cluster.nodes[id], Status::default());
         let state = match answer {
             Ok(status) if status.disk_failed => State::DiskFailed,
+            Ok(status) if status.draining => State::Draining,
             Ok(status) if status.ready => State::Ready,
             Ok(_) => State::CatchingUp,
             Err(_) => State::Down,

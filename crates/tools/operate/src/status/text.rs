@@ -28,6 +28,7 @@ impl Display for Report {
         let nodes = |state| self.nodes.iter().filter(move |node| node.state == state).map(describe_node);
         advise(out, "Down", nodes(State::Down), IF_DOWN)?;
         list(out, "Catching up", nodes(State::CatchingUp))?;
+        list(out, "Draining", nodes(State::Draining))?;
         for Problem { title, advice, nodes, .. } in &self.problems {
             let case =
                 |(node, count): &(String, u64)| if *count > 1 { format!("{node}: {count}") } else { node.clone() };

@@ -1,0 +1,60 @@
+//! Draining: how a node stops on SIGTERM without failing a request. `journal/failover.md` has the rules.
+//!
+//! Nothing is saved on the way out. A node must survive being killed at any moment, so that is still how it ends.
+
+use std::io;
+use std::time::Duration;
+
+use becalm_cluster::DRAIN_LIMIT;
+use becalm_node::{Input, Micros, Node, SECOND, Time};
+use mio::Registry;
+use signal_hook::consts::SIGTERM;
+use signal_hook::iterator::Signals;
+
+use crate::http::Server;
+use crate::mailbox::{Mailbox, Report};
+use crate::os;
+
+/// A connection that is idle is kept for this long. A client that is using it sends a request meanwhile, and the response
+/// tells it to close. Closing it at once could cross that request.
+const IDLE_GRACE: Micros = SECOND;
+const CHECK_EVERY: Duration = Duration::from_millis(20);
+
+/// From now on SIGTERM posts [`Report::Drain`] again and again, and ends the process after [`DRAIN_LIMIT`] even if the
+/// node's thread is stuck.
+pub fn on_sigterm(mailbox: Mailbox) -> io::Result<()> {
+    let mut signals = os::take_over(SIGTERM, || Signals::new([SIGTERM]))?;
+    let wait = move || {
+        signals.forever().next();
+        for _ in 0..DRAIN_LIMIT.as_millis() / CHECK_EVERY.as_millis() {
+            mailbox.post(Report::Drain);
+            std::thread::sleep(CHECK_EVERY);
+        }
+        tracing::warn!("stops with work unfinished");
+        os::exit()
+    };
+    std::thread::Builder::new().name("drain".into()).spawn(wait).map(drop)
+}
+
+#[derive(Default)]
+pub struct Drain {
+    /// Whether a [`Report::Drain`] has come since the last step.
+    pub is_due: bool,
+    began: Option<Time>,
+    /// The external calls in flight. A new leader repeats them under the same keys, but a service may abandon an attempt
+    /// whose caller hangs up, and refuse the repeat for a while.
+    pub calls: usize,
+}
+
+impl Drain {
+    /// Takes the next step, and returns whether the node may now exit.
+    pub fn advance(&mut self, now: Time, registry: &Registry, node: &mut Node, server: Option<&mut Server>) -> bool {
+        let began = *self.began.get_or_insert_with(|| {
+            tracing::info!("draining");
+            node.handle(now, Input::Drain);
+            now
+        });
+        let has_no_clients = server.is_none_or(|server| server.drain(now, registry, now >= began + IDLE_GRACE));
+        has_no_clients && self.calls == 0 && node.is_drained()
+    }
+}
