@@ -35,6 +35,15 @@ fn a_restarted_node_counts_while_a_peer_is_away() {
 }
 
 #[test]
+fn every_node_drains_in_turn_and_no_request_fails() {
+    let replicas = (0..3).map(|nth| format!("drain:cart.{nth}/checkout.{nth}/stock.{nth}@{}+1", 1 + 5 * nth));
+    let faults = replicas.collect::<Vec<_>>().join(",");
+    let report = check(22, &format!("--rate 1000 --faults {faults},drain:gateway.0@14+1,drain:gateway.1@17+1"));
+    let failed = report.timeline.iter().map(|second| second.counts.refused + second.counts.unknown);
+    assert_eq!(failed.sum::<u64>(), 0);
+}
+
+#[test]
 fn all_are_killed_at_once_twice() {
     check(12, &format!("{RACING} --faults kill:all@3+1,kill:all@8+1"));
 }

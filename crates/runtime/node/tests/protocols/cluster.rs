@@ -223,6 +223,10 @@ impl Cluster {
         self.nodes[&node].status(self.clock(node))
     }
 
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        self.nodes[&node].is_drained()
+    }
+
     #[cfg(feature = "sim")]
     pub fn group_digest(&self, node: NodeId) -> Option<(u64, u64)> {
         self.nodes[&node].group_digest(0)

@@ -132,6 +132,20 @@ fn one_connection_carries_packets_both_ways() {
 }
 
 #[test]
+fn a_peer_that_closes_its_link_or_refuses_one_is_reported() {
+    let mut b = Host::new(1, None, ClusterIdentity::default(), None);
+    let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), None);
+    a.peers.send(Time::MIN, 1, vec![1]);
+    run_until(Time::MIN, &mut a, &mut b, |_, b| b.received.len() == 1);
+    assert!(a.peers.disconnected.is_empty());
+    b = Host::new(2, None, ClusterIdentity::default(), None);
+    run_until(Time::MIN, &mut a, &mut b, |a, _| a.peers.disconnected.contains(&1));
+    a.peers.disconnected.clear();
+    a.peers.send(Time(SECOND), 1, vec![2]);
+    run_until(Time(SECOND), &mut a, &mut b, |a, _| a.peers.disconnected.contains(&1));
+}
+
+#[test]
 fn strangers_are_refused() {
     let (ours, theirs) = (certificates(), certificates());
     // A stranger who trusts our authority, which is public, but was not certified by it.

@@ -5,6 +5,8 @@ mod chat;
 mod client;
 mod cluster;
 #[cfg(target_os = "linux")]
+mod draining;
+#[cfg(target_os = "linux")]
 mod edits;
 mod fleet;
 #[cfg(target_os = "linux")]

@@ -2,6 +2,7 @@
  *
  *   low      nearly full, though writes still succeed
  *   full     without room for any write
+ *   slow     taking 100 ms for each sync, at the first replica of checkouts alone
  *   hung     not finishing its syncs
  *   stuck    not finishing the store's syncs, though the log's go on
  *   broken   failing its syncs
@@ -48,6 +49,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t offset) {
 }
 
 int fdatasync(int fd) {
+  if (suffers_in(fd, "slow", "/checkout-1")) usleep(100000);
   while (suffers(fd, "hung")) usleep(10000);
   return suffers(fd, "broken") ? (errno = EIO, -1) : REAL(fdatasync)(fd);
 }

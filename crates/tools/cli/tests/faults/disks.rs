@@ -124,6 +124,19 @@ fn nothing_is_acknowledged_while_syncs_hang_or_after_one_has_failed() {
     assert_unsaved("mended");
 }
 
+#[test]
+fn a_leader_with_a_slow_disk_gives_way_and_says_so() {
+    let provider = provider();
+    let shop = Shop::on_troubled_disk(&provider.url());
+    shop.fill("--carts 5000");
+    let slow = shop.replicas().into_iter().find(|node| node["name"] == "checkout-1").unwrap();
+    shop.suffer("slow", || {
+        shop.run(&provider, 5, &format!("{RACING} --outside-fault slow-disk"));
+        eventually("it to give way", || ["disk_slow", "leader"].map(|name| metric(&slow, name)) == [1, 0]);
+    });
+    eventually("its recovery", || metric(&slow, "disk_slow") == 0);
+}
+
 /// A node that went on would drop from its cache what is not yet in its store.
 #[test]
 fn a_checkpoint_that_hangs_holds_back_the_next_and_then_new_writes() {

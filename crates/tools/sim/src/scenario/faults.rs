@@ -89,6 +89,13 @@ pub enum FaultKind {
     Replace(NodeId),
     /// The node is told that its disk is nearly full.
     DiskRunsLow(NodeId),
+    /// Other nodes are told that the victim has closed its links. That is true only if it `dies`.
+    Hint {
+        victim: Victim,
+        dies: bool,
+    },
+    /// The node is told to drain, and stops as soon as it says that it may.
+    Drain(Victim),
     /// An operator asks to cancel some of the victim's workflows, whether or not that is allowed.
     Cancel(Victim),
 }

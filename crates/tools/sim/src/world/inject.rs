@@ -79,6 +79,8 @@ impl World<'_> {
             | FaultKind::Isolate { victim, .. }
             | FaultKind::ClockJump(victim, _)
             | FaultKind::Cancel(victim)
+            | FaultKind::Hint { victim, .. }
+            | FaultKind::Drain(victim)
             | FaultKind::DiskFails(victim)
             | FaultKind::DiskStalls(victim) => match victim {
                 Victim::Leader(_) if triggered_by.is_some() => triggered_by,
@@ -166,6 +168,19 @@ impl World<'_> {
                 self.handle(node, Input::DiskSpace { low: true });
                 self.schedule(until, Event::Lift(index, node));
                 "fault: disk nearly full"
+            }
+            FaultKind::Hint { dies: true, .. } => {
+                self.crash_until(random, node, until);
+                self.hint(random, node);
+                "fault: crash that closes links"
+            }
+            FaultKind::Hint { dies: false, .. } => {
+                self.hint(random, node);
+                "fault: false hint of a crash"
+            }
+            FaultKind::Drain(_) => {
+                self.drain(node, until);
+                "fault: drain"
             }
             FaultKind::Cancel(_) => {
                 self.cancel_some(random, node);

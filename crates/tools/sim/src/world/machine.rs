@@ -55,6 +55,7 @@ pub enum Local {
     Checkpointed,
     Fetched(NodeId, Vec<u8>),
     DiskFailed,
+    Disconnected(NodeId),
     Called(CallId, Option<(u16, Vec<u8>)>),
 }
 
@@ -230,6 +231,7 @@ impl World<'_> {
                 self.counts.add("world: messages put off for a slow store", 1);
                 self.handle(id, Input::Fetched { from, bytes: &packet });
             }
+            Local::Disconnected(peer) => self.handle(id, Input::Disconnected { peer }),
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
             Local::Called(call, response) => self.handle(id, Input::Called { id: call, response }),
         }

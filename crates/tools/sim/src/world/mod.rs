@@ -5,6 +5,7 @@ mod clients;
 mod clock;
 mod disk;
 mod expiry;
+mod failover;
 mod flows;
 mod inject;
 mod inspect;
@@ -104,6 +105,8 @@ enum Event {
     BackUp(usize),
     /// The end of a fault that does not end by itself.
     Lift(usize, NodeId),
+    /// A draining process is asked whether it may stop, which it must by this time.
+    StopIfDrained(Process, Micros),
     /// The client with this index sends its request, or sends it again.
     Attempt(usize),
     Call(Box<Delivery>),
@@ -195,6 +198,7 @@ impl<'s> World<'s> {
             Event::Arm(index) => self.armed.push(index),
             Event::BackUp(index) => self.back_up(index),
             Event::Lift(index, node) => self.lift(index, node),
+            Event::StopIfDrained(process, until) => self.stop_if_drained(process, until),
             Event::Attempt(client) => self.attempt(client),
             Event::Call(delivery) => self.deliver(*delivery),
         }

@@ -61,7 +61,7 @@ enum Step {
 pub struct Options {
     /// Faults to cause in the cluster of --cluster, separated by commas.
     ///
-    /// ACTION is kill, pause, partition, empty-disk, old-disk, corrupt-disk or retire (kill permanently, as soon as the
+    /// ACTION is kill, drain, pause, partition, empty-disk, old-disk, corrupt-disk or retire (kill permanently, as soon as the
     /// service works without the nodes); or, with no nodes, slow-provider or lying-provider. NODES are separated by
     /// `/`; each is `all`, a role, a node's name, or ROLE.N for the role's Nth node from 0. Without +SECONDS a fault
     /// is not undone. For example: kill:cart.0@40+10,partition:gateway.0/stock.1@60+5
@@ -171,6 +171,7 @@ impl<'a> Nemesis<'a> {
         }
         match action {
             Action::Kill | Action::Retire => {}
+            Action::Drain => self.nodes.drain(&places),
             Action::Pause => self.nodes.pause(&places),
             Action::Partition => self.planned[index].partition = Some(self.partition(&places)?),
             Action::EmptyDisk => {
@@ -205,7 +206,7 @@ impl<'a> Nemesis<'a> {
         }
         let planned = &mut self.planned[index];
         match planned.spec.action {
-            action if action.kills() => self.nodes.restart(&planned.places)?,
+            action if action.kills() || action == Action::Drain => self.nodes.restart(&planned.places)?,
             Action::Pause => self.nodes.resume(&planned.places),
             _ => planned.partition = None,
         }

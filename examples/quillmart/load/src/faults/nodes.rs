@@ -40,7 +40,15 @@ impl Nodes {
 
     /// All die at once, as in a power cut.
     pub fn kill(&mut self, places: &[usize]) {
-        self.signal(places, Signal::KILL);
+        self.stop(places, Signal::KILL);
+    }
+
+    pub fn drain(&mut self, places: &[usize]) {
+        self.stop(places, Signal::TERM);
+    }
+
+    fn stop(&mut self, places: &[usize], signal: Signal) {
+        self.signal(places, signal);
         for &place in places {
             while self.down[place] == 0 && is_alive(&self.all()[place]) {
                 thread::sleep(Duration::from_millis(5));

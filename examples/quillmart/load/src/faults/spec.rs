@@ -21,6 +21,8 @@ pub struct Spec {
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Action {
     Kill,
+    /// Sends SIGTERM, and waits for the nodes to exit.
+    Drain,
     Pause,
     /// Cuts the nodes off from all the others, but not from clients or the provider.
     Partition,

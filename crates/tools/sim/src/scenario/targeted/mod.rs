@@ -4,6 +4,7 @@
 //! A targeted scenario is drawn from a stream of its own, and comes after everything else. It changes nothing of the
 //! first fault phase.
 
+mod failover;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -35,12 +36,13 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bo
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
     let is_spare = random.chance(0.4) && !roll_out;
-    // Three themes take shares of the seeds that the others leave, so that theirs stay as they were.
+    // Four themes take shares of the seeds that the others leave, so that theirs stay as they were.
     let has = |step| !steps::shards_with(scenario, step).is_empty();
     let spare_theme: Option<fn(&mut _)> = match scenario.seed % 4 {
         0 => Some(Builder::cancel_and_fill_disks),
         1 if has(StepKind::Seal) => Some(Builder::lose_a_leader_at_a_fence),
         2 if has(StepKind::Settle) => Some(Builder::lose_a_leader_at_a_decision),
+        3 => Some(Builder::change_leaders),
         _ => None,
     };
     if shards.is_empty() || is_spare && spare_theme.is_none() {

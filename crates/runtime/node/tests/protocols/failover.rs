@@ -1,0 +1,235 @@
+//! Changes of leader that wait for no election timeout, and when a node says that it is ready.
+
+use becalm_node::{Input, MILLISECOND, Micros, NodeId, SECOND, Term};
+
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::stocked;
+
+/// A cluster whose replicas have all heard that their peers are fit. The first of each shard leads.
+fn settled() -> Cluster {
+    let mut cluster = stocked(1);
+    cluster.wait(SECOND);
+    cluster.drain();
+    cluster
+}
+
+fn term(cluster: &Cluster, node: NodeId) -> Term {
+    cluster.status(node).log_ends[0].0
+}
+
+fn leaders(cluster: &Cluster, nodes: &[NodeId]) -> Vec<NodeId> {
+    nodes.iter().copied().filter(|&node| cluster.status(node).leader).collect()
+}
+
+/// Goes on for `span` with an increment every 100 ms, in which time each of the `slow` nodes finishes one sync.
+fn work(cluster: &mut Cluster, slow: &[NodeId], span: Micros) {
+    slow.iter().for_each(|&node| _ = cluster.hung_logs.entry(node).or_default());
+    for _ in 0..span / (100 * MILLISECOND) {
+        cluster.send(&format!("increment w {}", cluster.now));
+        cluster.wait(100 * MILLISECOND);
+        for &node in slow {
+            (0..cluster.hung_logs[&node].len()).for_each(|_| _ = cluster.sync_one(node));
+        }
+    }
+}
+
+fn mend_disks(cluster: &mut Cluster) {
+    for node in Vec::from_iter(cluster.hung_logs.keys().copied()) {
+        while cluster.sync_one(node) {}
+    }
+    cluster.hung_logs.clear();
+}
+
+#[test]
+fn a_dead_leader_is_replaced_in_one_term_whichever_follower_hears_first_or_has_more() {
+    let [leader, a, b] = UNITS;
+    for (first, second) in [(a, b), (b, a)] {
+        for (behind, gap) in [None, Some(a), Some(b)].into_iter().flat_map(|it| [0, 1, 30, 60].map(|gap| (it, gap))) {
+            let mut cluster = settled();
+            cluster.disconnect(&[leader], behind.as_slice());
+            assert_eq!(cluster.ask("increment u more"), "Done");
+            let before = term(&cluster, leader);
+            cluster.kill(leader);
+            cluster.input(first, Input::Disconnected { peer: leader });
+            cluster.wait(gap * MILLISECOND);
+            cluster.input(second, Input::Disconnected { peer: leader });
+            cluster.wait(31 * MILLISECOND);
+            cluster.drain();
+            let winner = if behind == Some(a) { b } else { a };
+            assert_eq!((leaders(&cluster, &[a, b]), term(&cluster, winner).0), (vec![winner], before.0 + 1));
+            assert_eq!(cluster.ask("count u"), "Units([2])");
+        }
+    }
+}
+
+#[test]
+fn wrong_hints_depose_no_leader_even_if_every_follower_has_them() {
+    let (mut cluster, [leader, followers @ ..]) = (settled(), UNITS);
+    let before = term(&cluster, leader);
+    for _ in 0..30 {
+        followers.into_iter().for_each(|node| cluster.input(node, Input::Disconnected { peer: leader }));
+        cluster.wait(37 * MILLISECOND);
+    }
+    assert_eq!((leaders(&cluster, &UNITS), term(&cluster, leader)), (vec![leader], before));
+}
+
+#[test]
+fn a_follower_that_alone_has_lost_its_leader_does_not_depose_it() {
+    let (mut cluster, [leader, cut, _]) = (settled(), UNITS);
+    let before = term(&cluster, leader);
+    cluster.cut_links.extend([(leader, cut), (cut, leader)]);
+    cluster.input(cut, Input::Disconnected { peer: leader });
+    cluster.wait(3 * SECOND);
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!((leaders(&cluster, &UNITS), term(&cluster, leader)), (vec![leader], before));
+}
+
+#[test]
+fn a_leader_that_restarts_before_it_is_probed_is_still_replaced_at_once() {
+    let (mut cluster, [leader, followers @ ..]) = (settled(), UNITS);
+    cluster.start(leader);
+    followers.into_iter().for_each(|node| cluster.input(node, Input::Disconnected { peer: leader }));
+    cluster.wait(50 * MILLISECOND);
+    assert_eq!(leaders(&cluster, &UNITS), [followers[0]]);
+}
+
+#[test]
+fn a_silent_leader_is_replaced_within_a_second_and_a_quarter_even_if_the_next_in_rank_is_behind() {
+    let (mut cluster, [leader, behind, last]) = (settled(), UNITS);
+    cluster.disconnect(&[leader], &[behind]);
+    assert_eq!(cluster.ask("increment u more"), "Done");
+    cluster.cut_off.insert(leader);
+    cluster.wait(1250 * MILLISECOND);
+    assert!(cluster.status(last).leader);
+}
+
+#[test]
+fn a_leader_that_is_low_on_space_gives_way_to_a_peer_that_is_not() {
+    let (mut cluster, [leader, low, roomy]) = (settled(), UNITS);
+    cluster.input(low, Input::DiskSpace { low: true });
+    cluster.wait(SECOND);
+    cluster.input(leader, Input::DiskSpace { low: true });
+    cluster.wait(150 * MILLISECOND);
+    assert_eq!(leaders(&cluster, &UNITS), [roomy]);
+    cluster.wait(10 * SECOND);
+    assert_eq!(leaders(&cluster, &UNITS), [roomy]);
+}
+
+#[test]
+fn a_leader_with_a_slow_disk_gives_way_and_says_so_until_its_disk_has_recovered() {
+    let (mut cluster, slow) = (Cluster::with_groups(3), UNITS[0]);
+    cluster.wait(3 * SECOND);
+    work(&mut cluster, &[slow], SECOND);
+    for _ in 0..20 {
+        let status = cluster.status(slow);
+        assert_eq!((status.leads, status.disk_slow), (vec![], true));
+        work(&mut cluster, &[slow], SECOND);
+    }
+    assert!(!cluster.status(UNITS[1]).disk_slow);
+    // No request comes now, so only the node's own probes can show that the disk is well.
+    mend_disks(&mut cluster);
+    cluster.wait(8 * SECOND);
+    let status = cluster.status(slow);
+    assert_eq!((status.leads, status.disk_slow), (vec![0], false));
+}
+
+#[test]
+fn the_lead_moves_at_most_once_while_every_disk_is_slow() {
+    let mut cluster = settled();
+    let before = term(&cluster, UNITS[0]);
+    work(&mut cluster, &UNITS, 30 * SECOND);
+    assert!(UNITS.iter().all(|&node| cluster.status(node).disk_slow && term(&cluster, node).0 <= before.0 + 1));
+}
+
+#[test]
+fn a_stall_of_a_disk_that_all_replicas_share_moves_no_leader() {
+    let mut cluster = settled();
+    let before = term(&cluster, UNITS[0]);
+    UNITS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());
+    cluster.send("increment u more");
+    cluster.wait(650 * MILLISECOND);
+    mend_disks(&mut cluster);
+    cluster.wait(10 * SECOND);
+    assert_eq!(UNITS.map(|node| term(&cluster, node)), [before; 3]);
+}
+
+#[test]
+fn a_draining_leader_hands_over_and_its_successor_repeats_the_call_under_the_same_key() {
+    let (mut cluster, leader) = (settled(), FLOWS[0]);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(50 * MILLISECOND);
+    cluster.stuck = None;
+    cluster.input(leader, Input::Drain);
+    assert!(!cluster.status(leader).ready && !cluster.is_drained(leader));
+    cluster.wait(150 * MILLISECOND);
+    assert!(cluster.is_drained(leader));
+    cluster.kill(leader);
+    assert_ne!(cluster.answer(buy), "504");
+    assert!(matches!(&cluster.calls[..], [first, second] if first == second), "{:?}", cluster.calls);
+}
+
+#[test]
+fn a_draining_leader_gives_way_even_to_a_peer_that_is_low_on_space_but_not_to_one_that_drains() {
+    let (mut cluster, [leader, draining, low]) = (settled(), UNITS);
+    cluster.input(low, Input::DiskSpace { low: true });
+    cluster.wait(SECOND);
+    [draining, leader].into_iter().for_each(|node| cluster.input(node, Input::Drain));
+    cluster.wait(150 * MILLISECOND);
+    assert_eq!(leaders(&cluster, &UNITS), [low]);
+}
+
+#[test]
+fn a_shard_that_drains_all_at_once_waits_for_no_successor() {
+    let mut cluster = settled();
+    UNITS.into_iter().for_each(|node| cluster.input(node, Input::Drain));
+    cluster.drain();
+    assert!(UNITS.iter().all(|&node| cluster.is_drained(node)));
+}
+
+#[test]
+fn a_draining_gateway_finishes_what_it_has_begun() {
+    let mut cluster = settled();
+    let add = cluster.send("add k a");
+    cluster.input(GATE, Input::Drain);
+    assert!(!cluster.status(GATE).ready && !cluster.is_drained(GATE));
+    assert_eq!(cluster.answer(add), "Done");
+    assert!(cluster.is_drained(GATE));
+}
+
+#[test]
+fn a_replica_that_starts_alone_is_not_ready() {
+    let mut cluster = settled();
+    cluster.cut_off.insert(SETS[1]);
+    cluster.start(SETS[1]);
+    cluster.wait(5 * SECOND);
+    assert!(!cluster.status(SETS[1]).ready);
+    cluster.cut_off.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.status(SETS[1]).ready);
+}
+
+#[test]
+fn a_replica_that_comes_back_is_not_ready_before_its_log_is_level() {
+    let (mut cluster, [leader, away, _]) = (settled(), UNITS);
+    cluster.kill(away);
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("increment u more{n}")), "Done"));
+    cluster.start(away);
+    cluster.run_until(|cluster| cluster.status(away).ready);
+    assert_eq!(cluster.status(away).log_ends, cluster.status(leader).log_ends);
+}
+
+#[test]
+fn a_gateway_is_not_ready_while_it_is_cut_off_from_every_replica() {
+    let mut cluster = settled();
+    for (cut, is_ready) in [(SETS.to_vec(), true), ([FLOWS, UNITS].concat(), false)] {
+        cluster.cut_from_gateway.extend(cut);
+        cluster.send("add k a");
+        cluster.wait(3 * SECOND);
+        assert_eq!(cluster.status(GATE).ready, is_ready);
+    }
+    cluster.cut_from_gateway.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.status(GATE).ready);
+}
