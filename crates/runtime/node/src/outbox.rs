@@ -5,14 +5,13 @@ use std::collections::VecDeque;
 use crate::bytes::put;
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::{FromReplica, Message};
-use crate::{NodeId, Position};
+use crate::{BULK_BYTES, NodeId, Position};
 
 /// A packet takes no more messages once it is this long.
 const FULL_PACKET: usize = 1 << 20;
 /// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A
 /// short request can have a long answer, and a disk can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
-const BULK: usize = 16 << 10;
 
 /// A packet's destination, and its encoded messages.
 type Packet = (NodeId, Vec<u8>);
@@ -99,9 +98,9 @@ impl Outbox {
 fn is_bulk(message: &Message) -> bool {
     match message {
         Message::FromReplica(_, FromReplica::Facts(_, facts) | FromReplica::Final(facts, _)) => {
-            facts.bytes().len() > BULK
+            facts.bytes().len() > BULK_BYTES
         }
-        Message::Outcome(_, outcome) => outcome.bytes_read() > BULK,
+        Message::Outcome(_, outcome) => outcome.bytes_read() > BULK_BYTES,
         _ => false,
     }
 }

@@ -17,9 +17,9 @@ use super::{envelope, refusal};
 use crate::net::Socket;
 
 const MAX_HELLO: usize = 4096;
-/// TCP would send its SYN again after this long, and then ever more slowly. A fresh attempt does better.
-const CONNECT_LIMIT: Micros = SECOND;
-const GREETING_LIMIT: Micros = SECOND;
+/// The time for each stage of opening a link. TCP would send its SYN again after this long, and then ever more slowly. A
+/// fresh attempt does better.
+const STAGE_LIMIT: Micros = SECOND;
 /// A link is dropped when what it sent has gone unacknowledged for this long, and some round trips. Otherwise TCP
 /// would back off during a partition, stay silent long after it, and then deliver what nobody is waiting for.
 const SILENCE_LIMIT: Micros = 500 * MILLISECOND;
@@ -71,7 +71,7 @@ impl Link {
     pub fn new(now: Time, socket: Socket, remote: SocketAddr, dialed: Option<NodeId>) -> io::Result<Link> {
         // Closing then discards what is unsent, which would only be stale.
         SockRef::from(&socket.stream).set_linger(Some(Duration::ZERO))?;
-        let (stage, deadline) = (Stage::Connecting, now + CONNECT_LIMIT);
+        let (stage, deadline) = (Stage::Connecting, now + STAGE_LIMIT);
         Ok(Link {
             socket,
             stage,
@@ -99,7 +99,7 @@ impl Link {
         self.session = directory.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?;
         // Who was called has no measure of the round trip, and allows for a long one.
         let round_trip = if self.dialed.is_some() { now - self.began } else { SECOND };
-        (self.stage, self.deadline) = (Stage::Greeting, now + GREETING_LIMIT + 4 * round_trip);
+        (self.stage, self.deadline) = (Stage::Greeting, now + STAGE_LIMIT + 4 * round_trip);
         let handshake = Handshake::new(directory, self.dialed, self.socket.stream.local_addr()?, self.remote);
         self.write_frame(handshake.hello())?;
         self.handshake = Some(Box::new(handshake));

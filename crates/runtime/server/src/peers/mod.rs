@@ -16,7 +16,6 @@ mod link;
 mod queue;
 mod redial;
 mod router;
-mod send_backoff;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -38,7 +37,6 @@ use directory::{Hello, PeerDirectory};
 use link::{Link, Stage};
 use redial::Redial;
 use router::{Map, PeerKind, Router};
-use send_backoff::SendBackoff;
 use token_bucket::TokenBucket;
 
 /// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are expensive.
@@ -86,20 +84,11 @@ struct Peer {
     /// Open links: that dialed by the lower id, and that by the higher. If both exist, both sides send on the first.
     links: [Option<usize>; 2],
     process: u64,
-    write_limit: WriteLimit,
+    /// Spaces a leaf's writes to a hub, so that each carries a batch. A hub's own iterations are as long as a batch.
+    batching: Option<TokenBucket>,
     redial: Redial,
     /// Whether a link has carried anything since the last sweep.
     in_use: bool,
-}
-
-/// What holds back writes to a peer.
-enum WriteLimit {
-    /// From a leaf to a leaf.
-    SendBackoff(SendBackoff),
-    /// From a leaf to a hub. Backing off would delay what is for a hundred others.
-    Batch(TokenBucket),
-    /// From a hub, whose iterations are as long as a batch.
-    Free,
 }
 
 /// An error that is the other side's doing, and worth a line in the log. `reason` ends a sentence about it.
@@ -125,12 +114,8 @@ impl Peers {
         let (own, nodes) = (directory.hello.id, directory.members.len());
         let router = Router::new(own, nodes, map);
         let peer = |id: NodeId| {
-            let write_limit = match (router.is_hub(own), router.is_hub(id)) {
-                (true, _) => WriteLimit::Free,
-                (false, true) => WriteLimit::Batch(TokenBucket::new(hub_batch, HUB_BURST)),
-                (false, false) => WriteLimit::SendBackoff(SendBackoff::default()),
-            };
-            Peer { links: [None; 2], process: 0, write_limit, redial: Redial::default(), in_use: false }
+            let batching = (router.is_hub(id) && !router.is_hub(own)).then(|| TokenBucket::new(hub_batch, HUB_BURST));
+            Peer { links: [None; 2], process: 0, batching, redial: Redial::default(), in_use: false }
         };
         Ok(Peers {
             disconnected: BTreeSet::new(),
@@ -221,11 +206,13 @@ impl Peers {
         let peer = &mut self.peers[to as usize];
         if peer.link().is_none() || self.router.contacts[to as usize].queue.is_empty() {
             return;
-        } else if now < peer.write_limit.next_write() {
-            self.next_attempt = self.next_attempt.min(peer.write_limit.next_write());
-            return;
+        } else if let Some(batching) = &mut peer.batching {
+            if now < batching.next() {
+                self.next_attempt = self.next_attempt.min(batching.next());
+                return;
+            }
+            batching.take(now);
         }
-        peer.write_limit.wrote(now);
         peer.in_use = true;
         while let Some(link_id) = self.peers[to as usize].link()
             && let Err(error) = self.write(to, link_id)
@@ -332,12 +319,8 @@ impl Peers {
         let link = &mut self.links[link_id];
         link.socket.flush()?;
         let hello = link.read(now, &mut self.input, &self.directory, &mut |from, frame| {
-            self.peers[from as usize].heard();
-            self.router.receive(now, from, frame, &mut |sender, packet| {
-                // The answers to a direct fallback may come through the hubs.
-                self.peers[sender as usize].write_limit.heard();
-                deliver(sender, packet);
-            })
+            self.peers[from as usize].in_use = true;
+            self.router.receive(now, from, frame, deliver)
         })?;
         if link.socket.is_readable() {
             link.listed = true;
@@ -355,7 +338,7 @@ impl Peers {
         self.opening.retain(|&other| other != link_id);
         let rank = usize::from(self.links[link_id].dialed.is_some() != (self.directory.hello.id < hello.id));
         let peer = &mut self.peers[hello.id as usize];
-        peer.heard();
+        peer.in_use = true;
         peer.redial.opened();
         let restarted = std::mem::replace(&mut peer.process, hello.process) != hello.process;
         let dead = [peer.links[rank].replace(link_id), peer.links[1 - rank].take_if(|_| restarted)];
@@ -408,34 +391,5 @@ impl Peers {
 impl Peer {
     fn link(&self) -> Option<usize> {
         self.links[0].or(self.links[1])
-    }
-
-    fn heard(&mut self) {
-        self.in_use = true;
-        self.write_limit.heard();
-    }
-}
-
-impl WriteLimit {
-    fn next_write(&self) -> Time {
-        match self {
-            WriteLimit::SendBackoff(send_backoff) => send_backoff.next_write(),
-            WriteLimit::Batch(token_bucket) => token_bucket.next(),
-            WriteLimit::Free => Time::MIN,
-        }
-    }
-
-    fn heard(&mut self) {
-        if let WriteLimit::SendBackoff(send_backoff) = self {
-            send_backoff.release();
-        }
-    }
-
-    fn wrote(&mut self, now: Time) {
-        match self {
-            WriteLimit::SendBackoff(send_backoff) => send_backoff.wrote(now),
-            WriteLimit::Batch(token_bucket) => token_bucket.take(now),
-            WriteLimit::Free => {}
-        }
     }
 }

@@ -7,7 +7,7 @@ use becalm_node::{MILLISECOND, Micros, Time};
 use super::envelope::Envelope;
 
 /// A frame is dropped when its first envelope has waited this long.
-const LIFETIME: Micros = 500 * MILLISECOND;
+pub const LIFETIME: Micros = 500 * MILLISECOND;
 /// A frame takes no envelope that would make it longer than this, and none once it is this old.
 const FULL: usize = 64 << 10;
 const OPEN_FOR: Micros = 50 * MILLISECOND;
