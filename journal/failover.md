@@ -21,10 +21,22 @@ disk never gave way. And a node had no orderly way to stop, so a rolling restart
 
 ### Draining
 7. **SIGTERM makes a node unable to lead, and not ready.** Rule 5 does the rest. The node goes on voting and storing until it exits.
-8. **The port for clients closes**, after taking the connections that had already arrived. Every response then says `Connection: close`. A connection that is idle for a whole second is closed: by then a
-   client that is using it has been told.
-9. **The node exits** when it has no connection, no external call in flight, and no group that a majority of the others could take over. After 12 s it exits anyway, which is longer than any request may take.
+8. **The port for clients closes**, after taking the connections that had already arrived. Every response then says `Connection: close`. Idle connections are closed after half a second: by then a
+   client that is using one has been told.
+9. **The node exits** when that half second is over, and it has no connection, no external call in flight, and no group that a majority of the others could take over. After 12 s it exits anyway, which is longer than any request may take.
 
 ### Readiness
 10. **A replica that has started is ready once it has rejoined**: it has heard from a majority, and each of its Raft logs has reached its leader's. Before, it was ready as soon as its own data was in order.
 11. **A gateway that is cut off stops being ready.** If a request is followed by a second in which no replica is heard, it pings them all, and after another second it is not ready until one answers.
+12. **A replica that is draining, slow or has not rejoined is a last resort**, and says so in every header. Callers choose other readers and coordinators, as they do for one that has lagged.
+
+## What was left out
+- **Hints through hubs.** A shard's replicas have direct links, so elections lose nothing. A caller behind a hub learns of the death when it resends, after 100 ms.
+- **Passing a call's response on to the new leader.** The successor repeats the call under the same key. A service that holds the repeat until the first attempt is done costs no time. One that refuses it
+  costs a back-off. The old leader stays until its own attempts have ended, so that it does not hang up on them.
+- **Waiting for anti-entropy before being ready.** Reads repair what a replica has missed, and under load no moment comes at which every bucket agrees.
+- **A priority field in packets.** The outbox and the links now share one size, `BULK_BYTES`, which is the priority. A field would need heartbeats in packets of their own, and so more packets.
+
+## What went
+The brake on writes to a silent peer (`send_backoff.rs`, with three constants), since credits now bound what a caller sends and resends. It was found necessary with 600 machines, and its removal has not
+been tried on so many. `SHORT`, `WANTED_FOR` and `GREETING_LIMIT` repeated other constants. The hubs' failure detector stays: it judges routes, which a node cannot see.

@@ -363,3 +363,8 @@ These changed because the behaviour that they pinned was replaced ([flow control
 | `a_shard_that_is_full_of_work_…` | The gateway hears of it from `Waiting`, so the request that used to bring the news is gone. |
 | `heavy_requests_are_refused_…`, `reads_that_wait_…` | The bulkheads are gone. The first now floods one key, and the second has the same bound under the shared budget. |
 | The simulator's `max_requests` of 3 | It is a grant of 1 to 3 credits, in the same seeds. |
+## Changes for draining
+Not yet reviewed.
+
+- `becalm stop` now drains. The tests that used it as a crash (`Fleet::stop`, and two in `starting.rs`) say `stop --kill`, which does what `stop` did.
+- The simulator's new theme, `change_leaders`, takes only seeds that had no second fault phase. No other seed's requests or faults have changed.

@@ -6,7 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use becalm_cluster::DRAIN_LIMIT;
-use becalm_node::{Input, Micros, Node, SECOND, Time};
+use becalm_node::{Input, MILLISECOND, Micros, Node, Time};
 use mio::Registry;
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
@@ -15,9 +15,9 @@ use crate::http::Server;
 use crate::mailbox::{Mailbox, Report};
 use crate::os;
 
-/// A connection that is idle is kept for this long. A client that is using it sends a request meanwhile, and the response
-/// tells it to close. Closing it at once could cross that request.
-const IDLE_GRACE: Micros = SECOND;
+/// For this long a node neither exits nor closes an idle connection, either of which could cross a request on its way.
+/// Whoever is using the node hears meanwhile, in an answer, that it should go elsewhere.
+const NOTICE: Micros = 500 * MILLISECOND;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// From now on SIGTERM posts [`Report::Drain`] again and again, and ends the process after [`DRAIN_LIMIT`] even if the
@@ -54,7 +54,8 @@ impl Drain {
             node.handle(now, Input::Drain);
             now
         });
-        let has_no_clients = server.is_none_or(|server| server.drain(now, registry, now >= began + IDLE_GRACE));
-        has_no_clients && self.calls == 0 && node.is_drained()
+        let has_given_notice = now >= began + NOTICE;
+        let has_no_clients = server.is_none_or(|server| server.drain(now, registry, has_given_notice));
+        has_given_notice && has_no_clients && self.calls == 0 && node.is_drained()
     }
 }

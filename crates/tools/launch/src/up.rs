@@ -244,7 +244,6 @@ impl Drop for Running {
         gateways.iter_mut().for_each(|process| process.terminate());
         gateways.iter_mut().for_each(|process| process.end_by(deadline));
         self.group.terminate();
-        let deadline = deadline.max(Instant::now() + STOP_TIMEOUT / 3);
         self.nodes.iter_mut().chain(&mut self.stubs).for_each(|process| process.end_by(deadline));
     }
 }

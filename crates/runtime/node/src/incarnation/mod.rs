@@ -44,7 +44,7 @@ pub struct Lifecycle {
     /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
     heartbeat_at: Time,
-    is_draining: bool,
+    pub is_draining: bool,
 }
 
 #[derive(Clone, Copy)]

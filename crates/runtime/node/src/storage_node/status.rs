@@ -12,6 +12,7 @@ impl StorageNode {
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
+            last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded()
                 || self.lifecycle.most_are_low_on_space(&self.disk)

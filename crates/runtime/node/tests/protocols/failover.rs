@@ -189,6 +189,16 @@ fn a_shard_that_drains_all_at_once_waits_for_no_successor() {
 }
 
 #[test]
+fn reads_go_around_a_replica_that_drains() {
+    let mut cluster = settled();
+    cluster.input(SETS[0], Input::Drain);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.drain();
+    (0..20).for_each(|n| _ = cluster.ask(&format!("read k{n}")));
+    assert_eq!(SETS.map(|node| cluster.figure(node, "reads")), [0, 20, 20]);
+}
+
+#[test]
 fn a_draining_gateway_finishes_what_it_has_begun() {
     let mut cluster = settled();
     let add = cluster.send("add k a");
