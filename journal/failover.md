@@ -21,9 +21,9 @@ disk never gave way. And a node had no orderly way to stop, so a rolling restart
 
 ### Draining
 7. **SIGTERM makes a node unable to lead, and not ready.** Rule 5 does the rest. The node goes on voting and storing until it exits.
-8. **The port for clients closes**, after taking the connections that had already arrived. Every response then says `Connection: close`. Idle connections are closed after half a second: by then a
-   client that is using one has been told.
-9. **The node exits** when that half second is over, and it has no connection, no external call in flight, and no group that a majority of the others could take over. After 12 s it exits anyway, which is longer than any request may take.
+8. **The port for clients closes**, after taking the connections that had already arrived. Every response then says `Connection: close`. Idle connections are closed once no request has come for half a second,
+   or after 5 s. A fixed wait was the first guess, but a client with a large pool is still working through it then, and a close can cross its request.
+9. **The node exits** after that, when it has no connection, no external call in flight, and no group that a majority of the others could take over. After 15 s it exits anyway.
 
 ### Readiness
 10. **A replica that has started is ready once it has rejoined**: it has heard from a majority, and each of its Raft logs has reached its leader's. Before, it was ready as soon as its own data was in order.

@@ -368,3 +368,5 @@ Not yet reviewed.
 
 - `becalm stop` now drains. The tests that used it as a crash (`Fleet::stop`, and two in `starting.rs`) say `stop --kill`, which does what `stop` did.
 - The simulator's new theme, `change_leaders`, takes only seeds that had no second fault phase. No other seed's requests or faults have changed.
+- A new test of a rolling restart failed at its first run, with 354 attempts refused or unknown. It counted the connections that a draining gateway must refuse. It is now two tests: for replicas no attempt may
+  be refused or unknown, and for gateways none may be unknown. The second cannot tell a 503 from a refused connection.

@@ -79,8 +79,9 @@ pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
 pub use storage::{LOCK_FILE, Storage};
 
-/// The longest that a node drains for after SIGTERM. It is longer than any request may take.
-pub const DRAIN_LIMIT: Duration = Duration::from_secs(12);
+/// The longest that a node drains for after SIGTERM. Clients have a third of it to send their last requests, which then
+/// take 10 s at most.
+pub const DRAIN_LIMIT: Duration = Duration::from_secs(15);
 
 /// The role of the nodes that serve HTTP and keep nothing.
 pub const GATEWAY: &str = "gateway";

@@ -15,8 +15,9 @@ use crate::http::Server;
 use crate::mailbox::{Mailbox, Report};
 use crate::os;
 
-/// For this long a node neither exits nor closes an idle connection, either of which could cross a request on its way.
-/// Whoever is using the node hears meanwhile, in an answer, that it should go elsewhere.
+/// A node stays for at least this long, so that its callers hear that they should go elsewhere. And it closes idle
+/// connections only when no client has sent a request for this long, since a close could cross one. Each request uses up
+/// a connection, so a client with a pool of them soon has none.
 const NOTICE: Micros = 500 * MILLISECOND;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
@@ -41,6 +42,8 @@ pub struct Drain {
     /// Whether a [`Report::Drain`] has come since the last step.
     pub is_due: bool,
     began: Option<Time>,
+    /// When a client last sent a request.
+    pub used_at: Time,
     /// The external calls in flight. A new leader repeats them under the same keys, but a service may abandon an attempt
     /// whose caller hangs up, and refuse the repeat for a while.
     pub calls: usize,
@@ -54,8 +57,10 @@ impl Drain {
             node.handle(now, Input::Drain);
             now
         });
-        let has_given_notice = now >= began + NOTICE;
-        let has_no_clients = server.is_none_or(|server| server.drain(now, registry, has_given_notice));
-        has_given_notice && has_no_clients && self.calls == 0 && node.is_drained()
+        // Requests that begin any later might not finish within the limit.
+        let last_call = began + DRAIN_LIMIT.as_micros() as Micros / 3;
+        let closes_idle = now >= last_call.min(self.used_at.max(began) + NOTICE);
+        let has_no_clients = server.is_none_or(|server| server.drain(now, registry, closes_idle));
+        closes_idle && has_no_clients && self.calls == 0 && node.is_drained()
     }
 }

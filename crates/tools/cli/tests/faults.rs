@@ -35,12 +35,19 @@ fn a_restarted_node_counts_while_a_peer_is_away() {
 }
 
 #[test]
-fn every_node_drains_in_turn_and_no_request_fails() {
-    let replicas = (0..3).map(|nth| format!("drain:cart.{nth}/checkout.{nth}/stock.{nth}@{}+1", 1 + 5 * nth));
-    let faults = replicas.collect::<Vec<_>>().join(",");
-    let report = check(22, &format!("--rate 1000 --faults {faults},drain:gateway.0@14+1,drain:gateway.1@17+1"));
-    let failed = report.timeline.iter().map(|second| second.counts.refused + second.counts.unknown);
-    assert_eq!(failed.sum::<u64>(), 0);
+fn every_replica_drains_in_turn_and_no_attempt_fails() {
+    let faults = (0..3).map(|nth| format!("drain:cart.{nth}/checkout.{nth}/stock.{nth}@{}+1", 1 + 5 * nth));
+    let report = check(18, &format!("--rate 1000 --faults {}", faults.collect::<Vec<_>>().join(",")));
+    let failed = report.timeline.iter().map(|second| (second.counts.refused, second.counts.unknown));
+    assert!(failed.clone().all(|counts| counts == (0, 0)), "{:?}", Vec::from_iter(failed));
+}
+
+/// The generator counts a connection that is refused, as it must be here, together with the 503s.
+#[test]
+fn every_gateway_drains_in_turn_and_no_attempt_is_cut_off() {
+    let report = check(14, "--rate 1000 --faults drain:gateway.0@1+1,drain:gateway.1@7+1");
+    let unknown = Vec::from_iter(report.timeline.iter().map(|second| second.counts.unknown));
+    assert!(unknown.iter().all(|&count| count == 0), "{unknown:?}");
 }
 
 #[test]

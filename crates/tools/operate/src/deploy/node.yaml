@@ -15,8 +15,8 @@ spec:
       labels: { app.kubernetes.io/name: becalm, becalm/node: @name@, becalm/group: @group@, becalm/serves-http: "@serves_http@" }
     spec:
       nodeSelector: { topology.kubernetes.io/zone: @zone@ }
-      # The pause before SIGTERM, and then up to 12 s of draining.
-      terminationGracePeriodSeconds: 20
+      # The pause before SIGTERM, and then up to 15 s of draining.
+      terminationGracePeriodSeconds: 25
       automountServiceAccountToken: false
       securityContext: { runAsNonRoot: true, fsGroup: 10001, seccompProfile: { type: RuntimeDefault } }
       containers:
