@@ -370,3 +370,5 @@ Not yet reviewed.
 - The simulator's new theme, `change_leaders`, takes only seeds that had no second fault phase. No other seed's requests or faults have changed.
 - A new test of a rolling restart failed at its first run, with 354 attempts refused or unknown. It counted the connections that a draining gateway must refuse. It is now two tests: for replicas no attempt may
   be refused or unknown, and for gateways none may be unknown. The second cannot tell a 503 from a refused connection.
+- The provider's ledger lost time when two calls shared a wait and the later one was counted first. After a handover, up to 2 s of the provider's time was then charged to the service. It now counts
+  the union of the waits, as its comment always said. This lowers measured latencies, only for checkouts whose calls overlap.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -71,7 +72,8 @@ struct Record {
     ready: Instant,
     delay: Duration,
     spent: Duration,
-    spent_until: Instant,
+    /// The last stretch of time throughout which some call was waiting.
+    waited: Range<Instant>,
 }
 
 type Page = HashMap<Box<str>, Record>;
@@ -100,7 +102,7 @@ impl Ledger {
         let ready = now + delay;
         let Some(record) = page.get_mut(key) else {
             let spent = Duration::ZERO;
-            page.insert(key.into(), Record { intent, decision, misused: false, ready, delay, spent, spent_until: now });
+            page.insert(key.into(), Record { intent, decision, misused: false, ready, delay, spent, waited: now..now });
             return Some((decision, ready));
         };
         if record.intent != intent {
@@ -113,11 +115,16 @@ impl Ledger {
         Some((record.decision, record.ready))
     }
 
-    /// Counts a call's wait, but not the part that it shared with another call.
+    /// Counts a call's wait, but not the part that it shared with another call. Calls that share a wait end together,
+    /// and are counted in any order.
     pub fn spent(&self, key: &str, from: Instant, to: Instant) {
         if let Some(record) = self.lock(key).get_mut(key) {
-            record.spent += to.saturating_duration_since(from.max(record.spent_until));
-            record.spent_until = to.max(record.spent_until);
+            if from > record.waited.end {
+                record.waited = from..from;
+            }
+            let waited = record.waited.start.min(from)..record.waited.end.max(to);
+            record.spent += (waited.end - waited.start) - (record.waited.end - record.waited.start);
+            record.waited = waited;
         }
     }
 
@@ -159,5 +166,16 @@ mod tests {
         let entries = |tag| (0..PAGES).flat_map(|page| ledger.page(tag, page)).collect::<Vec<_>>();
         assert!(matches!(entries("a")[..], [Entry { misused: true, spent_us: 1_000_000, .. }]));
         assert!(entries("b").is_empty());
+    }
+
+    #[test]
+    fn a_shared_wait_counts_in_full_when_the_later_call_is_counted_first_and_a_gap_does_not() {
+        let (ledger, now, second) = (Ledger::new(), Instant::now(), Duration::from_secs(1));
+        let intent = Intent::parse(b"amount=5&currency=usd&confirm=true&payment_method=pm&description=c").unwrap();
+        ledger.begin("key", intent, Decision::Declined, now, second);
+        for (from, to) in [(2, 3), (0, 3), (5, 6)] {
+            ledger.spent("key", now + from * second, now + to * second);
+        }
+        assert_eq!((0..PAGES).flat_map(|page| ledger.page("", page)).next().unwrap().spent_us, 4_000_000);
     }
 }
