@@ -40,3 +40,19 @@ disk never gave way. And a node had no orderly way to stop, so a rolling restart
 ## What went
 The brake on writes to a silent peer (`send_backoff.rs`, with three constants), since credits now bound what a caller sends and resends. It was found necessary with 600 machines, and its removal has not
 been tried on so many. `SHORT`, `WANTED_FOR` and `GREETING_LIMIT` repeated other constants. The hubs' failure detector stays: it judges routes, which a node cannot see.
+
+## Measured
+All of this was at 5,000 to 10,000 requests a second, on a machine so busy that checkouts had a p99 of about 100 ms with no fault. So it shows that the rules work, and not that the limits are kept.
+
+| Fault | A new leader after | The p99 of checkouts in the worst second |
+| --- | --- | --- |
+| Leader killed | 60 to 110 ms from the reset of its links | 150 to 360 ms |
+| Leader paused | about 1 s | 0.95 to 1.4 s |
+| 450 ms for each sync, at one replica of each shard | 0.63 s | 0.8 s. Adds and views were not affected |
+| Leader drained | 60 to 110 ms, for 7 to 25 ms of which there was none | No attempt failed. See below |
+
+Two runs with kills and pauses also had stretches of 4 to 8 s in which thousands of requests were refused. In the one that was watched, a gateway had stopped answering while it used a fifth of a core, and the
+stretches did not follow the faults. So it was probably starved by the machine's other work.
+
+**A wrong guess.** After a handover, checkouts seemed to take 1 to 2 s. The provider's ledger was losing the time that two calls had shared, and has been mended, but that run has not been repeated. It still counts nothing
+for a call whose caller was killed, so after a kill the provider's time is charged to the service.
