@@ -413,3 +413,12 @@ These [scenarios](simulating-overload.md) are new, so no older check is looser. 
 
 For a while the surge had to leave only 60%, every kind only 20%, and resends had an allowance for leases. All three were put back, and the runtime was fixed instead.
 In ordinary seeds, clients now hang up, nodes are told of long delays, and half of the seeds have a least grant of one credit. No rule changed.
+## Changes for draining
+Not yet reviewed.
+
+- `becalm stop` now drains. The tests that used it as a crash (`Fleet::stop`, and two in `starting.rs`) say `stop --kill`, which does what `stop` did.
+- The simulator's new theme, `change_leaders`, takes only seeds that had no second fault phase. No other seed's requests or faults have changed.
+- A new test of a rolling restart failed at its first run, with 354 attempts refused or unknown. It counted the connections that a draining gateway must refuse. It is now two tests: for replicas no attempt may
+  be refused or unknown, and for gateways none may be unknown. The second cannot tell a 503 from a refused connection.
+- The provider's ledger lost time when two calls shared a wait and the later one was counted first. After a handover, up to 2 s of the provider's time was then charged to the service. It now counts
+  the union of the waits, as its comment always said. This lowers measured latencies, only for checkouts whose calls overlap.

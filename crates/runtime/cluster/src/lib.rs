@@ -67,6 +67,7 @@ mod validate;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
@@ -83,6 +84,10 @@ pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
 pub use storage::{LOCK_FILE, Storage};
+
+/// The longest that a node drains for after SIGTERM. Clients have a third of it to send their last requests, which then
+/// take 10 s at most.
+pub const DRAIN_LIMIT: Duration = Duration::from_secs(15);
 
 /// The role of the nodes that serve HTTP and keep nothing.
 pub const GATEWAY: &str = "gateway";

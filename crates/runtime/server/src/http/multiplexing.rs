@@ -37,7 +37,6 @@ impl Server {
 
     /// Asks every HTTP/2 client, and any that comes later, to take its next requests elsewhere. Each connection ends
     /// once those that it has begun are answered.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn go_away(&mut self) {
         self.going_away = true;
         let all = self.connections.iter().map(|(connection_id, _)| connection_id);

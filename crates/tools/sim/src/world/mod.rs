@@ -7,6 +7,7 @@ mod cpu;
 mod crowd;
 mod disk;
 mod expiry;
+mod failover;
 mod flows;
 mod inject;
 mod inspect;
@@ -109,6 +110,8 @@ enum Event {
     BackUp(usize),
     /// The end of a fault that does not end by itself.
     Lift(usize, NodeId),
+    /// A draining process is asked whether it may stop, which it must by this time.
+    StopIfDrained(Process, Micros),
     /// The client with this index sends its request, or sends it again.
     Attempt(usize),
     Crowd(Move),
@@ -208,6 +211,7 @@ impl<'s> World<'s> {
             Event::Arm(index) => self.armed.push(index),
             Event::BackUp(index) => self.back_up(index),
             Event::Lift(index, node) => self.lift(index, node),
+            Event::StopIfDrained(process, until) => self.stop_if_drained(process, until),
             Event::Attempt(client) => self.attempt(client),
             Event::Crowd(action) => self.handle_move(action),
             Event::Call(delivery) => self.deliver(*delivery),
