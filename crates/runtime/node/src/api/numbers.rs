@@ -145,3 +145,6 @@ impl Incarnation {
         self != Incarnation::NONE && !self.is_real()
     }
 }
+
+/// The unit in which work is counted. One credit is an ordinary request to one replica, or some microseconds of a core.
+pub type Credits = u32;

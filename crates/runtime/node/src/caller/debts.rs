@@ -5,9 +5,8 @@
 
 use super::window::ORDINARY;
 use crate::env::{Env, HashMap};
-use crate::flow_control::Credits;
 use crate::sim_hooks::{Bug, planted};
-use crate::{SECOND, Time};
+use crate::{Credits, SECOND, Time};
 
 /// Work that costs less than this is ordinary. Each doubling beyond it is one class further back in the queue.
 pub const EXPENSIVE: Credits = 32;

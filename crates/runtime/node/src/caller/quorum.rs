@@ -63,6 +63,12 @@ pub enum Stage {
         phase: Phase,
         payload: Bytes,
     },
+    /// Before a key is reopened by anyone but its holder, a majority is asked whether it is sealed. A replica that missed
+    /// a commit must stay frozen, or it could give a late merge its second acknowledgement. A workflow keeps its lock
+    /// until a majority has its commit, and one that commits after this token was chosen has a greater one.
+    Probe {
+        token: FencingToken,
+    },
     /// Some replica has said that the key is sealed. That is told only once a majority knows it, or a later read could
     /// find the key open. `outcome` is `None` for a read, which gives the sealed value.
     Sealed {
@@ -130,7 +136,7 @@ impl Quorum {
             .iter_mut()
             .zip(env.replicas(self.shard))
             .for_each(|(incarnation, &node)| *incarnation = peers.incarnation(node));
-        self.coordinator = peers.coordinator(env, self.shard);
+        self.coordinator = peers.coordinator(env, self.shard).filter(|_| !matches!(self.stage, Stage::Probe { .. }));
         if let Some(coordinator) = self.coordinator {
             let key = KeyRef { table: self.table, key: &self.key };
             return env
@@ -177,6 +183,10 @@ impl Quorum {
             &Stage::FenceRepair { token } => {
                 ToReplica::SealDecision { phase: Phase::frozen(token), sealed_value: facts, payload: &[] }
             }
+            // A decision for the first phase changes nothing, and is answered with the present one.
+            Stage::Probe { .. } => {
+                ToReplica::SealDecision { phase: Phase::default(), sealed_value: facts, payload: &[] }
+            }
             Stage::SealDecision { phase, payload } => {
                 ToReplica::SealDecision { phase: *phase, sealed_value: facts, payload }
             }
@@ -215,7 +225,7 @@ impl Quorum {
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
             (FromReplica::Changed | FromReplica::Waiting, _)
-            | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. }) => {
+            | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
                 return SubRequestStatus::Waiting;
             }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
@@ -230,10 +240,13 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            // A decision for the first phase changes nothing. It only asks whether the key is sealed.
-            (FromReplica::Stored(Phase::SEALED), Stage::SealDecision { phase, .. }) if *phase == Phase::default() => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe { .. }) => {
+                covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
+            (FromReplica::Stored(_), Stage::Probe { .. }) => self.votes |= voter,
+            // This is a late reply to the probe.
+            (FromReplica::Stored(phase), Stage::SealDecision { phase: decided, .. }) if phase < *decided => {}
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
@@ -313,6 +326,11 @@ impl Quorum {
                 let read =
                     || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: std::mem::take(payload) };
                 return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
+            }
+            Stage::Probe { token } if enough => {
+                (self.stage, self.votes) =
+                    (Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() }, 0);
+                self.send(env, correlation_id, u8::MAX);
             }
             Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
             Stage::Fence { token }

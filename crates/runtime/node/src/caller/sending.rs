@@ -7,10 +7,9 @@ use super::debts::{EXPENSIVE, class_of};
 use super::work::{Exchange, SubRequest};
 use super::{Caller, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
-use crate::flow_control::Credits;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
-use crate::{Micros, Outcome, Time};
+use crate::{Credits, Micros, Outcome, Time};
 
 /// Resends back off to this.
 const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;

@@ -6,10 +6,10 @@
 use super::peers::Need;
 use super::{RESEND_DELAY, Target};
 use crate::env::Env;
-use crate::flow_control::{Credits, LONGEST_WAIT, Queue};
+use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{MAX_GROUPS, Shard, Time};
+use crate::{Credits, MAX_GROUPS, Shard, Time};
 
 /// The class of ordinary work. Only settlements come before it, since they free what others are waiting for.
 pub const ORDINARY: usize = 1;

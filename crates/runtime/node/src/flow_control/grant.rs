@@ -7,12 +7,9 @@
 use std::ops::RangeInclusive;
 
 use crate::sim_hooks::{Bug, planted};
-use crate::{MILLISECOND, Micros, Time};
+use crate::{Credits, MILLISECOND, Micros, Time};
 
 const TARGET_DELAY: Micros = 8 * MILLISECOND;
-
-/// The unit in which work is counted. One credit is an ordinary request to one replica, or some microseconds of a core.
-pub type Credits = u32;
 
 /// What handling this many bytes costs, beyond the request that they belong to.
 pub fn credits_for(bytes: usize) -> Credits {

@@ -9,7 +9,6 @@ mod memory;
 mod queue;
 pub(crate) mod services;
 
-pub use grant::Credits;
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};

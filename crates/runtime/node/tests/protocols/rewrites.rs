@@ -138,6 +138,25 @@ fn a_replica_that_missed_the_commit_of_a_seal_is_not_thawed() {
     assert_eq!(cluster.ask("read kept"), "sealed ");
 }
 
+/// The same, where it is a later seal that reaches only that replica, and gives up.
+#[test]
+fn a_replica_that_missed_the_commit_of_a_seal_is_not_reopened_by_one_that_gives_up() {
+    let mut cluster = crate::stocked(1);
+    let [informed, missed_fence, missed_commit] = SETS;
+    cluster.disconnect(&SETS, &SETS);
+    cluster.stuck = Some("k");
+    let first = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.disconnect(&FLOWS, &[missed_commit]);
+    cluster.stuck = None;
+    assert_eq!(cluster.answer(first), "sealed ");
+    cluster.cut_links.retain(|(from, _)| !FLOWS.contains(from));
+    cluster.disconnect(&FLOWS, &[informed, missed_fence]);
+    assert_eq!(cluster.ask("buy k 2"), "Unavailable");
+    cluster.wait(SECOND);
+    assert_eq!(cluster.figure(missed_commit, "frozen_keys"), 1);
+}
+
 #[test]
 fn a_stored_answer_is_told_by_no_leader_until_the_releases_have_landed() {
     for unreached in [SETS, UNITS] {

@@ -1,7 +1,6 @@
 //! Thaws: reopening a key that some replica has frozen, and that no workflow holds.
 //!
-//! Either a leader fenced it and never committed the intent, or that replica missed a decision. If it missed a commit
-//! it must stay frozen: it could otherwise give a late add the second acknowledgement. So a majority is asked first.
+//! Either a leader fenced it and never committed the intent, or that replica missed a decision.
 
 use super::Scheduler;
 use crate::caller::{Owner, Work};
@@ -10,10 +9,9 @@ use crate::env::{Env, HashMap};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{KeyRef, Message, Phase, ToReplica};
-use crate::{Bytes, Facts, FactsRef, FencingToken, Outcome, TableId, WorkflowId};
+use crate::{Bytes, FencingToken, Outcome, TableId, WorkflowId};
 
-/// The thaws whose replicas are being asked, by token; and their keys.
+/// The thaws under way, by token; and their keys.
 pub struct Thaws {
     by_token: HashMap<WorkflowId, Fence>,
     keys: HashMap<(TableId, Bytes), ()>,
@@ -37,26 +35,14 @@ impl Scheduler {
         }
     }
 
-    /// Asks whether the key is sealed. A workflow keeps its lock until a majority has its commit, so any majority knows.
-    pub fn probe_for_thaw(&mut self, cx: &mut Context, fence: Fence) {
-        let (key, number) = (fence.key.clone(), WorkflowId(fence.token.0));
-        let probe = Work::seal_decision(cx.env, fence.table, key, Phase::default(), Facts::default(), Bytes::default());
-        cx.caller.begin(cx.env, Owner::Thaw(number), probe);
+    pub fn reopen(&mut self, cx: &mut Context, fence: Fence) {
+        let number = WorkflowId(fence.token.0);
+        cx.caller.begin(cx.env, Owner::Thaw(number), Work::reopen(cx.env, fence.table, fence.key.clone(), fence.token));
         self.thaws.by_token.insert(number, fence);
     }
 
-    pub(super) fn end_thaw(&mut self, cx: &mut Context, number: WorkflowId, outcome: Outcome) {
-        let Some(fence) = self.thaws.by_token.remove(&number) else { return };
-        self.thaws.keys.remove(&fence.lock_key());
-        if outcome != Outcome::Done {
-            return covered("sealed key not thawed");
-        }
-        covered("orphan thawed");
-        let Fence { table, ref key, token } = fence;
-        let decision =
-            ToReplica::SealDecision { phase: Phase::reopened(token), sealed_value: FactsRef::default(), payload: &[] };
-        let message = Message::ToReplica(cx.caller.unused_id(), KeyRef { table, key }, decision);
-        let replicas = cx.env.config.layout.replicas(cx.env.shard_of(table, key));
-        replicas.iter().for_each(|&node| cx.env.outbox.send(node, &message));
+    pub(super) fn end_thaw(&mut self, number: WorkflowId, outcome: Outcome) {
+        covered(if outcome == Outcome::Done { "orphan thawed" } else { "sealed key not thawed" });
+        self.thaws.by_token.remove(&number).into_iter().for_each(|fence| _ = self.thaws.keys.remove(&fence.lock_key()));
     }
 }
