@@ -133,8 +133,9 @@ impl Connection {
         self.answered = true;
         output.clear();
         response.write(mode, output);
-        self.socket.write(output)?;
+        // The request has its answer even if the write fails, and must not then count as abandoned.
         self.enter(now, State::Sending(mode));
+        self.socket.write(output)?;
         self.send(now, mode)
     }
 

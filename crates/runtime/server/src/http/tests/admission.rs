@@ -163,3 +163,20 @@ fn a_smaller_allowance_of_memory_takes_effect_without_any_traffic() {
     rig.iterate();
     assert_eq!((rig.server.buffered_bytes(), rig.server.connections.len()), (4000, 4));
 }
+
+/// The admin port answers everything at once, and so never takes the abandoned requests.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_answer_that_cannot_be_written_leaves_nothing_to_do() {
+    let mut rig = rig();
+    let mut client = Some(rig.client("GET / HTTP/1.1\r\n\r\n"));
+    sleep(REAL_WAIT);
+    rig.server.next_accept = Some(rig.now);
+    rig.server.receive(rig.now, rig.poll.registry(), &mut |_, _| {
+        socket2::SockRef::from(&client.take().unwrap()).set_linger(Some(Duration::ZERO)).unwrap();
+        sleep(REAL_WAIT);
+        Some(Response::readiness(true))
+    });
+    assert!(client.is_none() && rig.server.connections.is_empty());
+    assert!(rig.server.next_iteration() > rig.now, "the server does not spin");
+}
