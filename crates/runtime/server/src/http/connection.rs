@@ -246,6 +246,9 @@ impl Connection {
             kept.extend_from_slice(fresh);
             &kept
         };
+        // What follows a malformed head or chunk is a body, which a proxy has passed on unexamined.
+        let is_first = !self.answered && self.parser.held() == 0;
+        let begins_http2 = is_first && rest.starts_with(PREFACE_START) && !self.parser.is_closed_to_pages();
         let parsed = self.parser.parse(&mut rest, |request| handler(self.caller, request));
         self.input = rest.to_vec();
 
@@ -253,8 +256,8 @@ impl Connection {
             Parsed::Request(mode, response) => {
                 (ResponseMode { close: mode.close || self.over_limit, ..mode }, response)
             }
-            // The preface of HTTP/2 is designed to be malformed in HTTP/1, so looking for it costs other clients nothing.
-            Parsed::Malformed(_) if self.begins_http2() => {
+            // The preface of HTTP/2 is designed to be malformed in HTTP/1.
+            Parsed::Malformed(_) if begins_http2 => {
                 self.http2 = Some(Box::new(Http2::new(now, self.caller.id, &std::mem::take(&mut self.input))));
                 self.enter(now, State::Idle);
                 return Ok(());
@@ -267,10 +270,6 @@ impl Connection {
         };
         self.enter(now, State::Handling(mode));
         response.map_or(Ok(()), |response| self.respond(now, &mut buffers.output, &response))
-    }
-
-    fn begins_http2(&self) -> bool {
-        self.input.starts_with(PREFACE_START) && !self.answered && !self.parser.is_closed_to_pages()
     }
 
     fn send(&mut self, now: Time, mode: ResponseMode) -> io::Result<()> {

@@ -367,3 +367,19 @@ fn going_away_finishes_what_has_begun() {
     newcomer.until(&mut rig, |client, _| client.is_closed);
     assert_eq!(rig.server.take_abandoned().count(), 0);
 }
+
+/// A proxy that speaks HTTP/1.1 would pass the frames on as a body, without looking at the requests in them.
+#[test]
+fn the_body_of_a_malformed_request_cannot_begin_http2() {
+    let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    for head in ["POST /#x HTTP/1.1\r\nContent-Length: 200\r\n\r\n", &format!("{chunked}z\r\n"), chunked] {
+        let mut rig = rig();
+        let mut client = Client::silent(&rig);
+        client.output.extend(head.bytes());
+        let mut client = client.greeting(1 << 30);
+        client.speaks_http2 = false;
+        client.get("/smuggled");
+        client.until(&mut rig, |client, rig| client.is_closed || !rig.handled.is_empty());
+        assert!(rig.handled.is_empty() && client.input.starts_with(b"HTTP/1.1 400"), "{head}");
+    }
+}
