@@ -64,10 +64,13 @@ impl Server {
                 next_turn(&mut self.unread, now, overdue < WORK_PER_ITERATION / 4)
         {
             let Some(connection_id) = self.connection_of(id) else { continue };
-            let Connection { socket, http2: Some(http2), queued, .. } = &mut self.connections[connection_id] else {
+            let Connection { socket, http2, queued, .. } = &mut self.connections[connection_id];
+            *queued = false;
+            let Some(http2) = http2 else {
+                // HTTP/2 ended while the connection waited here, and its last bytes may still have to be sent.
+                self.enqueue(now, connection_id);
                 continue;
             };
-            *queued = false;
             let outcome = http2.receive(now, since, socket, &mut self.buffers.input);
             self.busy_until = self.busy_until.max(http2.busy_until());
             let (rank, work) = (http2.rank(now), 1 + outcome.as_ref().map_or(0, |news| news.work));

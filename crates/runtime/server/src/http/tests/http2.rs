@@ -383,3 +383,14 @@ fn the_body_of_a_malformed_request_cannot_begin_http2() {
         assert!(rig.handled.is_empty() && client.input.starts_with(b"HTTP/1.1 400"), "{head}");
     }
 }
+
+#[test]
+fn a_connection_that_ends_while_it_waits_to_be_read_still_gets_its_turns() {
+    let mut rig = rig();
+    let mut client = connected(&mut rig);
+    // This is more than one iteration reads, and the client's close comes only after all of it.
+    client.data(0, &"no stream has the id 0".repeat(1 << 20));
+    client.until(&mut rig, |client, _| client.output.is_empty());
+    drop(client);
+    rig.run_until(|rig| rig.server.connections.is_empty());
+}
