@@ -186,7 +186,12 @@ impl Server {
                 Ok(before(now, state.open_for))
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => Ok(now),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(Time::MAX),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                if self.going_away {
+                    self.stop_listening();
+                }
+                Err(Time::MAX)
+            }
             // The process or the machine has run out of something, such as files.
             Err(_) => Err(self.next_sweep),
         }

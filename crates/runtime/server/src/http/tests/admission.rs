@@ -180,3 +180,19 @@ fn an_answer_that_cannot_be_written_leaves_nothing_to_do() {
     assert!(client.is_none() && rig.server.connections.is_empty());
     assert!(rig.server.next_iteration() > rig.now, "the server does not spin");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn draining_serves_a_connection_that_came_since_the_last_iteration_and_then_refuses_others() {
+    let mut rig = rig();
+    let address = rig.server.listener.local_addr().unwrap();
+    rig.iterate();
+    let client = rig.client("GET /just HTTP/1.1\r\n\r\n");
+    sleep(REAL_WAIT);
+    rig.server.drain(false);
+    assert!(rig.read(&client, "GET /just ").starts_with("HTTP/1.1 200"));
+    assert_eq!(TcpStream::connect(address).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    (0..3).for_each(|_| rig.iterate());
+    assert!(rig.server.next_iteration() > rig.now, "the server does not spin");
+    assert!(rig.server.drain(true));
+}

@@ -394,3 +394,26 @@ fn a_connection_that_ends_while_it_waits_to_be_read_still_gets_its_turns() {
     drop(client);
     rig.run_until(|rig| rig.server.connections.is_empty());
 }
+
+#[test]
+fn draining_finishes_the_streams_that_have_begun() {
+    let mut rig = rig();
+    let [mut busy, mut idle, mut leaving] = [(); 3].map(|()| connected(&mut rig));
+    let (begun, upload) = (waiting(&mut rig, &mut busy, 1)[0], busy.begin_post("{"));
+    busy.assert_served(&mut rig);
+    let last = waiting(&mut rig, &mut leaving, 1)[0];
+    leaving.frame(GOAWAY, 0, 0, &[0; 8]);
+    leaving.send();
+    assert!(!rig.server.drain(false));
+    idle.until(&mut rig, |client, _| client.is_closed);
+    busy.until(&mut rig, |client, _| client.goodbyes.len() == 2);
+    assert!(!rig.server.drain(true));
+    busy.frame(DATA, END, upload, b"}");
+    assert_eq!(busy.answer(&mut rig, upload), "POST /p {}");
+    rig.later.clone().into_iter().for_each(|id| respond(&mut rig, id, "finished"));
+    assert_eq!([busy.answer(&mut rig, begun), leaving.answer(&mut rig, last)], ["finished"; 2]);
+    drop((busy, idle, leaving));
+    rig.run_until(|rig| rig.server.connections.is_empty());
+    assert!(rig.server.drain(true));
+    assert_eq!(rig.server.take_abandoned().count(), 0);
+}
