@@ -54,6 +54,33 @@ under a tenth of the standard one.
 - **A resend must add nothing to the log.** Every `Waiting` first waited for a commit, and counted towards its entry's size. A slow group then fell further behind with each resend. Only an admission's waits now.
 - Six more came from [simulated overloads](simulating-overload.md#what-it-found).
 
+## What is left
+The aim was to halve the limiters and the tuning constants of `node` and `server`. **Neither was halved.** This compares 83db6c3 with f2c1655.
+
+**Limiters went from 28 to 26**, or to 20 without the six that came with HTTP/2. A limiter here is a rule that delays, refuses or drops work because there is too much of it. The earlier count of 28 left no list, so
+this one was made afresh, and may not be of the same 28.
+
+| | Removed | Kept | Added | Count |
+| --- | --- | --- | --- | --- |
+| The edge | accepts in an iteration; the window of requests; early refusals; the spread of `Retry-After`; the queue for uploads; the buffers' budget | the queue, with its work in an iteration; the limit on connections | the filter on SYNs | 8 to 3 |
+| HTTP/2 | | | the allowances for reading, for refusing and for writing; the limit on streams; rank; debt | 0 to 6 |
+| Callers | requests for each role; bytes for each role; the budget for reads; resends timed by the shard's delay; the brake on a silent peer | the probe before a write | credits; keys' debts; the account of memory | 6 to 4 |
+| Leaders | the retry scan's rate; the limit on resumed workflows; the rate of polls; the retry window; the limit on calls | the limit on workflows; suspension; the limits on proposals and on waiting reads | the rate of looks; their share of memory; the run queue; services' windows | 9 to 8 |
+| Replicas | | rules' passes in flight; their backlog; the disk's flag; ignoring the network; messages held for a fetch | | 5 to 5 |
+
+The limits on workflows and on rules now draw on the one account. Time limits and the sizes of single messages are not counted. Nor are thirteen limits on transport and background work, all of which remain: the outbox, links' queues,
+dialing, batches for hubs, the intervals of iterations and of syncs, anti-entropy, snapshots, reports of frozen keys, the disk's throttle, checkpoints that wait for compaction, scrubbing, and deleting files.
+
+**Constants went from 227 to 228.** These are the `const` items outside tests. Literals and the fields of `Tuning` (11, then 12) are not counted.
+
+| | `node` | `server` | Both |
+| --- | --- | --- | --- |
+| Tuning: times, rates, limits and sizes that could be otherwise | 89 to 81 | 90 to 83 | **179 to 164** |
+| Estimates of the memory that something takes | 3 to 8 | 1 to 3 | 4 to 11 |
+| Others: units, tags, texts, and what a format or protocol fixes | 24 to 26 | 20 to 27 | 44 to 53 |
+
+Of the tuning constants, 46 went and 31 came, counting one that only moved or was renamed as both. Nine of the new ones are for HTTP/2.
+
 ## Options not built
 | | |
 | --- | --- |

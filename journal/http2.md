@@ -8,7 +8,7 @@ and 2.3 with nghttp2, which would put C and unsafe callbacks on the public port.
 
 - **A stream waits in the same queue as any request**, and has the same deadline and the same account of memory. But it cannot wait *unread*, since resets and fresher requests are behind it in the
   socket. So connections of HTTP/2 are read first, within an allowance of their own.
-- **The version is found by failing.** The preface is malformed HTTP/1, so it is looked for only after the parser has given up. ALPN only advertises.
+- **The version is found by failing.** The preface is malformed HTTP/1, so it counts only once the parser has given up, and only as a connection's first bytes: in the body of a malformed request it would get requests past a proxy. ALPN only advertises.
 - **Waste is a debt, and not an offence.** By default `h2` closes a connection after 20 early resets or 1,024 malformed requests, which behind a balancer fails everyone for what a few did. Both are
   off. A connection whose frames outrun its requests is served last instead.
 - **Clear text stays open to the same machine** when there is a certificate. Otherwise `up` and every local check would need a TLS client, and a name that the certificate has.
