@@ -1,8 +1,10 @@
 //! Waiters are woken, work beyond a shard's credits waits at its caller, and no key or shard holds up another.
 
-use becalm_node::{Input, MILLISECOND, SECOND};
+use becalm_node::{Cx, Flow, Input, MILLISECOND, Op, Outcome, Part, Program, Routed, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::edits::run;
+use crate::program::{GATEWAY, role, show};
 use crate::stocked;
 
 /// A cluster in which the key `k`, with the fact `a`, is frozen by a workflow whose call hangs.
@@ -67,6 +69,34 @@ fn a_workflow_at_a_threshold_reads_again_only_when_the_key_changes() {
     let began = cluster.now;
     assert_eq!(cluster.answer(ship), "open a");
     assert!(cluster.now < began + MILLISECOND);
+}
+
+/// Waits at a threshold on no keys, as when a client gives an empty list. It ends only if it finds itself spinning.
+fn wait_on_no_keys(cx: Cx, _: &[u8]) -> Flow {
+    Box::pin(async move {
+        for _ in 0..1000 {
+            cx.perform(11, Op::Read { table: 0, keys: Vec::new(), may_give_up: false }).await;
+            cx.perform(11, Op::Poll).await;
+        }
+        show(Outcome::Done)
+    })
+}
+
+#[test]
+fn a_threshold_on_no_keys_waits_and_does_not_spin() {
+    static IN_A_WORKFLOW: Program = role(1, &[(10, 1, wait_on_no_keys)]);
+    static AT_THE_GATEWAY: Program = Program {
+        part: Part::Gateway { route: |cx, _| Ok(Routed { durable: false, flow: wait_on_no_keys(cx, &[]) }) },
+        ..GATEWAY
+    };
+    let mut cluster = Cluster::new();
+    run(&mut cluster, Some(&IN_A_WORKFLOW));
+    let in_a_workflow = cluster.ask("ship k");
+    cluster.edited_gateway = Some(&AT_THE_GATEWAY);
+    cluster.start(GATE);
+    assert_eq!([in_a_workflow, cluster.ask("ship k")], ["504", "504"]);
+    cluster.wait(60 * SECOND);
+    assert_eq!((cluster.figure(GATE, "rpcs_in_flight"), cluster.figure(FLOWS[0], "workflows_suspended")), (0, 1));
 }
 
 #[test]
