@@ -15,6 +15,7 @@ turn. And a workflow that waited to merge into a frozen key could never leave me
 4. **The pause** is a thirtieth of the wait so far, times the workflow's weight, with jitter. It is never longer than it takes to keep the group to 100 ordinary looks a second, so a few
    waiters are still looked at each second. A call's is from 1 to 60 s.
 5. **Looks take at most a fifth of a core and a quarter of the workflows' memory.** A client that asks gets a look at once. If its workflow is expensive, that is only when looks have time to spare.
+   If it is cheap, the look is not counted, or enough clients would put off all other looks without limit.
 6. **The listing follows a directory in the store's own order**, in which nothing moves. The calendar would not do, since its entries run ahead of a reader.
 
 ### Calls

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, Tuning, count_work, metered};
+use becalm_node::{Cx, Flow, Input, MILLISECOND, Program, SECOND, Tuning, count_work, metered};
 
-use crate::cluster::{Cluster, FLOWS, SETS};
+use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 use crate::edits::run;
 use crate::program::{pay, role, ship};
 use crate::stocked;
@@ -87,6 +87,25 @@ fn many_suspended_workflows_are_looked_at_ever_less_often_but_at_once_when_asked
     cluster.ask("pay k7");
     let began = cluster.now;
     assert_eq!((cluster.ask("ship k7"), cluster.now), ("open paid".to_owned(), began));
+}
+
+#[test]
+fn clients_that_keep_asking_for_some_suspended_workflows_do_not_stop_the_looks_at_another() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.suspend_after, tuning.log_bytes) = (0, 1 << 20));
+    cluster.send("ship forgotten");
+    cluster.wait(10 * SECOND);
+    let keep_asking = |cluster: &mut Cluster| {
+        for _ in 0..25 {
+            let asked: Vec<_> = (0..1000).map(|n| cluster.send(&format!("ship k{n}"))).collect();
+            cluster.wait(SECOND / 5);
+            asked.into_iter().for_each(|id| cluster.input(GATE, Input::HungUp { id }));
+            cluster.history.clear();
+        }
+    };
+    keep_asking(&mut cluster);
+    assert_eq!((cluster.ask("add forgotten a"), suspended(&cluster)), ("Done".to_owned(), 1001));
+    keep_asking(&mut cluster);
+    assert_eq!(suspended(&cluster), 1000);
 }
 
 #[test]

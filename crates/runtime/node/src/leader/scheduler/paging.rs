@@ -45,6 +45,12 @@ impl Paging {
     pub fn charge(&mut self, env: &Env, work: usize) {
         self.paid_at = self.paid_at.max(env.now) + (work * env.groups / LOOKING_RATE) as Micros;
     }
+
+    /// Whether this work on a suspended workflow is to be charged. Clients may ask for a cheap one at any rate, so to
+    /// charge for that would put off all other looks without limit.
+    pub fn is_chargeable(work: usize, is_asked_for: bool) -> bool {
+        !is_asked_for || work > WORK_OF_A_LOOK
+    }
 }
 
 impl Scheduler {
@@ -127,7 +133,7 @@ impl Scheduler {
                 return;
             }
             match self.shared.suspended.next_due(cx).filter(|(id, _)| !self.running.contains_key(id)) {
-                Some((id, journal)) => self.page_in(cx, id, &journal, |_, _, _| {}, |_, _, _| {}),
+                Some((id, journal)) => self.page_in(cx, id, &journal, None, |_, _, _| {}),
                 None => self.paging.charge(cx.env, WORK_OF_A_LOOK / 10),
             }
         }
@@ -145,13 +151,7 @@ impl Scheduler {
         if self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id) {
             cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
-            self.page_in(
-                cx,
-                id,
-                &journal,
-                |workflow, cx, _| workflow.add_waiter(cx, from, correlation_id),
-                |_, _, _| {},
-            );
+            self.page_in(cx, id, &journal, Some((from, correlation_id)), |_, _, _| {});
         }
     }
 
@@ -160,20 +160,29 @@ impl Scheduler {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
-            self.page_in(cx, id, &journal, |_, _, _| {}, act);
+            self.page_in(cx, id, &journal, None, act);
         }
     }
 
-    /// Replays a suspended workflow, and sets it going between `before` and `after`.
-    fn page_in(&mut self, cx: &mut Context, id: WorkflowId, journal: &[u8], before: impl Act, after: impl Act) {
+    /// Replays a suspended workflow, sets it going for the `waiter` that has asked, if any, and then runs `after`.
+    fn page_in(
+        &mut self,
+        cx: &mut Context,
+        id: WorkflowId,
+        journal: &[u8],
+        waiter: Option<(NodeId, CorrelationId)>,
+        after: impl Act,
+    ) {
         let (replayed, work) = metered(|| self.replay(cx, id, journal, true));
         cx.run_queue.charge(cx.env, work);
-        self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
+        if Paging::is_chargeable(work, waiter.is_some()) {
+            self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
+        }
         let Some(mut replayed) = replayed else { return };
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
-            before(workflow, cx, shared);
+            waiter.into_iter().for_each(|(node, correlation_id)| workflow.add_waiter(cx, node, correlation_id));
             workflow.go_on(cx, shared, next);
             after(workflow, cx, shared);
         });
