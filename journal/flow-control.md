@@ -20,7 +20,7 @@ under a tenth of the standard one.
 6. **A frozen replica acknowledges what it already holds**: it gives its facts to a read, and says `Stored` to a merge that adds nothing. It takes no new fact, as before. Facts that a majority holds are in every
    sealed value, since a fence reads a majority too. A fence whose replies differ writes their union back before the workflow sees it, so the sealed value is on a majority as well.
 7. **Except if it is mute.** Catching up and that write-back put facts into a frozen key, which a fence may not have seen. A replica that may have taken a fact while frozen acknowledges nothing until
-   the key's phase changes. After a restart it cannot tell, and is mute.
+   the key is open or sealed. After a restart it cannot tell, and is mute.
 8. **"Sealed" needs a majority.** Otherwise one read could say "sealed", and a later one, from the two replicas that are still frozen, "open". A caller that hears `Final` from one replica writes the seal back to
    those that say anything else, and answers once a majority has said `Final` or acknowledged the seal.
 

@@ -16,7 +16,10 @@ counted a sealed value as shown only once the checkout was answered.
 | Mute the replicas that lack the fact | **Our first choice, and wrong.** The model broke it in 12 steps: B misses the release, the next phase unmutes it, and a slow read pairs it with an early reply from C. |
 | **Write it back at once, and mute each replica that takes a new fact** | Chosen. It costs two hops and a sync, only when the fence's replies differ. |
 
-So there is one rule for catching up and for this: a replica that may have taken a fact while it was frozen is mute until its phase changes.
+So there is one rule for catching up and for this: a replica that may have taken a fact while it was frozen is mute until the key is open or sealed.
+
+At first any change of phase ended that, and an acknowledged add could be lost. A mute replica missed the commit, a second workflow's fence unmuted it, and it gave a slow merge the second acknowledgement of a fact
+that the seal had missed. The model did not find this, because it has no fence after a commit. The schedule is in `protocols/held.rs`.
 
 The write-back also removes something. A majority has the sealed value before the workflow sees it, so a release need not carry it, and any caller may reopen a
 replica that missed one. Three mistakes that we had put in the model ceased to be mistakes: a release without its sealed value, a reopening without it, and a 200 on the word of one sealed replica.

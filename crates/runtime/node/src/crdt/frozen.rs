@@ -6,7 +6,7 @@
 //!
 //! A frozen key takes no new fact, so what it holds is what its fence was told, and the replica can go on acknowledging
 //! that. The exceptions are catching up, and a fence's write-back. A replica that may have taken a fact in one of those
-//! ways is *mute* for the key until its phase changes. After a restart it cannot tell, and so is mute.
+//! ways is *mute* for the key until that is open or sealed. After a restart it cannot tell, and so is mute.
 
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
@@ -48,7 +48,9 @@ impl FrozenKeys {
         if phase.is_open() || phase == Phase::SEALED {
             self.keys.remove(key);
         } else {
-            self.keys.insert(Key::from_slice(key), Frozen { sweeps: 0, is_mute: is_replayed });
+            // A later fence ends no muteness: the earlier may have been committed, without this replica's hearing of it.
+            let is_mute = is_replayed || self.keys.get(key).is_some_and(|frozen| frozen.is_mute);
+            self.keys.insert(Key::from_slice(key), Frozen { sweeps: 0, is_mute });
         }
     }
 

@@ -1,5 +1,5 @@
-//! What a key answers while a seal holds it, and as the commit arrives. Each schedule here is a counterexample that
-//! `verify/models/seal.rs` gives for one mistake, and is run both with that mistake planted and without.
+//! What a key answers while a seal holds it, and as the commit arrives. Most schedules here are counterexamples that
+//! `verify/models/seal.rs` gives for one mistake, and are run both with that mistake planted and without.
 
 use becalm_node::{MILLISECOND, NodeId, RequestId, SECOND};
 
@@ -101,6 +101,33 @@ fn ask_after_a_catch_up([loser, _, holder]: [NodeId; 3]) -> [String; 5] {
 #[test]
 fn a_fact_that_a_frozen_replica_got_by_catching_up_is_neither_shown_nor_acknowledged() {
     ROTATIONS.into_iter().for_each(|it| assert_eq!(ask_after_a_catch_up(it), ["503", "504", "503", "504", "sealed a"]));
+}
+
+/// A merge has one acknowledgement, from a replica that the fence misses. A fenced replica gets its fact by catching up,
+/// misses the commit, and is fenced again by a second workflow. Gives the merge's answer, and the sealed value.
+fn merge_across_a_second_fence([loser, other, holder]: [NodeId; 3]) -> [String; 2] {
+    let mut cluster = stocked(1);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    separate_the_replicas(&mut cluster);
+    cluster.cut_from_gateway.extend([loser, other]);
+    let add = cluster.send("add k b");
+    cluster.disconnect(&FLOWS, &[holder]);
+    let buy = hold(&mut cluster);
+    cluster.cut_links.clear();
+    lose_the_disk(&mut cluster, loser);
+    separate_the_replicas(&mut cluster);
+    cluster.disconnect(&FLOWS, &[loser]);
+    let sealed_value = pay(&mut cluster, buy);
+    cluster.cut_links.retain(|(from, _)| !FLOWS.contains(from));
+    cluster.disconnect(&[loser], &FLOWS);
+    assert_eq!(cluster.ask("buy k 2"), "Sealed");
+    cluster.cut_from_gateway.remove(&loser);
+    [cluster.answer(add), sealed_value]
+}
+
+#[test]
+fn a_second_fence_does_not_let_a_replica_acknowledge_what_the_seal_missed() {
+    ROTATIONS.into_iter().for_each(|it| assert_eq!(merge_across_a_second_fence(it), ["504", "sealed a"]));
 }
 
 /// The commit reaches one replica. Gives the answer to `request` from that one and a second, and then a read of the
