@@ -150,7 +150,7 @@ impl Caller {
         let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
         // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it
         // is sent the least, until its next packet says otherwise.
-        if sent_at.is_some() && late_until <= env.now {
+        if sent_at.is_some_and(|sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
             self.windows.of(target).size = *env.config.tuning.credits.start();
         }
         match rpc.owner {
