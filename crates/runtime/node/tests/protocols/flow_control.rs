@@ -207,3 +207,19 @@ fn a_parked_request_follows_a_new_leader_as_soon_as_the_gateway_hears_of_it() {
     assert_eq!(cluster.answer(ship), "open paid");
     assert!(cluster.now < began + 50 * MILLISECOND);
 }
+
+#[test]
+fn keys_whose_workflows_were_expensive_take_turns_while_there_are_ordinary_ones() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
+    let large = |cluster: &mut Cluster, id: usize| -> Vec<_> {
+        (0..5).map(|key| cluster.send(&format!("pay k{key} {id}{}", "x".repeat(100_000)))).collect()
+    };
+    large(&mut cluster, 0).into_iter().for_each(|pay| assert_eq!(cluster.answer(pay), "Done"));
+    cluster.ask("pay ordinary");
+    cluster.disconnect(&FLOWS, &SETS);
+    let pays = large(&mut cluster, 1);
+    cluster.wait(SECOND / 2);
+    assert_eq!(cluster.figure(cluster.leader(FLOWS), "workflows_in_flight"), 1);
+    cluster.cut_links.clear();
+    pays.into_iter().for_each(|pay| assert_eq!(cluster.answer(pay), "Done"));
+}

@@ -2,6 +2,7 @@
 //! keep no other out. Each is brought back for a *look* when its reminder is due, or when its client asks.
 
 use super::{Act, Scheduler};
+use crate::caller::WAIT_LEASE;
 use crate::consensus::Resident;
 use crate::env::Env;
 use crate::flow_control::Holder;
@@ -38,6 +39,7 @@ impl Paging {
         self.total.journal = self.total.journal + after.journal - before.journal;
         self.total.memory = self.total.memory + after.memory - before.memory;
         self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
+        self.total.expected_cost = self.total.expected_cost + after.expected_cost - before.expected_cost;
         env.memory.update(Holder::Workflows, before.memory, after.memory);
     }
 
@@ -63,6 +65,12 @@ impl Scheduler {
         self.has_more_than(env, |limit| limit)
     }
 
+    /// Whether a key whose last workflow was expensive must wait for its next. Such workflows share one grant of credits
+    /// until they end, unless there have lately been no ordinary ones to make way for.
+    pub(super) fn must_hold_back(&self, env: &Env) -> bool {
+        self.paging.total.expected_cost >= env.grant.credits && env.now < self.ordinary_ended_at + WAIT_LEASE
+    }
+
     /// Works out whether memory is short. It is from three quarters of the limit until it is back at half, so that each
     /// search frees enough to be worth its cost.
     fn is_short(&mut self, env: &Env) -> bool {
@@ -85,7 +93,7 @@ impl Scheduler {
 
     /// Suspends workflows, and looks at those that are due. `resident` has the committed journals.
     pub fn page(&mut self, cx: &mut Context, resident: &Resident) {
-        let Footprint { journal, memory, looked_at } = self.paging.total;
+        let Footprint { journal, memory, looked_at, .. } = self.paging.total;
         assert!(!self.running.is_empty() || journal + memory + looked_at == 0, "each change of a footprint is counted");
         self.evict(cx, resident);
         self.shared.suspended.calendar.tick(cx);
