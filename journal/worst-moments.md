@@ -1,7 +1,7 @@
 # Measuring the worst moments
 
 `bench/resilience.py` plays a slow provider, surges, sudden load and failing machines, and judges each. [Its table](../bench/README.md#the-worst-moments)
-says what must hold. This says how that is measured, and where we stood before [one flow control](flow-control.md).
+says what must hold. This says how that is measured, and where we stood before and after [one flow control](flow-control.md).
 
 ## Decisions
 - **The last attempt waits.** Impatient clients "hang up and try again, up to 6 times". If the seventh attempt hung up too, 1.8% of payments would outlast
@@ -52,6 +52,37 @@ Adds and views kept their limits through every failure of a leader.
 The flood behind HAProxy was tried four times. The first is the wrong guess below. With 600 connections to each gateway and a queue of 100 ms, 13% was answered while each
 generator and its HAProxy shared four cores, so the table's run gave them eight, on new machines. Even so we do not know how many of its late answers were HAProxy's own: about 340,000 attempts a second were refused.
 Before we had measured those machines' rate, they carried all of a flood of 36,000/s through HAProxy, though without it a step to 34,000/s collapsed. **Measure the passing rate anew on each set of machines.**
+
+## After, on twelve machines
+`f2c1655`, set up as before, on new machines; [every run](../bench/results/resilience-machines-after.json). The rate is again 12,000/s, which again passed one 20 s trial of two. The other had a stall
+of 0.6 s, whose cause we did not find. At 18,000/s adds had a p99 of 155 ms, and 24,000/s missed by far. Such machines differ by a factor of two, so this does not show whether the passing rate has changed.
+Eleven scenarios of fourteen pass, where five did. No run broke a promise.
+
+| scenario | before | after | |
+| --- | --- | --- | --- |
+| `slow-provider` | pass | pass | 0.1 resends a request, at 6,000/s |
+| `surge` | miss | **miss** | 114% answered in the worst second, but 21,172 late answers. The limits held again after 5 s, not 3 |
+| `flood` | miss | **miss** | 24% in the worst second, and 159,793 late answers. The limits held again after 7 s |
+| `flood`, behind HAProxy | miss | **miss** | 112% in the worst second, and no late answer. But p99 was still about 190 ms when the run ended, 8 s after the flood |
+| `step`, `step-after-fill` | pass | pass | p99 was 58 and 61 ms |
+| `step-after-power-cut` | miss | pass | p99 was 58 ms |
+| `leader-killed` | miss | pass | Checkouts never left their limit, which is 400 ms on a slow network. New leaders came after 53 ms (theirs) and 81 ms (the stock's) |
+| `leader-paused` | pass | pass | Checkouts resumed after 1.0 s and 0.8 s |
+| `leader-cut-off` | miss | pass | 1.31 s and 1.48 s, of the 1.5 s allowed. Another run could well miss |
+| `leader-disk-full` | miss | pass | Checkouts never left their limit |
+| `leader-disk-slow` | miss | pass | 0.6 s for each |
+| `checkouts-stop` | pass | pass | No add failed |
+| `rolling-restart` | miss | pass | No attempt failed. p99 was 48 ms, and 122 ms for checkouts |
+
+To learn where the late answers wait, we played `surge` and `flood` once more, with a probe that opened 20 connections a second and viewed a cart on each. Both missed again, and the worst seconds
+were 78% and 20%, so **the surge's 80% is not safe either**.
+
+- **Late answers wait to connect.** The generator's clock starts before it connects, and an overloaded gateway ignores new connections. In the surge, 234 of the probe's 511 requests took over 2 s in all, and 3 more never connected.
+  In the flood it was 319 and 68, of 510. Yet none took over 1.1 s in the surge, or 1.4 s in the flood, once it was connected. The client waits all the same, so these remain misses.
+- **The gateway gets about a seventh of its machine** in either overload. The host takes three tenths, and the kernel and the tunnel take the rest, so ignoring a connection is far from free here.
+  Nearly all of the flood's 55,000 refused attempts a second never connected: the gateway that we watched refused only about 500 a second itself.
+- **The clients' retries outlast the surge**, and keep the gateways full for several seconds more.
+- **Behind HAProxy, the gateways' machines stayed fully busy** after the retries had ended, with a median of 60 ms at a rate that had taken 12 ms before. We do not know why.
 
 ## Wrong guesses
 - **"Any bounded pool will do."** With 2,000 connections to each gateway and a queue of 1 s, HAProxy passed on requests whose clients had left, and under a quarter of the passing rate was answered.
