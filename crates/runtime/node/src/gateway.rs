@@ -29,7 +29,7 @@ pub struct Gateway {
     settings: Rc<Settings>,
     /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
-    /// The tasks that are waiting for a shard to answer a ping.
+    /// The tasks that are waiting for a shard to answer a ping. An id may outlast its task here, and be used again.
     probing: Vec<RequestId>,
     tick_at: Time,
     started_at: Time,
@@ -219,10 +219,16 @@ impl Gateway {
     }
 
     fn end_probes(&mut self, env: &mut Env, caller: &mut Caller) {
-        for id in std::mem::take(&mut self.probing) {
+        let mut listed = env.new_map();
+        for id in std::mem::take(&mut self.probing).into_iter().filter(|&id| listed.insert(id, ()).is_none()) {
             let Some((_, task)) = self.tasks.get_mut(&id) else { continue };
-            let TaskWait::Probe { work, until } = std::mem::replace(&mut task.waits, TaskWait::Nothing) else {
-                unreachable!("a task leaves `probing` when its probe ends")
+            let (work, until) = match std::mem::replace(&mut task.waits, TaskWait::Nothing) {
+                TaskWait::Probe { work, until } => (work, until),
+                // The task that was probing has ended, and the host has given its id to another.
+                waits => {
+                    task.waits = waits;
+                    continue;
+                }
             };
             match reachability(env, caller, &work) {
                 Reachability::Yes => task.waits = TaskWait::Write(caller.begin(env, Owner::Request(id), *work)),

@@ -1,6 +1,6 @@
 //! Waiters are woken, work beyond a shard's credits waits at its caller, and no key or shard holds up another.
 
-use becalm_node::{Cx, Flow, Input, MILLISECOND, Op, Outcome, Part, Program, Routed, SECOND};
+use becalm_node::{Cx, Flow, Input, MILLISECOND, Op, Outcome, Part, Program, Request, Routed, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 use crate::edits::run;
@@ -111,6 +111,24 @@ fn a_client_that_hangs_up_frees_its_wait_and_its_merge_is_not_sent_again() {
     resolve_the_call(&mut cluster);
     cluster.wait(2 * SECOND);
     assert_eq!(cluster.packets(&[GATE], &SETS), []);
+}
+
+/// Over HTTP/2, the next stream takes the id of one that was reset.
+#[test]
+fn the_id_of_a_write_whose_client_hung_up_during_a_probe_can_be_used_again() {
+    for (target, answer) in [("read k", "open "), ("add k b", "Done")] {
+        let mut cluster = Cluster::new();
+        cluster.cut_off.extend(SETS);
+        cluster.wait(2 * SECOND);
+        let id = cluster.send("add k a");
+        cluster.input(GATE, Input::HungUp { id });
+        assert_eq!(cluster.answer(id), "504");
+        let request = Request { method: "POST", target, authorization: None, body: None };
+        cluster.input(GATE, Input::Request { id, request, waited: 0 });
+        cluster.wait(SECOND / 10);
+        cluster.cut_off.clear();
+        assert_eq!(cluster.answer(id), answer);
+    }
 }
 
 fn with_four_credits() -> Cluster {
