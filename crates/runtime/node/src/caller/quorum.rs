@@ -144,6 +144,9 @@ impl Quorum {
                 .send(coordinator, &Message::Forward(correlation_id, Forwarded::Quorum(key, self.request())));
         }
         let present = peers.present(env, self.shard);
+        if let Stage::Merge { .. } = self.stage {
+            peers.expect_answers(env, self.shard);
+        }
         let replica_mask = match self.stage {
             Stage::Read => peers.readers(env, self.shard, correlation_id.rpc as usize),
             // A replica that is never sent the merge need not say that the key is full. Anti-entropy will reach it.

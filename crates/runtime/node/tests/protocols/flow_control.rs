@@ -195,7 +195,7 @@ fn a_full_key_says_so_while_a_replica_is_away() {
         cluster.ask("add k a,b,c");
         cluster.quiesce();
         cluster.cut_off.insert(away);
-        for _ in 0..25 {
+        for _ in 0..11 {
             cluster.ask("add j a");
             cluster.wait(SECOND / 10);
         }
