@@ -33,6 +33,7 @@ under a tenth of the standard one.
     again. Settlements are the first class, and Raft needs no credits.
 12. **A key pays what it costs.** A sub-request costs one credit, a workflow more, and each pays for its bytes. A leader reports what an expensive workflow cost. A key that is expensive, or keeps asking while there is a queue,
     runs up a debt that drains with time, and its debt is its class. Those in debt may use only half of a window, and those deep in debt an eighth.
+    A leader admits the workflows of keys that it knows to be expensive only within one grant of credits, which they keep until they end. The others are told to wait.
 
 ### Memory
 13. **One account.** Sockets, requests, reads, workflows and rules share one budget, fairly. A gateway that is over its share drops the requests whose key has the most bytes, weighted by the seconds that each has waited. That is 503 if they wrote nothing, and otherwise 504.
@@ -53,6 +54,26 @@ under a tenth of the standard one.
 - **Dropping the oldest request is a livelock.** With room for five requests and clients that came straight back, each was dropped for a newcomer just before its answer. Among equals the newest now goes.
 - **A resend must add nothing to the log.** Every `Waiting` first waited for a commit, and counted towards its entry's size. A slow group then fell further behind with each resend. Only an admission's waits now.
 - Six more came from [simulated overloads](simulating-overload.md#what-it-found).
+
+## What reading the code found
+Four of these gave a wrong answer or stopped a node, and none had been found by seeds of `cargo test`.
+
+- **Three ways to lose an acknowledged add**, all through a replica that had missed a seal's commit. Another replica had acknowledged the add before the fence, and this one gave the second acknowledgement afterwards. It could be thawed as an orphan, or
+  reopened by a later seal that gave up, or unmuted by a later fence. The second had been there for as long as seals could give up. Whoever reopens a key that it does not hold now asks a majority first, and only an open or sealed phase unmutes.
+- A merge into several large sealed keys ended in an outcome that its flow cannot have. A threshold on no keys spun.
+- The audit found that an HTTP/2 client could stop a gateway, by hanging up on a write that waited for a ping. Its id was used again while still on a list. The simulator never uses an id twice.
+
+## Expensive keys
+The attack is 300 declined checkouts a second of 300 full carts, beside 80,000/s on 8 cores. These are single short runs.
+
+| | honest checkouts, p99 ms | stock reads, p99 ms |
+| --- | --- | --- |
+| Debts at the gateways alone | 1,655 | 50 |
+| Also rule 12's turns at the leader, and a take charged for each key | 56 | 14 |
+
+A gateway's credits come back at admission, but a full cart's cost comes later, and some 200 such workflows were in the leader at once. Only the leader can count those.
+That helps only once a key has been seen. **A first wave of expensive keys is not held back**: 1,000 full carts in 9.5 s gave honest checkouts a p99 of 174 ms before this change, and 1,172 ms in the one run after it, with the leader's core full.
+We did not find out whether the change or the host made it worse. The leader learns the cost at the seal, and could give up there, but `unavailable` is a final answer, and honest large carts would get it too.
 
 ## What is left
 The aim was to halve the limiters and the tuning constants of `node` and `server`. **Neither was halved.** This compares 83db6c3 with f2c1655.

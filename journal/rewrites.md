@@ -29,6 +29,8 @@ Nothing is journalled and nothing is resent, since a replica that stays frozen r
 - No fence can raise the token of a key that a workflow holds. That would take a deposed leader which had let go of a lock that its
   successor still has, which only a seal that gives up can do. So while such an outcome is uncommitted, fences wait for their commits.
 
+The third point is true, and was not enough: a replica that missed a *commit* is frozen too, and must not be thawed. That [could lose an add](flow-control.md#what-reading-the-code-found), and a majority is now asked first.
+
 *Condition.* Callers must be able to find the deciding group, so every seal of the state must be decided at one role, by the sealed key itself.
 
 ### Store the answer with the decision

@@ -84,6 +84,23 @@ were 78% and 20%, so **the surge's 80% is not safe either**.
 - **The clients' retries outlast the surge**, and keep the gateways full for several seconds more.
 - **Behind HAProxy, the gateways' machines stayed fully busy** after the retries had ended, with a median of 60 ms at a rate that had taken 12 ms before. We do not know why.
 
+## After, on 8 cores of a slow host
+`a8cb1f3`, with `RATE` set to 160,000, which that kind of machine had passed before; [single runs](../bench/results/resilience-slow-host.json). **That was a mistake: the rate was not measured first.** Straight afterwards, 112,000/s cost
+59 µs a request there, where it usually costs under 50, and its p99 was 14.5 ms. So these ran much nearer to the limit than 70%, and the steps beyond it. Two of thirteen passed. No run broke a promise.
+
+| scenario | verdict | |
+| --- | --- | --- |
+| `slow-provider` | pass | At 80,000/s: p99 of 15.7 ms, and 96 ms for checkouts; 0.1 resends a request |
+| `checkouts-stop` | pass | No add failed |
+| `surge`, `flood` | miss | 87% and 89% of 160,000/s answered in the worst second, but about 160,000 late answers each, and no recovery in 3 s |
+| `step`, `step-after-fill`, `step-after-power-cut` | miss | p99 of 475 ms, of 58 ms, and not all answered |
+| `leader-killed` | miss | Checkouts resumed after 390 ms (their leader) and 58 ms (the stock's) |
+| `leader-paused`, `leader-cut-off` | miss | 1.51 s and 1.17 s; 1.74 s and 1.22 s |
+| `leader-disk-full`, `leader-disk-slow` | miss | Checkouts resumed within 1.2 s, but adds and views had a p99 of 36 to 42 ms |
+| `rolling-restart` | miss | 100,028 attempts failed. With one node away the rest were overloaded |
+
+They do show something: **just past its limit, a gateway's tail jumps to a second.** It stops accepting, and clients that open more connections because they are waiting are refused after 0.9 s, or wait for their kernel to try again.
+
 ## Wrong guesses
 - **"Any bounded pool will do."** With 2,000 connections to each gateway and a queue of 1 s, HAProxy passed on requests whose clients had left, and under a quarter of the passing rate was answered.
   The pool and the queue together must be shorter than the clients' patience.
