@@ -422,3 +422,10 @@ Not yet reviewed.
   be refused or unknown, and for gateways none may be unknown. The second cannot tell a 503 from a refused connection.
 - The provider's ledger lost time when two calls shared a wait and the later one was counted first. After a handover, up to 2 s of the provider's time was then charged to the service. It now counts
   the union of the waits, as its comment always said. This lowers measured latencies, only for checkouts whose calls overlap.
+
+## The model after a commit
+Not yet reviewed.
+
+`orphan-passes-holder` is no longer among the mistakes that `verify/models/seal.rs` must find. In it, a stray fence raised the token of a key that a workflow held. It lost a write only because that fence unmuted a replica,
+which [the runtime no longer does](held-keys.md#three-lost-writes-after-a-commit). With the model's rule corrected, the case holds in all its 3.7 million states; it was not run with a bad disk.
+`later-fence-unmutes` replaces it, and must fail by the same unmuting. `thaw-ignores-locks` still covers a reopening that passes the holder. No property was loosened, and one was added: no second workflow is given a sealed value after the commit.
