@@ -81,6 +81,34 @@ dialing, batches for hubs, the intervals of iterations and of syncs, anti-entrop
 
 Of the tuning constants, 46 went and 31 came, counting one that only moved or was renamed as both. Nine of the new ones are for HTTP/2.
 
+## What it costs
+**CPU for a request is unchanged, within the noise. The passing rate is not shown to be unchanged**, since the tail near the limit may be longer.
+
+`83db6c3`, from before this design, took turns with `f2c1655` (with `a8cb1f3` at 175,000/s) under the standard traffic, on 8 cores of a quiet 32-core EPYC virtual machine. Both had the newer generator.
+The runs are **shorter than the rules ask**: 300,000 carts, 4 s of warm-up, and 15 s at the two lower rates or 12 s at the others. Each cell has three runs in order. None broke a promise.
+
+```sh
+bench/compare.py --system becalm --carts 300000 --warm-up 4 --seconds 15 --rate 120000 160000    # and with --checkout ../old
+```
+
+| Rate | | Verdicts | p99, ms | CPU µs a request | Medians for gateway, cart, checkout, stock |
+| --- | --- | --- | --- | --- | --- |
+| 120,000/s | before | pass, pass, pass | 6.0, 6.0, 6.0 | 47.6, 48.3, 48.6 | 19.7, 10.2, 10.5, 7.9 |
+| | after | pass, pass, pass | 6.2, 6.0, 6.1 | 48.4, 47.7, 48.4 | 20.2, 10.1, 10.3, 7.7 |
+| 160,000/s | before | pass, pass, pass | 7.9, 6.9, 9.7 | 40.0, 39.5, 41.6 | 18.3, 8.7, 7.4, 5.5 |
+| | after | pass, pass, pass | 8.6, 11.1, 10.8 | 40.2, 41.6, 41.3 | 19.6, 8.6, 7.3, 5.5 |
+| 175,000/s | before | miss, pass, pass | 4,391, 17.8, 10.6 | 40.9, 37.6, 38.1 | 18.6, 7.7, 6.7, 4.9 |
+| | after | miss, miss, pass | 22.8, 36.4, 11.7 | 37.9, 38.2, 37.6 | 18.2, 7.9, 6.7, 4.8 |
+| 190,000/s | before | miss, miss, miss | 2,195, 1,163, 20.5 | 38.2, 37.2, 35.4 | 19.9, 7.4, 6.2, 4.1 |
+| | after | miss, miss, miss | 63, 74, 63 | 36.8, 37.8, 36.3 | 18.6, 7.6, 6.2, 4.4 |
+
+At the two lower rates the p99 is of views, adds, removals and stock reads together. At the others it is of the worst of those kinds.
+
+- Both commits reach their limit at about 175,000/s, where the busiest gateway uses over 80% of a core. Three runs cannot tell two passes from one.
+- At 160,000/s the p99 was higher after than before in each of the three pairs, by 0.6 to 4.2 ms, though the ranges overlap.
+- Past the limit, the old commit's p99 went to seconds in three runs of its four misses. The new one's stayed under 75 ms, but its p99.9 reached 1.9 s twice.
+- At full length, `a8cb1f3` [passed 160,000/s in only one run of three](http2.md#the-rate-on-8-cores). The old commit was not run at full length beside it.
+
 ## Options not built
 | | |
 | --- | --- |
