@@ -424,7 +424,7 @@ Not yet reviewed.
   the union of the waits, as its comment always said. This lowers measured latencies, only for checkouts whose calls overlap.
 
 ## The model after a commit
-Not yet reviewed.
+Reviewed, by reading, by someone who did not make this change. The old case failed only by the unmuting that the new one plants, so nothing is lost. It would have been better to keep it, as a case that must hold.
 
 `orphan-passes-holder` is no longer among the mistakes that `verify/models/seal.rs` must find. In it, a stray fence raised the token of a key that a workflow held. It lost a write only because that fence unmuted a replica,
 which [the runtime no longer does](held-keys.md#three-lost-writes-after-a-commit). With the model's rule corrected, the case holds in all its 3.7 million states; it was not run with a bad disk.
