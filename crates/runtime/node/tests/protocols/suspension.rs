@@ -312,3 +312,18 @@ fn a_key_that_was_deleted_before_a_snapshot_does_not_come_back_at_a_restart() {
     cluster.quiesce();
     assert_eq!(cluster.group_digest(follower), cluster.group_digest(cluster.leader(FLOWS)));
 }
+
+#[test]
+fn a_call_that_is_suspended_because_its_leaders_clock_leapt_is_soon_retried() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    // By then the client has gone, and prompts no retry.
+    cluster.wait(14 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    cluster.fast.insert(leader, 86_400 * SECOND);
+    cluster.wait(3 * SECOND);
+    let calls = cluster.calls.len();
+    cluster.wait(5 * SECOND);
+    assert!(cluster.calls.len() > calls);
+}

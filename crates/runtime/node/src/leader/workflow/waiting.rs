@@ -99,7 +99,8 @@ impl Workflow {
                 journal_bytes: journal.len(),
                 work: self.work_estimate(),
                 is_calling: matches!(self.obligations.pending, Some((_, Intent::Call { .. }))),
-                waited: cx.env.now.since(self.wait.since) / SECOND,
+                // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
+                waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };
             shared.suspended.put(cx, reminder, &self.name, journal, self.obligations.frozen());
         }
