@@ -22,6 +22,10 @@ ROUTES = {
 }
 
 
+class NeverTaken(Exception):
+    """HTTP/2's word that nothing was done about a request."""
+
+
 class Session:
     def __init__(self, name):
         self.name = name
@@ -43,12 +47,14 @@ def encode(op, key, body, token, bearer):
 async def read_response(reader):
     line, *fields = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
     headers = {name.lower(): value.strip() for name, value in (f.split(":", 1) for f in fields)}
-    body = await reader.readexactly(int(headers["content-length"]))
+    return int(line.split()[1]), headers, parse_body(await reader.readexactly(int(headers["content-length"])))
+
+
+def parse_body(body):
     try:
-        reply = json.loads(body)
+        return json.loads(body)
     except ValueError:
-        reply = {"not_json": body.decode(errors="replace")}
-    return int(line.split()[1]), headers, reply
+        return {"not_json": body.decode(errors="replace")}
 
 
 def has_ended(writer):
@@ -86,8 +92,25 @@ class Client:
                     return reader, writer
                 entry["found_closed"] = max(last["t0"], entry.get("found_closed", 0))
             writer.close()
+        return await self.dial(gateway)
+
+    async def dial(self, gateway):
         host, port = self.gateways[gateway].rsplit(":", 1)
         return await asyncio.open_connection(host, int(port))
+
+    async def exchange(self, gateway, entry, request):
+        reader, writer = await self.connect(gateway, entry)
+        entry["status"] = NO_ANSWER
+        try:
+            writer.write(request)
+            status, headers, reply = await read_response(reader)
+            if headers.get("connection") != "close":
+                self.idle[gateway].append((reader, writer, entry))
+                writer = None
+            return status, headers, reply
+        finally:
+            if writer:
+                writer.close()
 
     async def attempt(self, gateway, op, key, body, session=None, patience=None, bearer=ADMIN_TOKEN, **notes):
         """Sends one request once. By default it waits for well over the time that the contract allows."""
@@ -95,24 +118,17 @@ class Client:
         entry = {"op": op, "key": key, "body": body, "gateway": gateway, "session": session and session.name,
                  "token": token, "t0": time.monotonic(), "status": NEVER_SENT, "reply": {},
                  "impatient": patience is not None, **notes}
-        writer = None
         try:
             async with asyncio.timeout(patience or (13 if op == "checkout" else 4)):
-                reader, writer = await self.connect(gateway, entry)
-                entry["status"] = NO_ANSWER
-                writer.write(encode(op, key, body, token, bearer))
-                entry["status"], headers, entry["reply"] = await read_response(reader)
+                entry["status"], headers, entry["reply"] = await self.exchange(gateway, entry, encode(op, key, body, token, bearer))
             if entry["status"] >= 400:
                 entry["headers"] = {name: headers.get(name) for name in ("content-type", "retry-after")}
             if session:
                 session.token = headers.get("session-token", token)
-            if headers.get("connection") != "close":
-                self.idle[gateway].append((reader, writer, entry))
-                writer = None
+        except NeverTaken:
+            entry["status"] = NEVER_SENT
         except (OSError, asyncio.IncompleteReadError):
             pass
-        if writer:
-            writer.close()
         entry["t1"] = time.monotonic()
         self.note(entry)
         return entry

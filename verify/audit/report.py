@@ -8,6 +8,7 @@ from multiprocessing import Pool
 import answers
 import conduct
 import timing
+import unnoticed
 from seeded_violations import VIOLATIONS
 from history import History, read_lines
 
@@ -26,7 +27,7 @@ def load(folder, name):
 
 
 def findings_in(history):
-    return [*answers.check(history), *timing.check(history), *conduct.check(history)]
+    return [*answers.check(history), *timing.check(history), *conduct.check(history), *unnoticed.check(history)]
 
 
 def check_record(folder, name):
@@ -38,7 +39,8 @@ def check_record(folder, name):
         sizes["writes only ever refused"] += len({
             answers.fact_of(a) for a in cart.attempts if a["op"] in ("add", "remove")} - set(cart.possible))
     sizes["cart_sealed"] = sizes.pop(409, 0)
-    return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], conduct.effects(history)
+    effects = conduct.effects(history) + unnoticed.effects(history)
+    return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], effects
 
 
 def count_after_seeding(folder, number):

@@ -3,6 +3,7 @@
 import asyncio
 import filecmp
 import itertools
+import json
 import time
 from math import inf
 from pathlib import Path
@@ -33,6 +34,10 @@ class Rewrites(Operations):
             raise SystemExit("this fault needs gateways")
         with open(c.folder.with_name("wx.jsonl"), "a") as out:
             return asyncio.run(send_all(Client({name: c.nodes[name].door.netloc for name in c.gateways}, out)))
+
+    def record(self, attempts):
+        with open(self.cluster.folder.with_name("wx.jsonl"), "a") as out:
+            out.writelines(json.dumps(attempt) + "\n" for attempt in attempts)
 
     def expect_free(self, carts, which):
         """With no checkout node left to thaw them, carts take an add only if they are not frozen."""

@@ -4,7 +4,9 @@ from math import inf
 
 from client import NOT_FINAL
 from conduct import called, should_be_well
+from history import fact_of
 from timing import quiet_reads
+from unnoticed import after_a_death, due_at_once, in_drains, payment, shown_while_held, views_during_payments
 
 VIOLATIONS = []
 
@@ -313,6 +315,42 @@ def count_is_off_in_a_partition(history, ledger):
             if a["status"] == 200 and history.world.at(a["t0"])["cuts"]:
                 a["reply"]["available"] += 1
                 return True
+
+
+def held_views(history):
+    return ((checkout, a) for checkout, views in views_during_payments(history) for a in shown_while_held(checkout, views))
+
+
+@violation("held")
+def view_lacks_what_the_seal_gave(history, ledger):
+    return next(a for checkout, a in held_views(history) if checkout.charges and a["reply"]["lines"])["reply"]["lines"].pop()
+
+
+@violation("held")
+def add_taken_during_a_payment(history, ledger):
+    a = next(a for checkout, _ in views_during_payments(history) for a in checkout.cart.attempts
+             if a["op"] == "add" and a["status"] in (0, 504) and a["t1"] < payment(checkout)[1]
+             and payment(checkout)[0] < checkout.cart.possible[fact_of(a)])
+    a["status"] = 200
+    return True
+
+
+@violation("held-view")
+def view_waits_for_a_payment(history, ledger):
+    next(a for checkout, a in held_views(history) if due_at_once(history, checkout, a))["status"] = 504
+    return True
+
+
+@violation("drain")
+def refused_in_a_drain(history, ledger):
+    next(a for a in in_drains(history) if a["op"] == "item" and a["status"] == 200)["status"] = 503
+    return True
+
+
+@violation("election")
+def slow_election(history, ledger):
+    next(a for a, _ in after_a_death(history) if a["op"] == "item")["status"] = 504
+    return True
 
 
 def false_status(healthy):

@@ -11,8 +11,8 @@ MOST_VISITS = 500  # At once. It keeps the open files within bounds during a lon
 
 
 class Shoppers:
-    def __init__(self, name, seed, client):
-        self.name, self.seed, self.client = name, seed, client
+    def __init__(self, name, seed, client, watchers=False):
+        self.name, self.seed, self.client, self.watchers = name, seed, client, watchers
         self.gateways = sorted(client.gateways)
         self.numbers = itertools.count()
         self.tasks = set()
@@ -155,6 +155,35 @@ class Shoppers:
         await self.once(rng, "add", cart, {"id": "a1", "sku": self.staples[1], "qty": 1})
         await self.once(rng, "view", cart, {})
 
+    async def watcher(self, rng):
+        """Reads its cart again and again while it pays, and hangs up on the checkout. Half also write, some as it is sealed."""
+        cart, order = self.new_cart(), self.order(rng, declines=0.4)
+        writes_from = rng.choice([0, 0.7, 99, 99])
+
+        async def pay(rng):
+            for patience in *rng.choice([[], [0.003], [0.05, 0.3, 0.3]]), None:
+                await self.once(rng, "checkout", cart, order, patience=patience)
+
+        async def write(rng):
+            await asyncio.sleep(writes_from)
+            for n in range(2, 5):
+                line = {"id": f"a{n}", "sku": self.staples[n], "qty": 1}
+                await self.once(rng, "add", cart, line, patience=rng.choice([0.002, 0.2, None]))
+
+        for n in range(2):
+            await self.send(rng, "add", cart, {"id": f"a{n}", "sku": rng.choice(self.staples), "qty": 1})
+        await asyncio.sleep(0.6)
+        paying = asyncio.create_task(pay(random.Random(rng.random())))
+        if writes_from < 99:
+            self.spawn(write(random.Random(rng.random())))
+        pause = 0.01
+        while not paying.done():
+            await self.once(rng, "view", cart, {})
+            await asyncio.sleep(pause := min(pause * 1.5, 0.3))
+        await paying
+        for _ in range(3):
+            await self.once(rng, "view", cart, {})
+
     async def probe(self, rng):
         """One add that is never retried, and a read straight after it."""
         cart = self.new_cart()
@@ -210,7 +239,7 @@ class Shoppers:
 
     async def shop(self, rate, stop):
         visits = {self.lone_shopper: 25, self.family: 6, self.rush: 2, self.walk_away: 4, self.probe: 35,
-                  self.come_back: 25, self.vandal: 1, self.reprice: 2, self.hoarder: 0.03}
+                  self.come_back: 25, self.vandal: 1, self.reprice: 2, self.hoarder: 0.03, self.watcher: 15 * self.watchers}
         rng, due = random.Random(f"{self.seed}/{self.name}"), time.monotonic()
         while not stop.is_set():
             due += rng.expovariate(rate)
@@ -251,10 +280,10 @@ class Shoppers:
         await self.each(buy_the_rest, rng.sample(self.scarce, min(32, len(self.scarce))))
 
 
-def run(name, seed, rate, gateways, path, stop):
+def run(name, seed, rate, gateways, path, stop, watchers=False, new_client=Client):
     async def main(out):
-        client, rng = Client(gateways, out), random.Random(f"{seed}/{name}/ends")
-        shoppers = Shoppers(name, seed, client)
+        client, rng = new_client(gateways, out), random.Random(f"{seed}/{name}/ends")
+        shoppers = Shoppers(name, seed, client, watchers)
         watch = asyncio.create_task(client.watch_own_delay())
         for sku in shoppers.staples:
             await shoppers.insist(rng, "price", sku, {"price_cents": rng.randint(1, 9999), "version": 0})
