@@ -49,12 +49,12 @@ fn every_replica_drains_in_turn_and_no_attempt_fails() {
     assert!(failed.clone().all(|counts| counts == (0, 0)), "{:?}", Vec::from_iter(failed));
 }
 
-/// The generator counts a connection that is refused, as it must be here, together with the 503s.
+/// The generator takes a refused connection to another gateway, as a balancer does, and counts no attempt.
 #[test]
-fn every_gateway_drains_in_turn_and_no_attempt_is_cut_off() {
+fn every_gateway_drains_in_turn_and_no_attempt_fails() {
     let report = check(14, "--rate 1000 --faults drain:gateway.0@1+1,drain:gateway.1@7+1");
-    let unknown = Vec::from_iter(report.timeline.iter().map(|second| second.counts.unknown));
-    assert!(unknown.iter().all(|&count| count == 0), "{unknown:?}");
+    let failed = report.timeline.iter().map(|second| (second.counts.refused, second.counts.unknown));
+    assert!(failed.clone().all(|counts| counts == (0, 0)), "{:?}", Vec::from_iter(failed));
 }
 
 #[test]

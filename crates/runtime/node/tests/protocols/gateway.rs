@@ -53,6 +53,16 @@ fn repeats_of_one_request_are_dropped_for_memory_and_other_requests_keep_their_r
 }
 
 #[test]
+fn heavy_requests_on_many_keys_leave_room_for_a_light_one() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 3 * 10_000);
+    (0..20).for_each(|n| _ = cluster.send(&format!("ship k{n} {}", "x".repeat(2000))));
+    let light = cluster.send(&format!("ship light {}", "x".repeat(100)));
+    assert!(cluster.figure(GATE, "flow_bytes") <= 3 * 10_000);
+    cluster.ask("pay light");
+    assert_eq!(cluster.answer(light), "open paid");
+}
+
+#[test]
 fn reads_that_wait_for_a_second_replica_hold_only_so_much() {
     // The requests themselves take 20 KB of this.
     let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 41_000);
