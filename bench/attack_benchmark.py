@@ -191,7 +191,8 @@ async def outage(shop, args, name):
     runs.append(await beside(asyncio.sleep(0)))
     buyers.delivered["units held"] = STOCK - (await buyers.item("ink"))["available"]
     runs.append(await beside(recover(buyers, args.warm_up), "--outside-fault", "the checkouts' leader is killed"))
-    buyers.delivered["drained s after the last run"] = shop.wait_for("quiescent", timeout=300)
+    # The backlog has 300 s from when the provider was fixed, which was as the measured time began.
+    buyers.delivered["drained s after the last run"] = shop.wait_for("quiescent", timeout=300 - args.seconds)
     await buyers.audit(total)
     return {"runs": runs, "checkout_mib": resident, "delivered": buyers.delivered, "wrong": buyers.wrong}
 

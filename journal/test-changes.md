@@ -378,7 +378,7 @@ These are the author's own account of the changes that [go with it](held-keys.md
 | `orphans.rs` ignores the end of a workflow at a leader that gave up its seal after a successor had begun that seal | Yes. In seed 8,018,329 a paused leader woke and ended a workflow, in an entry that could never be committed, while the successor's run of it held the key. | It excuses only that one ending. The check at quiescence, and the last reads, still apply to the key. |
 
 ## Long waits and calls
-`Tuning::max_workflows` is gone, so whatever set it sets something else. No assertion changed. These have yet to be checked by someone else.
+`Tuning::max_workflows` is gone, so whatever set it sets something else. No assertion changed.
 
 | Change | Why |
 | --- | --- |
@@ -413,12 +413,53 @@ These [scenarios](simulating-overload.md) are new, so no older check is looser. 
 
 For a while the surge had to leave only 60%, every kind only 20%, and resends had an allowance for leases. All three were put back, and the runtime was fixed instead.
 In ordinary seeds, clients now hang up, nodes are told of long delays, and half of the seeds have a least grant of one credit. No rule changed.
-## Changes for draining
-Not yet reviewed.
 
+## Changes for draining
 - `becalm stop` now drains. The tests that used it as a crash (`Fleet::stop`, and two in `starting.rs`) say `stop --kill`, which does what `stop` did.
 - The simulator's new theme, `change_leaders`, takes only seeds that had no second fault phase. No other seed's requests or faults have changed.
 - A new test of a rolling restart failed at its first run, with 354 attempts refused or unknown. It counted the connections that a draining gateway must refuse. It is now two tests: for replicas no attempt may
   be refused or unknown, and for gateways none may be unknown. The second cannot tell a 503 from a refused connection.
 - The provider's ledger lost time when two calls shared a wait and the later one was counted first. After a handover, up to 2 s of the provider's time was then charged to the service. It now counts
   the union of the waits, as its comment always said. This lowers measured latencies, only for checkouts whose calls overlap.
+
+## A tenth review: one flow control, from 83db6c3 to 466b8f3
+By a reviewer who wrote none of it, from the diff of the tests, the simulator, the model, the load generator and the benchmarks. It covers the six sections above,
+[the worst moments](worst-moments.md), and the changes marked *unlisted*. **No check of an answer is looser, but for one narrow excuse in `orphans.rs`. Several checks of service under overload are.**
+
+### Looser, or eased after a failure
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| Overload: a request of several steps must keep 20%, and not 30% | **Not shown.** The 33% follows from queueing each step anew, which is the runtime's choice. Four seeds fail even at 20%. | **No.** It also applies to a whole kind of request if one attempt had two steps. |
+| Overload: beside a greedy client, nodes are 100 times slower, and not 300 | In part: one credit is far more of such a node than of a real one. | **No.** The workload was eased after seeds had failed, though it still found a bug. |
+| Overload: workflows with a threshold are twenty times rarer | In part: the capacity was not steady. But it fell because waiting costs something, which is what was to be tested. | **No**, and nothing else measures that cost. |
+| Overload: a plain search skips programs with few keys | Yes, as they have no steady capacity. | **No.** Late answers, resends and memory need no capacity, and now go unchecked for those too. |
+| Overload: more of those that wait for a held key are excused | Yes. The contract lets them wait. | It excuses a key for the whole run, and not only while it is held. With under 30 bystanders left, promptness is not judged. |
+| Overload: `cargo test` runs the first 6 or 12 seeds | New | They pass, but [six later ones are known to fail](simulating-overload.md#what-still-fails). Those are open bugs, and no test is red for them. |
+| `the_excess_is_refused_early_…` is deleted | No. The promise was withdrawn, from the documents too. | **No**, as its author says. Clients now learn of an overload after 0.9 s. |
+| `heavy_requests_are_refused_…` floods one key, and not ten | Obsolete in counting 8 refusals | **It was not**: nothing tested heavy requests on many keys. **Tightened** by `heavy_requests_on_many_keys_…`, which passes. |
+| The rolling restart is split, and gateways may refuse | Yes: it counted refused connections. | **It was not**, since it allowed 503s. The generator now passes over a refused connection, so it is **tightened** to allow none, and passes. The audit's `rolling_drain` restarts all roles together. |
+| *Unlisted:* the attacks' buyers try again after a 503, up to 20 times | Yes. The contract allows a 503, and one was reported as "not one key for each". | For the ledger, yes. But the old run also showed that **no buyer was refused**, and now that is only counted, as `checkout 503`. |
+| *Unlisted:* the attacks' defaults are 15 s, 100,000 carts and 80,000/s, with 16,500 stuck | No, only slow | **No.** They were 90 s, a million, 90,000/s and 100,000. Only a run of full length can be compared with the old table, or shows that memory holds. A node over its budget now fails, which is stricter. |
+| *Unlisted:* the stuck backlog's 300 s began after the last run, and not at the provider's repair | No | It was not. **Tightened** by the length of that run, without running it. |
+| `orphans.rs` excuses a deposed leader's ending | Yes. That ending is never committed. | Looser by just that case: the last step gave up, and another process began the same seal later. Keys must still thaw by quiescence. |
+
+### As strict, or stricter
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The provider's ledger counts the union of waits | Yes, and its new test shows how | Yes. Only a wait that ends when the outcome is ready is counted, so no gap or time is counted that the provider did not take. |
+| The provider's time is at least its delay | Yes: it forgot a call that was hung up on | Yes. No checkout can be answered sooner. Both changes lower checkouts' latencies, so runs with faults cannot be compared with older ones. |
+| *Unlisted:* in every run, a refused connection is no attempt while another gateway is up, and an attempt that never left is counted but not recorded | Obsolete | Yes for the verdict, since latency still runs from the schedule. `refused` is lower than in older runs that killed gateways. |
+| An impatient client's last attempt waits | New | It is needed. But only those and the duplicates can witness a late answer. |
+| "Checkouts have resumed" | New | It is a 90th percentile, with a delay capped at the limit and 50 ms, so read it with `worst_ms`. After the first leader's return only one second is judged, and reads of stock never are. The audit's *election* judges each request. |
+| *Unlisted:* `world/inspect.rs` sends the last reads in smaller batches | Obsolete | Yes. Every key is read, and a refusal still fails. |
+| *Unlisted:* the scripted cluster has no `max_requests` of 20; Quillmart's seeds must reach "dropped for memory", not "refused for its weight" | Obsolete | Yes. They must also reach twelve new paths. |
+| *Unlisted:* `a_silent_peer_gets_few_writes_…` is deleted, and the tests of `delays.rs` are in `window.rs` | Obsolete; the same | `a_silent_shard_is_sent_only_its_credits_…` replaces the first, but for one caller and not for 600. |
+| Unlimited credits in three tests of a receiver's bounds | Obsolete | Yes, and without that they would test nothing. |
+| One replica cannot say "sealed"; a replica that is catching up takes no limited fact | Obsolete | Yes. Both give up some availability, and the documents say so. |
+| Upper bounds in place of rates of polling; no time in place of no resend; a release without a timer | Obsolete | Yes, or stricter. `flow_control.rs` tests that waiters are woken. |
+| `reads_that_wait_…`, `a_shard_that_is_full_…`, `a_fence_of_a_round_…`, `cramped`, `max_calls`, the seeds' small limits | Obsolete | Yes. The assertions are the same, and the second has lost a crutch. |
+| The other tests of admission | Obsolete | Yes. |
+| Reads of a held key in the reference; `said_sealed`; `world/limits.rs`; the model's cases | Obsolete, or too loose | **Stricter.** The model's `one-sealed-replica` lives on as two mistakes. |
+| `stop --kill` where `stop` was a crash; new themes and draws in the simulator | Obsolete | Yes. Old seeds keep their faults, but hang-ups and windows change their schedules, so a pinned seed may no longer reach its old bug. That was not checked. |
+
+The simulator gives every attempt a new id, where the server reuses them. That hid [a crash](runs.md) from it.
