@@ -422,18 +422,19 @@ In ordinary seeds, clients now hang up, nodes are told of long delays, and half 
 - The provider's ledger lost time when two calls shared a wait and the later one was counted first. After a handover, up to 2 s of the provider's time was then charged to the service. It now counts
   the union of the waits, as its comment always said. This lowers measured latencies, only for checkouts whose calls overlap.
 
-## A tenth review: one flow control, from 83db6c3 to 466b8f3
+## A tenth review: one flow control, from 83db6c3 to a8cb1f3
 By a reviewer who wrote none of it, from the diff of the tests, the simulator, the model, the load generator and the benchmarks. It covers the six sections above,
 [the worst moments](worst-moments.md), and the changes marked *unlisted*. **No check of an answer is looser, but for one narrow excuse in `orphans.rs`. Several checks of service under overload are.**
 
 ### Looser, or eased after a failure
 | Change | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
-| Overload: a request of several steps must keep 20%, and not 30% | **Not shown.** The 33% follows from queueing each step anew, which is the runtime's choice. Four seeds fail even at 20%. | **No.** It also applies to a whole kind of request if one attempt had two steps. |
-| Overload: beside a greedy client, nodes are 100 times slower, and not 300 | In part: one credit is far more of such a node than of a real one. | **No.** The workload was eased after seeds had failed, though it still found a bug. |
+| Overload: a request of several steps must keep 20%, and not 30% | **Not shown.** The 33% follows from queueing each step anew, which is the runtime's choice. Four seeds fail even at 20%. | **It was not. 30% is restored.** The seeds of `cargo test` pass at that, and so do 60 each of Quillmart, `seats`, `chat` and `poll`. Of 60 of `auction`, two more fail. |
+| Overload: beside a greedy client, nodes are 100 times slower, and not 300 | In part: one credit is far more of such a node than of a real one. | **No.** The workload was eased after seeds had failed, though it still found a bug. At 300, one seed of `cargo test` now fails, with 89.98% prompt. It was left at 100. |
 | Overload: workflows with a threshold are twenty times rarer | In part: the capacity was not steady. But it fell because waiting costs something, which is what was to be tested. | **No**, and nothing else measures that cost. |
 | Overload: a plain search skips programs with few keys | Yes, as they have no steady capacity. | **No.** Late answers, resends and memory need no capacity, and now go unchecked for those too. |
 | Overload: more of those that wait for a held key are excused | Yes. The contract lets them wait. | It excuses a key for the whole run, and not only while it is held. With under 30 bystanders left, promptness is not judged. |
+| *Unlisted:* the snapshot of `auction`'s plan has 8 hops, and not 6, for a `hammer` of a sealed lot | Obsolete: one replica cannot say "sealed" | It records a real cost. |
 | Overload: `cargo test` runs the first 6 or 12 seeds | New | They pass, but [six later ones are known to fail](simulating-overload.md#what-still-fails). Those are open bugs, and no test is red for them. |
 | `the_excess_is_refused_early_…` is deleted | No. The promise was withdrawn, from the documents too. | **No**, as its author says. Clients now learn of an overload after 0.9 s. |
 | `heavy_requests_are_refused_…` floods one key, and not ten | Obsolete in counting 8 refusals | **It was not**: nothing tested heavy requests on many keys. **Tightened** by `heavy_requests_on_many_keys_…`, which passes. |
@@ -450,7 +451,7 @@ By a reviewer who wrote none of it, from the diff of the tests, the simulator, t
 | The provider's time is at least its delay | Yes: it forgot a call that was hung up on | Yes. No checkout can be answered sooner. Both changes lower checkouts' latencies, so runs with faults cannot be compared with older ones. |
 | *Unlisted:* in every run, a refused connection is no attempt while another gateway is up, and an attempt that never left is counted but not recorded | Obsolete | Yes for the verdict, since latency still runs from the schedule. `refused` is lower than in older runs that killed gateways. |
 | An impatient client's last attempt waits | New | It is needed. But only those and the duplicates can witness a late answer. |
-| "Checkouts have resumed" | New | It is a 90th percentile, with a delay capped at the limit and 50 ms, so read it with `worst_ms`. After the first leader's return only one second is judged, and reads of stock never are. The audit's *election* judges each request. |
+| "Checkouts have resumed" | New | It is a 90th percentile, with a delay capped at the limit and 50 ms, so read it with `worst_ms`. On a slow network the limit is 400 ms, so "0 ms" there **cannot show the 300 ms**. After the first leader's return only one second is judged, and reads of stock never are. The audit's *election* judges each request. |
 | *Unlisted:* `world/inspect.rs` sends the last reads in smaller batches | Obsolete | Yes. Every key is read, and a refusal still fails. |
 | *Unlisted:* the scripted cluster has no `max_requests` of 20; Quillmart's seeds must reach "dropped for memory", not "refused for its weight" | Obsolete | Yes. They must also reach twelve new paths. |
 | *Unlisted:* `a_silent_peer_gets_few_writes_…` is deleted, and the tests of `delays.rs` are in `window.rs` | Obsolete; the same | `a_silent_shard_is_sent_only_its_credits_…` replaces the first, but for one caller and not for 600. |
@@ -462,4 +463,5 @@ By a reviewer who wrote none of it, from the diff of the tests, the simulator, t
 | Reads of a held key in the reference; `said_sealed`; `world/limits.rs`; the model's cases | Obsolete, or too loose | **Stricter.** The model's `one-sealed-replica` lives on as two mistakes. |
 | `stop --kill` where `stop` was a crash; new themes and draws in the simulator | Obsolete | Yes. Old seeds keep their faults, but hang-ups and windows change their schedules, so a pinned seed may no longer reach its old bug. That was not checked. |
 
-The simulator gives every attempt a new id, where the server reuses them. That hid [a crash](runs.md) from it.
+The simulator gives every attempt a new id, where the server reuses them. That hid [a crash](runs.md) from it. And `a_full_key_says_so_…` waited 2.5 s for what
+the documents promise after one, which hid that it took two. It now waits 1.1 s.

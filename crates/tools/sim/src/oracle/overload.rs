@@ -17,10 +17,8 @@ use crate::scenario::{CALM, CALM_AGAIN, Scenario, TROUBLE, Trouble};
 /// In a surge, the least share of the measured capacity that must be answered. The capacity is what saturates the
 /// cluster, and so is more than any rate that would pass a benchmark.
 const GOODPUT: f64 = 0.7;
-/// The same for each kind of request. One with several steps at the gateway meets a queue at each, and if each passes a
-/// third, it can expect only a third.
+/// The same for each kind of request.
 const GOODPUT_OF_A_KIND: f64 = 0.3;
-const GOODPUT_OF_SEVERAL_STEPS: f64 = 0.2;
 /// The least share of bystanders that must be answered promptly, in calm and beside any trouble but a surge.
 const PROMPT: f64 = 0.9;
 /// A smaller sample than this says too little.
@@ -40,8 +38,6 @@ struct Judged<'l> {
     served: Option<Micros>,
     waited: bool,
     is_excused: bool,
-    /// The most steps that one of its attempts began at a gateway.
-    steps: usize,
     /// Whether it came while a workflow was sealing one of its keys.
     met_a_seal: bool,
 }
@@ -55,9 +51,8 @@ struct Footprint<'h> {
     sealing: Range<Micros>,
     /// The step, key and identity of its `once`.
     event: Option<(StepId, &'h Bytes, &'h Bytes)>,
-    /// The shard that ran it, if it is a workflow, and otherwise the number of its steps.
+    /// The shard that ran it, if it is a workflow.
     home: Option<Shard>,
-    steps: usize,
     called: bool,
     waited: bool,
     gave_up: bool,
@@ -123,8 +118,7 @@ impl Verdict {
             }
             let (before, during) = (rate(&measured), rate(&surge));
             (capacity, goodput) = (capacity + before, goodput + during.min(before));
-            let least = if of_kind().any(|it| it.steps > 1) { GOODPUT_OF_SEVERAL_STEPS } else { GOODPUT_OF_A_KIND };
-            starved |= served(&measured) >= SAMPLE && during < least * before;
+            starved |= served(&measured) >= SAMPLE && during < GOODPUT_OF_A_KIND * before;
             kinds.push(format!("{} {during:.0} of {before:.0}", request.name));
         }
         let evidence = format!("{goodput:.0} of {capacity:.0} a second");
@@ -159,7 +153,6 @@ fn judge_visits<'l>(scenario: &Scenario, trouble: Trouble, history: &History, lo
         met_a_seal: seals
             .iter()
             .any(|(span, key)| span.contains(&visit.began) && of(visit).any(|it| it.keys.contains(key))),
-        steps: of(visit).map(|it| it.steps).max().unwrap_or(0),
         waited: of(visit).any(|it| it.waited),
         is_excused: visit.client.is_greedy
             || of(visit).any(|it| is_held_up(it) || it.keys.iter().any(|key| busy_keys.contains(key))),
@@ -184,9 +177,8 @@ fn footprints<'h>(scenario: &Scenario, history: &'h History) -> BTreeMap<Run, Fo
                     _ => {}
                 }
                 footprint.keys.extend(keys);
-                match run {
-                    Run::Workflow { shard, .. } => footprint.home = Some(*shard),
-                    Run::Request(_) => footprint.steps += 1,
+                if let Run::Workflow { shard, .. } = run {
+                    footprint.home = Some(*shard);
                 }
             }
             Entry::Traced(_, Trace::Admitted { run, step, key, identity, .. }) => {
