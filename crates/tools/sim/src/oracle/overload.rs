@@ -23,6 +23,8 @@ const GOODPUT_OF_A_KIND: f64 = 0.3;
 const PROMPT: f64 = 0.9;
 /// A smaller sample than this says too little.
 const SAMPLE: usize = 30;
+/// Promptness is judged on fewer, since a seed has only two or three dozen clients that meet a seal.
+const PROMPT_SAMPLE: usize = 20;
 /// While the capacity is measured, some node must be busy for this share of the time, or it is not the capacity.
 const BUSY: f64 = 0.6;
 
@@ -101,7 +103,11 @@ impl Verdict {
         let bystanders = visits.iter().filter(|it| counts(it) && !it.is_excused);
         let is_prompt = |it: &&Judged| it.served.is_some_and(|at| at <= it.visit.began + it.visit.patience());
         let (all, prompt) = (bystanders.clone().count(), bystanders.filter(is_prompt).count());
-        self.require(all < SAMPLE || prompt as f64 >= PROMPT * all as f64, promise, format!("{prompt} of {all} were"));
+        self.require(
+            all < PROMPT_SAMPLE || prompt as f64 >= PROMPT * all as f64,
+            promise,
+            format!("{prompt} of {all} were"),
+        );
     }
 
     /// Each kind of request counts only up to its measured rate, so that cheap ones cannot make up for the others.
