@@ -2,6 +2,44 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The whole audit at cbe9c76, after one flow control
+By a checker who had written none of the flow control, but who wrote the last three commands, and then the three fixes below. The sixteen commands ran once each, each
+with a virtual machine of 8 cores to itself. **All exited with 0: none had a wrong answer, a timed finding or trouble with a node, in 7,567,111 attempts.**
+No seeded violation was missed, and each of the 43 had a place in some run.
+
+| Arguments | Attempts | Recorder behind, at worst | Seeded violations that had a place, all found |
+| --- | --- | --- | --- |
+| none | 759,961 | 0.22 s | 35 |
+| `--seed 2 --nodes 6 --processes 3 --only new_settings new_program` | 284,768 | 0.11 s | 35 |
+| `--seed 3 --processes 3 --only wrong_leaders` | 520,771 | 0.16 s | 36 |
+| `--seed 4 --processes 3 --only wrong_followers` | 483,613 | 0.16 s | 34 |
+| `--seed 5 --nodes 6 --processes 3 --only no_volumes silent_rollback full_disks` | 283,851 | 0.15 s | 35 |
+| `--seed 6 --processes 3 --only stuck_payments long_partitions status_tells` | 572,585 | 0.16 s | 37 |
+| `--seed 7 --processes 3 --only damage_told` | 32,825 | 0.00 s | 31 |
+| `--seed 7 --hubs 3 --nodes 12` | 1,110,871 | 0.70 s | 37 |
+| `--seed 8 --hubs 3 --nodes 6 --memory 16MiB --only crowd force_recover back_to_hubs` | 192,980 | 0.04 s | 34 |
+| `--groups 3 --fronts` | 795,270 | 0.38 s | 35 |
+| `--seed 3 --processes 3 --groups 3 --only wrong_leaders` | 560,315 | 0.15 s | 36 |
+| `--seed 8 --processes 3 --groups 3 --fronts cart --only force_recover` | 74,954 | 0.04 s | 32 |
+| `--seed 9 --nodes 6 --processes 3 --only answered_then_killed orphans mixed_builds` | 206,185 | 0.09 s | 34 |
+| `--seed 10 --processes 4 --watchers --http2 --only rolling_drain leaders_killed payments_watched hang_ups full_carts` | 649,344 | 0.10 s | 38 |
+| `--seed 11 --processes 4 --watchers --http2` | 551,683 | 0.14 s | 36 |
+| `--seed 12 --processes 4 --watchers --http2 --groups 3 --fronts --only rolling_drain leaders_killed payments_watched` | 487,135 | 0.09 s | 37 |
+
+The records have 778,702 attempts over HTTP/2, and 89,305 views answered during a payment, 1,178 of them with every checkout node dead. They have 172,184 requests answered
+in rolling restarts, with no connection broken, and 3,208 sent just after a leader's death. The audit causes no overload, and uses no TLS.
+
+### It failed first, at a8cb1f3
+Eleven commands passed, four failed, and the last was stopped, since its fronts kept crashing. No answer was wrong in the 7,147,539 attempts that were checked. Each fix has a scripted test that failed before it, and no rule of the audit was changed.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| **Gateways and fronts crashed**, often all at once, in each of the three new commands | A client reset a stream of HTTP/2 while its write waited for a shard to answer a ping. The next stream got the same id, which was still listed as waiting. | fca0a9a |
+| A full cart gave 504 for two seconds after a replica was paused or cut off, and not for one | A replica was pinged after a second of silence, and was away only a second after that. | 8d9b00b |
+| Eleven calls were left to the operator long before their time, in the two `wrong_leaders` | A leader whose clock leapt suspended its calls as if they had waited for a day, so no leader looked at them for 30 to 60 s. The copy retries for only 30 s. | cbe9c76 |
+
+The first two had shown at f2c1655, in trials of the new faults. A round at 8d9b00b was cut short for the third fix. Ten commands had passed by then, two more had no finding, and four were stopped unfinished.
+
 ## The whole audit at 3f1fdb1, after the rewrites
 By a checker who had written none of the system, and of the audit only the last command's faults. The thirteen commands ran once each, side by side, in 7 minutes
 on 32 oversubscribed cores. **All exited with 0: none had a wrong answer, a timed finding or trouble with a node, in 5,990,729 attempts.**

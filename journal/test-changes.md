@@ -440,7 +440,8 @@ By a reviewer who wrote none of it, from the diff of the tests, the simulator, t
 | Overload: beside a greedy client, nodes are 100 times slower, and not 300 | In part: one credit is far more of such a node than of a real one. | **No.** The workload was eased after seeds had failed, though it still found a bug. At 300, one seed of `cargo test` now fails, with 89.98% prompt. It was left at 100. |
 | Overload: workflows with a threshold are twenty times rarer | In part: the capacity was not steady. But it fell because waiting costs something, which is what was to be tested. | **No**, and nothing else measures that cost. |
 | Overload: a plain search skips programs with few keys | Yes, as they have no steady capacity. | **No.** Late answers, resends and memory need no capacity, and now go unchecked for those too. |
-| Overload: more of those that wait for a held key are excused | Yes. The contract lets them wait. | It excuses a key for the whole run, and not only while it is held. With under 30 bystanders left, promptness is not judged. |
+| Overload: more of those that wait for a held key are excused | Yes. The contract lets them wait. | It excuses a key for the whole run, and not only while it is held. With too few bystanders left, promptness is not judged. |
+| Overload: promptness was judged only on 30 clients or more | Yes. About 28 meet a seal, so 17 of 28 counted as "kept", and at a8cb1f3 `WaitersNotWoken` went uncaught. | **Tightened** to 20, by this reviewer, with the same seed. No other seed of those above fails for it. |
 | *Unlisted:* the snapshot of `auction`'s plan has 8 hops, and not 6, for a `hammer` of a sealed lot | Obsolete: one replica cannot say "sealed" | It records a real cost. |
 | Overload: `cargo test` runs the first 6 or 12 seeds | New | They pass, but [six later ones are known to fail](simulating-overload.md#what-still-fails). Those are open bugs, and no test is red for them. |
 | `the_excess_is_refused_early_…` is deleted | No. The promise was withdrawn, from the documents too. | **No**, as its author says. Clients now learn of an overload after 0.9 s. |
