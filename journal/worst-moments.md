@@ -101,6 +101,25 @@ were 78% and 20%, so **the surge's 80% is not safe either**.
 
 They do show something: **just past its limit, a gateway's tail jumps to a second.** It stops accepting, and clients that open more connections because they are waiting are refused after 0.9 s, or wait for their kernel to try again.
 
+## After, on 8 cores of a quiet host
+`8d9b00b`, in single runs. `RATE` was 160,000, which passed a short trial just before; no higher rate was tried. Seven of thirteen passed, and no run broke a promise.
+
+| scenario | verdict | |
+| --- | --- | --- |
+| `slow-provider` | pass | p99 of 7.6 ms, and 77 ms for checkouts; 0.1 resends a request |
+| `surge` | **miss** | 103% answered in the worst second, and within the limits 3 s after it, but 159,024 late answers |
+| `flood` | **miss** | 81% in the worst second, 171,234 late answers, and a p99 of 553 ms 3 s after it |
+| `step`, `step-after-power-cut` | pass | p99 of 12.5 and 13.9 ms |
+| `step-after-fill` | **miss** | p99 of 52 ms. The cause is not known |
+| `leader-killed` | **miss** | Checkouts resumed after 329 ms (their leader) and 128 ms (the stock's) |
+| `leader-paused` | **miss** | 1.52 s and 1.29 s |
+| `leader-cut-off`, `leader-disk-full`, `leader-disk-slow` | pass | 1.38 s, 0.36 s and 0.85 s at most |
+| `checkouts-stop` | pass | No add failed |
+| `rolling-restart` | **miss** | One attempt failed, for a cause that is not known. The latencies held |
+
+Of [twelve attacks](../bench/results/attacks.json), in short runs beside 80,000/s, eleven passed, the provider that hangs among them, and no node went over its budget. `reminders` missed, with a p99 of 293 ms for checkouts and 86 ms for stock reads.
+The flash sale missed at 152,000/s in its one full-length run, on a host that was in a slow spell: over 1% of requests got no final answer.
+
 ## Wrong guesses
 - **"Any bounded pool will do."** With 2,000 connections to each gateway and a queue of 1 s, HAProxy passed on requests whose clients had left, and under a quarter of the passing rate was answered.
   The pool and the queue together must be shorter than the clients' patience.
