@@ -137,3 +137,7 @@ At the two lower rates the p99 is of views, adds, removals and stock reads toget
 | A gateway joins repeats of a request to one RPC | Repeats already share the workflow at its leader, and cost one message a second each. A client that tries again goes to another gateway, having hung up on the first. |
 | A fixed window | One that lets a leader carry 40,000 workflows a second on a slow network is a queue of 400 ms at a leader that can do 10,000. |
 | A window set by the caller from round trips, as in TCP Vegas | Each caller must guess the round trip of an idle shard. The receiver knows its own delay. |
+
+## A seed that still fails
+Of 32,000 fresh seeds over nine programs, `ledger` 9001383 breaks "a workflow does only what its log accounts for". A leader is resumed from an image of its memory, and begins again an increment that was
+already logged, for two workflows that have since finished. Increments are idempotent, and every answer was given before the fault, so the judgement may be what is wrong. That is not proved.
