@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 
 use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
 use crate::history::{Event, Op, Part};
-use crate::http::Pool;
+use crate::http::{Pool, Reply};
 use crate::shop::Cart;
 use crate::wire::{Buffers, Wire};
 
@@ -65,9 +65,15 @@ impl Client {
             }
             pool.wait(10 * MILLISECOND, |(cart, op, sent), reply| {
                 let (answered, answer) = (clock.now(), self.wire.decode(cart, &op, &reply));
-                events.push(Event { cart, op, sent, answered, answer, with_token: false, part: Part::Extra });
+                let event = Event { cart, op, sent, answered, answer, with_token: false, part: Part::Extra };
+                events.push((event, matches!(reply, Reply::Unsent)));
             })?;
-            for mut event in events.drain(..) {
+            for (mut event, is_unsent) in events.drain(..) {
+                // A balancer passes over a gateway that refuses connections, and the client never hears of it.
+                if is_unsent && pool.any_up(event.answered) {
+                    retries.push_front((event.answered, event.cart, event.op));
+                    continue;
+                }
                 on_event(&mut event)?;
                 if event.answer.is_final() {
                     (unanswered, last_progress) = (unanswered - 1, event.answered);
@@ -100,4 +106,50 @@ pub fn in_parallel<I: Send, T: Send>(
         let threads: Vec<_> = inputs.into_iter().map(|input| scope.spawn(|| work(input))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap_or_else(|why| std::panic::resume_unwind(why))).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::history::Answer;
+    use crate::shop::Shop;
+
+    /// A gateway that acknowledges every request, and the address of one that has stopped listening.
+    fn gateways() -> [SocketAddr; 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            while stream.read(&mut [0; 4096]).is_ok_and(|bytes| bytes > 0) {
+                stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").unwrap();
+            }
+        });
+        [address, SocketAddr::from(([127, 0, 0, 1], 1))]
+    }
+
+    fn answers(gateways: &[SocketAddr], patience: Micros) -> Vec<Answer> {
+        let wire = Wire { shop: Shop { seed: 0, carts: 1, items: 1 }, admin_token: String::new(), tag: 0 };
+        let client = Client { gateways: gateways.into(), wire, clock: Clock::start(), window: 1, patience };
+        let (requests, mut answers) = ([(Cart(0), Op::Remove { line: 0 })].into_iter(), Vec::new());
+        let note = |event: &mut Event| {
+            answers.push(event.answer.clone());
+            Ok(())
+        };
+        client.complete(requests, note).unwrap();
+        answers
+    }
+
+    #[test]
+    fn a_gateway_that_refuses_connections_is_passed_over_and_no_attempt_is_counted() {
+        let [up, down] = gateways();
+        assert_eq!(answers(&[down, up], 60 * SECOND), [Answer::Saved]);
+    }
+
+    #[test]
+    fn an_attempt_is_refused_if_no_gateway_takes_its_connection() {
+        assert_eq!(answers(&gateways()[1..], SECOND).first(), Some(&Answer::Refused));
+    }
 }
