@@ -17,7 +17,7 @@ const MARKDOWN: [&str; 8] = [
     "docs/**/*.md",
     "editors/*.md",
     "examples/**/*.md",
-    "journal/*.md",
+    "journal/**/*.md",
     "verify/**/*.md",
 ];
 

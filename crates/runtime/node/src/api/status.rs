@@ -16,11 +16,13 @@ pub struct Status {
     pub disk_failed: bool,
     /// Whether the node's disk is nearly full, so that it asks not to be sent new writes.
     pub disk_low: bool,
-    /// Whether the disk has lately been slow to sync, so that the node leaves the lead to its peers.
+    /// Whether the disk has lately been slow, so that the node leaves the lead to its peers.
     pub disk_slow: bool,
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
     /// say that they can do without what it had.
     pub data_missing: bool,
+    /// How often the snapshots that this node is fetching have had to begin again, because they fell behind the writes.
+    pub snapshot_restarts: u64,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
     pub clock_is_slow: bool,
     /// Whether a rule has gone over its budget on some key since the node started. What follows from that key is then
@@ -68,12 +70,13 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 11] {
+    pub fn problems(&self) -> [(&'static str, u64); 12] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_low", self.disk_low.into()),
             ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),
+            ("snapshot_restarts", self.snapshot_restarts),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),
             ("workflows_awaiting_version", self.awaiting_version.len() as u64),

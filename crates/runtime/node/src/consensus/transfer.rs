@@ -2,7 +2,8 @@
 //!
 //! Each chunk has the next run of the leader's stored keys, and also what has since been written to those that were
 //! fetched before. So the follower's copy keeps up, and the leader need keep only the log of one round trip, however
-//! long the whole takes. The last chunk brings the rest of the state.
+//! long the whole takes. The last chunk brings the rest of the state. A copy that falls too far behind the writes
+//! begins again, since the leader's memory is worth more.
 //!
 //! Until then the follower's keys are ahead of its own log. Entries are plain writes, so replaying the log makes every
 //! key right again if the transfer is abandoned. Nobody reads the keys before that: a member must hold every committed
@@ -31,6 +32,12 @@ const PIN_TIMEOUT: Micros = 5 * SECOND;
 /// Writes may take this many times the space of new keys in a chunk, so that the copy gains on a busy leader.
 const WRITES_PER_CHUNK: usize = 16;
 
+/// How large a log with this budget may grow for the sake of a snapshot. The least is the writes of two round trips, with
+/// chunks of the usual size.
+pub fn most_pinned(budget: usize) -> usize {
+    (3 * budget).max(8 << 20)
+}
+
 pub struct Transfer {
     /// The id of the current fetch, which changes with each chunk.
     request: u64,
@@ -42,6 +49,8 @@ pub struct Transfer {
     /// transfer ends if this changes.
     applied: u64,
     pub send_at: Time,
+    /// How often the leader has answered with the first keys again, because it no longer had the log for the copy.
+    pub restarts: u64,
 }
 
 /// Keeps the log that a copy needs from being trimmed.
@@ -62,8 +71,8 @@ impl Group {
             return self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
         }
         let (leader, term, applied) = (snapshot_offer.from, snapshot_offer.term, self.applied());
-        let new =
-            Transfer { request: env.random(), leader, term, copied: Copied::default(), applied, send_at: Time::MIN };
+        let (request, copied) = (env.random(), Copied::default());
+        let new = Transfer { request, leader, term, copied, applied, send_at: Time::MIN, restarts: 0 };
         let transfer = self.transfer.get_or_insert(new);
         if term > transfer.term {
             (transfer.leader, transfer.term) = (leader, term);
@@ -180,7 +189,8 @@ impl Group {
             disk.cache.put(key, value);
         }
         let (request, term, send_at) = (request.wrapping_add(1), chunk.term, env.now + PAUSE);
-        *transfer = Transfer { request, leader, term, copied: chunk.copied, applied, send_at };
+        let restarts = transfer.restarts + u64::from(chunk.first < transfer.copied.end);
+        *transfer = Transfer { request, leader, term, copied: chunk.copied, applied, send_at, restarts };
         match chunk.snapshot_meta {
             None => covered("snapshot came in several chunks"),
             Some(snapshot_meta) => {

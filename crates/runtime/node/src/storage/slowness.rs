@@ -1,4 +1,4 @@
-//! Whether the disk is slow, judged by how long the log's batches wait for their syncs.
+//! Whether the disk is slow, judged by how long the log's batches wait for their syncs, and by how long a backlog lasts.
 
 use crate::{MILLISECOND, Micros, SECOND, Time};
 
@@ -8,6 +8,8 @@ const LATE: Micros = 40 * MILLISECOND;
 pub const SLOW_AFTER: Micros = 500 * MILLISECOND;
 /// It then needs this much of the opposite, so that a disk that is slow in fits does not win back the lead between them.
 const RECOVERY: Micros = 5 * SECOND;
+/// A backlog that passes sooner than this is a burst of work, and says nothing of the disk.
+const LASTING_BACKLOG: Micros = 3 * SECOND;
 
 #[derive(Default)]
 pub struct Slowness {
@@ -18,6 +20,8 @@ pub struct Slowness {
     reckoned_until: Time,
     /// When the node last woke from a pause, which was no fault of the disk.
     pub woke_at: Time,
+    /// Since when the disk has been so far behind that the node refuses new writes.
+    behind_since: Option<Time>,
 }
 
 impl Slowness {
@@ -37,6 +41,14 @@ impl Slowness {
             (self.is_slow, self.debt) = (true, RECOVERY);
         }
         self.is_slow &= self.debt > 0;
+    }
+
+    /// Notes whether the disk is behind. A checkpoint can be stuck while every sync of the log is prompt.
+    pub fn observe_backlog(&mut self, now: Time, is_behind: bool) {
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now).max(self.woke_at));
+        if self.behind_since.is_some_and(|since| now.since(since) >= LASTING_BACKLOG) {
+            (self.is_slow, self.debt, self.reckoned_until) = (true, RECOVERY, now);
+        }
     }
 }
 

@@ -57,6 +57,7 @@ impl StorageNode {
         status.rules_stopped = env.counts.rules_over_budget > 0;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
+        status.snapshot_restarts = total(Group::snapshot_restarts) as u64;
         status.clock_is_slow = env.clocks.is_slow(now);
         status.groups = env.groups as u8;
         status.leads = self.members.iter().filter(|it| it.leader.is_some()).map(|it| it.group.id.index).collect();

@@ -428,6 +428,14 @@ impl Cluster {
         oldest.map(|(anchor, batch)| self.sync(node, anchor, batch)).is_some()
     }
 
+    /// Syncs so many of the oldest batches of a hung log at once, as a real disk does.
+    pub fn sync_together(&mut self, node: NodeId, batches: usize) {
+        let mut batches = Vec::from_iter(self.hung_logs.entry(node).or_default().drain(..batches));
+        let Some((anchor, last)) = batches.pop() else { return };
+        self.disks[&node].0.borrow_mut().log.extend(batches.into_iter().map(|(anchor, it)| (anchor.position, it)));
+        self.sync(node, anchor, last);
+    }
+
     pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {
         self.input(node, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
     }

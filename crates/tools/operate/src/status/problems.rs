@@ -44,6 +44,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A node waits, because its data or its anchor is blank, old or damaged",
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
         ),
+        "snapshot_restarts" => (
+            "A node that is catching up has had to begin again, because it fell behind the writes",
+            "Give it a faster disk or link, or lessen the load. Its shard is a replica short until it has finished.",
+        ),
         "clock_is_slow" => {
             ("A clock has all but stopped", "Fix that machine's clock. The node does not lead meanwhile.")
         }
@@ -102,6 +106,7 @@ mod tests {
             (Status { disk_slow: true, ..well() }, "what else uses it"),
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),
+            (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),

@@ -1,0 +1,33 @@
+//! Longer election timeouts after elections that have failed.
+//!
+//! An election waits for the candidate's sync and then for a voter's, so on slow disks it outlasts any fixed timeout. Each
+//! term that passes without a working leader therefore makes the next wait longer. A term begins only after a majority has
+//! granted a pre-vote, so a member that is merely cut off does not back off.
+
+use raft::StateRole;
+
+use super::Group;
+
+/// The longest timeout, as a multiple of the usual one. It allows for syncs of 3 s, at which no workflow is answered in
+/// time any more, and it bounds how long an outage can outlast its cause.
+const MAX_STRETCH: u64 = 16;
+
+#[derive(Default)]
+pub struct Backoff {
+    term: u64,
+    /// The terms that this member has seen begin since it last applied an entry of the current one.
+    fruitless_terms: u64,
+}
+
+impl Group {
+    /// Whether Raft should count this tick. While an election is under way, it counts only some.
+    pub(super) fn counts_tick(&mut self) -> bool {
+        let (raft, backoff) = (&self.raft.raft, &mut self.backoff);
+        backoff.fruitless_terms += u64::from(std::mem::replace(&mut backoff.term, raft.term) != raft.term);
+        if self.raft.store().applied_term() == raft.term {
+            backoff.fruitless_terms = 0;
+        }
+        let is_electing = raft.leader_id == raft::INVALID_ID && raft.state != StateRole::PreCandidate;
+        !is_electing || self.ticks.is_multiple_of(backoff.fruitless_terms.clamp(1, MAX_STRETCH))
+    }
+}

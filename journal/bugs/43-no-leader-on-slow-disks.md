@@ -1,0 +1,24 @@
+# 43. No leader was elected while syncs took 0.6 s
+
+## How it showed
+Every disk of the Checkout shard took 0.62 s for each sync, and checkouts were still confirmed. After one restart of the leader, terms rose and none was confirmed until the disks recovered.
+
+## Cause
+An election waits for the candidate's sync and then for a voter's, and each may first wait for a sync that has begun. The timeouts were fixed at 0.8 to 1.2 s.
+A leader that did win stepped down, because the responses to its heartbeats waited for the followers' disks too.
+
+## Fix
+1. Each term that passes without a working leader lengthens the next election's timeout, up to 16 times (`consensus/backoff.rs`). It is short again once an entry of the current term is applied.
+2. A response to a heartbeat is sent at once. Votes and appends still wait for the disk.
+3. A disk counts as hanging when a sync has taken a second more than *twice the last one*, and no longer after a fixed second. So a steadily slow disk goes on with Raft's timers.
+
+A review on paper found two flaws in the first design. A follower whose disk hangs would have kept in place a leader that can commit nothing, so such a follower still falls silent.
+And with no cap, an outage could have outlasted its cause by minutes.
+
+## Test
+`a_leader_is_elected_and_stays_however_slow_every_sync_is` (0.35 to 3 s) and `a_leader_keeps_its_place_while_only_its_followers_are_slow`, in `node/tests/protocols/troubled_disks.rs`, fail without the fix.
+`followers_whose_disks_hang_do_not_keep_a_leader_in_place` and `elections_are_quick_again_once_one_has_succeeded` guard what it might have broken.
+
+## Cost
+After several elections have failed in a row, the next may begin up to 19 s later. A disk that was slow and then hangs is noticed later than one that was prompt.
+Syncs of much over 3 s can still keep a shard without a leader, but no checkout could be answered in time at that speed.
