@@ -14,6 +14,8 @@ use super::errors::{damage, is_damage};
 use super::files::{create_folder, make_private, read_durably, sync, sync_parents, unless_missing};
 use crate::setup::ClusterIdentity;
 
+/// Whose data a folder holds. **Its fields must never change**, nor those of [`ClusterIdentity`]: releases up to format 12
+/// would take the folder for damaged, where they should refuse it. Anything new belongs in a file of its own.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     #[serde(rename = "charter")]
@@ -24,20 +26,54 @@ pub struct Identity {
 
 impl Identity {
     pub fn digest(&self) -> u64 {
-        xxh3_64(self.encode().as_bytes())
+        xxh3_64(&self.encode())
     }
 
     /// Returns the identity as JSON with a checksum. The checksum tells a damaged identity, which is replaced, from
     /// another node's, which is refused.
-    fn encode(&self) -> String {
-        let json = serde_json::to_string(self).expect("plain data");
-        format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
+    fn encode(&self) -> Vec<u8> {
+        with_checksum(&serde_json::to_vec(self).expect("plain data"))
     }
 
-    fn decode(bytes: &[u8]) -> Option<Identity> {
-        let identity: Identity = serde_json::from_slice(bytes.split(|&b| b == b'\n').next()?).ok()?;
-        (identity.encode().as_bytes() == bytes).then_some(identity)
+    /// The checksum is of the bytes as they are, so an identity that another release wrote is never taken for damage.
+    fn decode(bytes: &[u8]) -> io::Result<Owner> {
+        let json = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        if bytes != with_checksum(json) {
+            return Err(damage("its identity is damaged"));
+        }
+        let identity = serde_json::from_slice::<Identity>(json).ok().filter(|identity| identity.encode() == bytes);
+        let format = || serde_json::from_slice::<serde_json::Value>(json).ok()?["charter"]["format"].as_u64();
+        Ok(identity.map_or_else(|| Owner::OtherRelease { format: format() }, Owner::Node))
     }
+
+    /// Says why this node may not use a folder of `owner`, if it may not, in words that end a sentence about the folder.
+    fn objection_to(&self, owner: &Owner) -> Option<String> {
+        let ours = u64::from(self.cluster_identity.format);
+        match owner {
+            Owner::OtherRelease { format: Some(format) } if *format != ours => {
+                Some(format!("uses format {format} of Becalm's runtime, not {ours}"))
+            }
+            Owner::OtherRelease { .. } => Some("was written by another release of Becalm".into()),
+            Owner::Node(owner) if owner == self => None,
+            Owner::Node(owner) => self.cluster_identity.objection_to(&owner.cluster_identity).or_else(|| {
+                let Identity { node, id, .. } = self;
+                Some(format!("belongs to `{}` (node {}), not `{node}` (node {id})", owner.node, owner.id))
+            }),
+        }
+    }
+}
+
+fn with_checksum(json: &[u8]) -> Vec<u8> {
+    [json, format!("\n{:016x}\n", xxh3_64(json)).as_bytes()].concat()
+}
+
+/// What an intact `identity` file says.
+enum Owner {
+    Node(Identity),
+    /// It has other fields than this release writes.
+    OtherRelease {
+        format: Option<u64>,
+    },
 }
 
 pub struct Folder {
@@ -62,17 +98,8 @@ impl Folder {
             Err(error) if is_damage(&error) => None,
             owner => Some(owner.with_context(|| format!("cannot tell whose the data folder {name} is"))?),
         };
-        if let Some(owner) = owner {
-            if let Some(objection) = identity.cluster_identity.objection_to(&owner.cluster_identity) {
-                bail!("the data folder {name} {objection}");
-            } else if owner != *identity {
-                let Identity { node, id, .. } = identity;
-                bail!(
-                    "the data folder {name} belongs to `{}` (node {}), not `{node}` (node {id})",
-                    owner.node,
-                    owner.id
-                );
-            }
+        if let Some(objection) = owner.and_then(|owner| identity.objection_to(&owner)) {
+            bail!("the data folder {name} {objection}");
         }
         Ok(folder)
     }
@@ -92,10 +119,9 @@ impl Folder {
         self.path.join("damaged").exists()
     }
 
-    fn owner(&self) -> io::Result<Identity> {
+    fn owner(&self) -> io::Result<Owner> {
         let bytes = unless_missing(read_durably(&self.path.join("identity")))?;
         Identity::decode(&bytes.ok_or_else(|| damage("its identity is gone"))?)
-            .ok_or_else(|| damage("its identity is damaged"))
     }
 
     /// Removes the folder's identity, so that what the folder holds is set aside at the next start.
@@ -108,16 +134,33 @@ impl Folder {
     /// start does this again.
     fn empty(&self, reason: &io::Error) -> io::Result<()> {
         self.quarantine()?;
-        if self.path.join("log").try_exists()? || self.path.join("store").try_exists()? {
-            let aside = self.path.join("damaged");
+        let parts = present(&self.path)?;
+        if !parts.is_empty() {
+            let aside = self.room_for(&parts)?;
             tracing::error!(%reason, aside = %aside.display(), "setting damaged data aside, and starting empty");
-            unless_missing(fs::remove_dir_all(&aside))?;
             create_folder(&aside)?;
-            for part in ["log", "store"] {
-                unless_missing(fs::rename(self.path.join(part), aside.join(part)))?;
-            }
+            parts.iter().try_for_each(|part| fs::rename(self.path.join(part), aside.join(part)))?;
+            sync(&aside)?;
             sync(&self.path)?;
         }
         fs::write(self.path.join("identity"), self.identity.encode())
     }
+
+    /// Chooses where to set `parts` aside. What was set aside before stays, since it may be the only copy. The latest
+    /// folder is used if it lacks these parts, as it does when a crash interrupted the move.
+    fn room_for(&self, parts: &[&str]) -> io::Result<PathBuf> {
+        let mut latest = 1u64;
+        for entry in unless_missing(fs::read_dir(self.path.join("damaged")))?.into_iter().flatten() {
+            latest = latest.max(entry?.file_name().to_string_lossy().parse().unwrap_or(0));
+        }
+        let folder = |number: u64| self.path.join("damaged").join(number.to_string());
+        let is_taken = present(&folder(latest))?.iter().any(|part| parts.contains(part));
+        Ok(folder(latest + u64::from(is_taken)))
+    }
+}
+
+/// Which of the log and the store are in `folder`.
+fn present(folder: &Path) -> io::Result<Vec<&'static str>> {
+    let if_present = |part| folder.join(part).try_exists().map(|exists| exists.then_some(part)).transpose();
+    ["log", "store"].into_iter().filter_map(if_present).collect()
 }

@@ -1,0 +1,91 @@
+//! Tests of data that another release wrote, and of data that was set aside. Neither may ever be deleted by a start.
+
+use std::fs;
+use std::path::Path;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::errors::damage;
+use super::folder::{Folder, Identity};
+use super::tests::{scratch, snapshot};
+use crate::setup::ClusterIdentity;
+
+/// Releases up to format 12 take an identity with any other fields for damage, so this text must never change.
+const IDENTITY: &str = concat!(
+    r#"{"charter":{"format":12,"cluster":"c","fingerprint":1,"declarations":[["d",2]],"layout_version":3,"#,
+    r#""groups":4,"shards":5,"seed":"s"},"node":"a","id":6}"#
+);
+
+fn identity() -> Identity {
+    let cluster_identity = ClusterIdentity {
+        format: 12,
+        cluster: "c".into(),
+        fingerprint: 1,
+        declarations: vec![("d".into(), 2)],
+        layout_version: 3,
+        groups: 4,
+        shards: 5,
+        seed: "s".into(),
+    };
+    Identity { cluster_identity, node: "a".into(), id: 6 }
+}
+
+fn with_checksum(json: &str) -> String {
+    format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
+}
+
+fn start(folder: &Path) -> anyhow::Result<()> {
+    Folder::open(folder, &identity())?.recover(|_| Ok(()))
+}
+
+fn write_data(folder: &Path, contents: &str) {
+    for part in ["log", "store"].map(|part| folder.join(part)) {
+        fs::create_dir_all(&part).and_then(|()| fs::write(part.join("file"), contents)).unwrap();
+    }
+}
+
+#[test]
+fn the_identity_is_written_as_every_release_expects() {
+    let folder = scratch();
+    start(folder.path()).unwrap();
+    assert_eq!(fs::read_to_string(folder.path().join("identity")).unwrap(), with_checksum(IDENTITY));
+}
+
+#[test]
+fn data_of_another_format_is_refused_and_left_untouched() {
+    let edits = [
+        (IDENTITY.replace(":12,", ":9,").replace(r#""groups":4,"#, ""), "uses format 9"),
+        (IDENTITY.replace(":12,", r#":99,"a_later_field":1,"#), "uses format 99"),
+        (IDENTITY.replace(":12,", ":99,").replace(r#""shards":5"#, r#""shards":[5]"#), "uses format 99"),
+        (IDENTITY.replace(":12,", r#":12,"a_later_field":1,"#), "another release"),
+        ("not even JSON".into(), "another release"),
+    ];
+    for (json, words) in edits {
+        let folder = scratch();
+        start(folder.path()).unwrap();
+        write_data(folder.path(), "precious");
+        fs::write(folder.path().join("identity"), with_checksum(&json)).unwrap();
+        let before = snapshot(folder.path());
+        let refusal = format!("{:#}", start(folder.path()).expect_err(&json));
+        assert!(refusal.contains(words), "{refusal}");
+        assert!(snapshot(folder.path()) == before, "it changed something");
+    }
+}
+
+#[test]
+fn setting_data_aside_keeps_what_was_set_aside_before() {
+    let folder = scratch();
+    let read = |path: &str| fs::read_to_string(folder.path().join("damaged").join(path).join("file")).ok();
+    start(folder.path()).unwrap();
+    for contents in ["first", "second"] {
+        write_data(folder.path(), contents);
+        let error = std::cell::Cell::new(Some(damage("a wrong checksum")));
+        Folder::open(folder.path(), &identity()).unwrap().recover(|_| error.take().map_or(Ok(()), Err)).unwrap();
+    }
+    // As if the process had been killed between moving the log and moving the store.
+    fs::rename(folder.path().join("damaged/2/store"), folder.path().join("store")).unwrap();
+    fs::remove_file(folder.path().join("identity")).unwrap();
+    start(folder.path()).unwrap();
+    let kept = ["1/log", "1/store", "2/log", "2/store"].map(read);
+    assert_eq!(kept, ["first", "first", "second", "second"].map(|contents| Some(contents.into())));
+}
