@@ -24,8 +24,7 @@ impl ExternalCall {
         let args = service.params.iter().filter_map(|&param| scope.get(param)).cloned().collect();
         let url = scope.send(&service.url)?.text().to_owned();
         let fields = scope.send(&service.body)?;
-        let path = url.split('?').next().unwrap_or_default();
-        if url.len() > 8000 || path.split('/').any(|segment| matches!(segment, "%2E" | "%2E%2E")) {
+        if url.len() > 8000 || has_dot_segment(&url) {
             return Err(Fault::BadAddress);
         }
         let (content_type, body) = match service.encoding {
@@ -48,6 +47,12 @@ impl ExternalCall {
             fits.then(|| Outcome::Answered { name: answer.name.clone(), body })
         })
     }
+}
+
+/// Whether a server could take a segment of the path for `.` or `..`.
+fn has_dot_segment(url: &str) -> bool {
+    let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase().replace("%2E", ".");
+    path.split(['/', '\\']).any(|segment| matches!(segment.split(';').next(), Some("." | "..")))
 }
 
 fn form(record: &Value, ty: &becalm_ir::Type) -> String {

@@ -3,7 +3,7 @@
 //! A call carries the service's secret, so a client who could choose the scheme, the host or the port could have the
 //! secret sent anywhere. The rule here holds for every value of every setting, since those are not known yet.
 
-use becalm_ir::{Builtin, Expr, ExprKind, Type};
+use becalm_ir::{Builtin, Expr, ExprKind, Span, Type};
 use becalm_syntax::Diagnostic;
 
 use crate::{Resolved, Resolver};
@@ -12,6 +12,7 @@ impl Resolver {
     /// Rejects a parameter that could be part of the host, and escapes the others. Unescaped, a text could send the
     /// call to another path, or make an address that can never be sent.
     pub(crate) fn address(&mut self, mut url: Expr) -> Resolved<Expr> {
+        let span = url.span;
         let parts = match &mut url.kind {
             ExprKind::Format(parts) => parts,
             _ => std::slice::from_mut(&mut url),
@@ -20,6 +21,9 @@ impl Resolver {
             && !ends_the_host(&parts[..first])
         {
             return self.fail(chooses_the_host(&parts[first]));
+        }
+        if has_dot_segment(parts) {
+            return self.fail(leaves_its_path(span));
         }
         for part in parts.iter_mut().filter(|part| matches!(part.ty, Type::Text(_)) && has_parameter(part)) {
             part.kind = ExprKind::Builtin(Builtin::Escaped, vec![part.clone()]);
@@ -35,10 +39,26 @@ fn has_parameter(part: &Expr) -> bool {
 /// Whether these parts have a `?`, or a `/` that cannot be one of the two in `://`.
 fn ends_the_host(parts: &[Expr]) -> bool {
     // At worst a setting is just a scheme, as in `https:`, and then the slashes after it are those before the host.
-    let text: String =
-        parts.iter().map(|part| if let ExprKind::Text(text) = &part.kind { text } else { ":" }).collect();
+    let text = written(parts, ":");
     let ends_at = |slash: usize| text[..slash].contains("://") || !text[..slash].ends_with([':', '/']);
     text.contains('?') || text.match_indices('/').any(|(slash, _)| ends_at(slash))
+}
+
+/// Whether the path has `.` or `..` as a segment whatever is put in it. Every call would be a runtime error.
+fn has_dot_segment(parts: &[Expr]) -> bool {
+    let text = written(parts, "x");
+    text.split(['?', '#']).take(1).flat_map(|path| path.split('/')).any(|segment| matches!(segment, "." | ".."))
+}
+
+/// The text of these parts, with `blank` for each that is computed.
+fn written(parts: &[Expr], blank: &str) -> String {
+    parts.iter().map(|part| if let ExprKind::Text(text) = &part.kind { text } else { blank }).collect()
+}
+
+fn leaves_its_path(address: Span) -> Diagnostic {
+    Diagnostic::new("an address cannot have `.` or `..` as a segment", address, "this one has")
+        .explain("No call is sent to such a path, since a parameter could otherwise use dots to choose another.")
+        .hint("write the path that the dots lead to")
 }
 
 fn chooses_the_host(part: &Expr) -> Diagnostic {

@@ -165,6 +165,22 @@ fn a_parameter_can_only_follow_what_ends_the_host_whatever_the_settings_are() {
 }
 
 #[test]
+fn a_path_with_a_segment_of_dots() {
+    rejected("a_path_with_a_segment_of_dots", &service_at("{greeting}/v1/../orders/{name}"));
+    let resolve = |address| becalm_resolve::resolve(&(service_at(address) + DECLARATIONS));
+    assert!(
+        ["https://a.test/.", "{greeting}/./{greeting}", "https://a.test/..?{name}"]
+            .iter()
+            .all(|it| resolve(it).is_err())
+    );
+    assert!(
+        ["https://a.test/.{name}", "https://a.test/{name}../", "https://a.test/a?/../"]
+            .iter()
+            .all(|it| resolve(it).is_ok())
+    );
+}
+
+#[test]
 fn streams() {
     rejected_pipelines(
         "streams",

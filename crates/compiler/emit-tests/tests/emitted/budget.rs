@@ -93,6 +93,22 @@ fn an_address_that_is_too_long_or_leaves_its_path_is_a_fault_in_both_forms() {
 }
 
 #[test]
+fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms() {
+    // The path is `/{a}.{b}/%2{c}/{d};v=1/{b}#end`.
+    let status =
+        |[a, b, c, d]: [&str; 4]| twins!(costs).post("/erases", json!({"a": a, "b": b, "c": c, "d": d})).status;
+    for bad in
+        [["", "", "0", "d"], [".", "", "0", "d"], ["a", "..", "0", "d"], ["a", "b", "e", "d"], ["a", "b", "E.", "d"]]
+    {
+        assert_eq!(status(bad), 422, "{bad:?}");
+    }
+    assert_eq!(status(["a", "b", "0", ".."]), 422);
+    for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", "..;"]] {
+        assert_eq!(status(good), 200, "{good:?}");
+    }
+}
+
+#[test]
 fn a_wait_costs_the_same_however_often_it_reads() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
     let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), numbers(350).to_string());
