@@ -181,7 +181,8 @@ impl<'a> Checker<'a> {
             // Even under a constant key, its facts are what events brought.
             self.values.bind(name, shape, &Inputs { event: true, ..inputs.clone() });
             let kind = if until.is_some() { OriginKind::ReadUntil } else { OriginKind::Read };
-            self.origins.insert(name, Origin { span: step.span, state, kind, blamed: false });
+            let blamed = self.gives_up_unmarked(step);
+            self.origins.insert(name, Origin { span: step.span, state, kind, blamed });
         }
         if let Some(until) = until {
             self.threshold(until, name, state);
@@ -236,8 +237,7 @@ impl<'a> Checker<'a> {
 
     /// Notes what decides the way out of a step. Says whether a retry could take another way, unlogged.
     fn fork(&mut self, step: &Step, inputs: &Inputs, path: &mut Path) -> bool {
-        let waits = matches!(step.op, Op::Read { until: Some(_), .. });
-        if !step.arms.is_empty() || waits {
+        if !step.arms.is_empty() || step.op.waits_for_data() {
             for &racy_read in &inputs.racy_reads {
                 path.control.entry(racy_read).or_insert(step.span);
             }

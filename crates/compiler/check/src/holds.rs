@@ -1,6 +1,6 @@
 //! Holds: each is settled exactly once on every path, and none is kept through a wait that might not end.
 
-use becalm_ir::{Hold, Key, Merge, Op, RoleId, Span, StateId, StateKind, Step, VarId};
+use becalm_ir::{Hold, Key, Merge, Op, Role, RoleId, Span, StateId, StateKind, Step, VarId};
 use becalm_syntax::Diagnostic;
 
 use crate::flow::Path;
@@ -53,10 +53,18 @@ impl Checker<'_> {
         let by_own_key = self.values.number(&key.value) == home.number;
         let constant = home.is_constant.then_some(home.number);
         if !by_own_key && constant.is_none() {
+            let Role { name, key: key_type, .. } = &self.program.roles[role];
+            let hint = if key_type.erased() == key.value.ty.erased() {
+                "give `once` the key that is sealed, and put the other among its identity".to_owned()
+            } else {
+                format!(
+                    "keys of two types always differ: give `{name}` the sealed key's type, and give `once` that key"
+                )
+            };
             let error = Diagnostic::new("sealing by one key and deciding by another", key.value.span, "this is sealed")
                 .also(home.span, "but the event runs in the group of this key")
                 .explain(TWO_DECIDERS)
-                .hint("give `once` the key that is sealed, and put the other among its identity");
+                .hint(hint);
             return self.errors.push(error);
         }
         let here = Lock { first: step.span, role, by_own_key, constant };
@@ -82,7 +90,7 @@ impl Checker<'_> {
         let is_sealable =
             |state: StateId| matches!(self.program.states[state].kind, StateKind::Lattice { seal_note: Some(_), .. });
         let (hold, label, explanation) = match &step.op {
-            Op::Read { until: Some(_), .. } | Op::Close { .. } => (
+            op if op.waits_for_data() => (
                 held.next(),
                 "this may wait for ever",
                 "If the data never comes, the hold is never settled and all who need it are stuck.",

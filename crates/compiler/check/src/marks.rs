@@ -1,6 +1,6 @@
 //! Marks: a step needs one only if, on the stream that comes to it, something can race.
 
-use becalm_ir::{Expr, Key, Mark, Op, Span, StateId, StateKind, Step};
+use becalm_ir::{Expr, Key, Mark, Op, Outcome, Span, StateId, StateKind, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::{Checker, Duplication, Order, StreamType};
@@ -42,6 +42,18 @@ impl Checker<'_> {
             (_, Some(mark)) => self.reason(mark),
             (None, None) => {}
         }
+    }
+
+    /// Replicas that are slow look the same as replicas that are down, so a step that can give up races with a timer.
+    /// Returns whether that was reported for this read of a lattice.
+    pub(crate) fn gives_up_unmarked(&mut self, step: &Step) -> bool {
+        let Some(arm) = step.arm(&Outcome::Unavailable).filter(|_| step.ordered.is_none()) else { return false };
+        let error = Diagnostic::new("a read that can give up depends on timing", step.span, "needs an `ordered` mark")
+            .also(arm.span, "a delay alone can send the event here")
+            .explain("With the same facts stored, one event would go on and another would take this arm, for ever.")
+            .hint(format!("remove the `unavailable` arm, so that the event waits; or {ADD_MARK}"));
+        self.errors.push(error);
+        true
     }
 
     pub(crate) fn reason(&mut self, mark: &Mark) {

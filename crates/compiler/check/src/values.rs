@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use becalm_ir::{Clause, Expr, ExprKind, Pattern, Program, Span, StateId, VarId};
+use becalm_ir::{Clause, Expr, ExprKind, Pattern, Program, Span, StateId, Type, VarId};
 
 use crate::growth::{Growth, Loss, Monotonicity, Shape};
 
@@ -29,7 +29,8 @@ impl Inputs {
     pub const EVENT: Inputs = Inputs { event: true, racy_reads: BTreeSet::new(), setting: None };
 }
 
-/// Expressions with the same number have the same value for any one event.
+/// Expressions with the same number have the same type and, for any one event, the same value. So they have the same
+/// bytes, which is how a cluster compares keys and identities.
 pub type Number = usize;
 
 /// A binding that has been set aside.
@@ -45,7 +46,7 @@ pub struct Values<'a> {
     settings: Vec<Option<Span>>,
     /// For a variable bound by `let`: its expression, past any other such variables, and that expression's number.
     definitions: HashMap<VarId, (&'a Expr, Number)>,
-    numbers: HashMap<(String, Vec<Number>), Number>,
+    numbers: HashMap<(String, Type, Vec<Number>), Number>,
 }
 
 impl<'a> Values<'a> {
@@ -195,6 +196,6 @@ impl<'a> Values<'a> {
         };
         let parts = expr.children().into_iter().map(|child| self.number(child)).collect();
         let next = self.numbers.len();
-        *self.numbers.entry((head, parts)).or_insert(next)
+        *self.numbers.entry((head, expr.ty.erased(), parts)).or_insert(next)
     }
 }

@@ -93,7 +93,7 @@ pub enum Op {
     /// Unmarked, the value is still growing. Marked `ordered`, it is a snapshot. `until` waits for a threshold.
     /// Each key is read at a time of its own. A lattice shows every merge from before, and any of those made meanwhile.
     /// Arms: `sealed(note)` if the state can be sealed, in which `name` is final (such a state is read one key at a
-    /// time); and optionally, after `once`, `unavailable`, without which the step waits as long as it takes.
+    /// time); and optionally, if it is marked and after `once`, `unavailable`, without which it waits as long as it takes.
     Read { state: StateId, key: Key, clauses: Vec<Clause>, name: VarId, until: Option<Expr> },
     /// `close state[key].path by item => identity expecting manifest as name`, on a set that cannot be sealed.
     ///

@@ -59,6 +59,11 @@ impl Clause {
 }
 
 impl Op {
+    /// Whether an event stays here until facts have arrived that may never come.
+    pub fn waits_for_data(&self) -> bool {
+        matches!(self, Op::Read { until: Some(_), .. } | Op::Close { .. })
+    }
+
     /// Whether this is a merge, read or take whose key can differ from one round of its clauses to the next.
     pub fn has_several_keys(&self) -> bool {
         let (Op::Merge(Merge { key, clauses, .. }) | Op::Read { key, clauses, .. } | Op::Take { key, clauses, .. }) =

@@ -232,7 +232,7 @@ impl Generator {
                 this.arm(path, "sealed", Some(&seal.note))
             });
         }
-        if path.once.is_some() && self.dice.percent(40) {
+        if path.once.is_some() && self.dice.percent(40) && growing.is_none() {
             step += &self.arm(path, "unavailable", None);
         }
         match growing {

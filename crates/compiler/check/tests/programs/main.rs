@@ -3,6 +3,7 @@
 mod accepted;
 mod examples;
 mod rejected_coordination;
+mod rejected_disguises;
 mod rejected_growth;
 mod stream_types;
 
