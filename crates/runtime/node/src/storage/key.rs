@@ -18,6 +18,8 @@ pub enum Space {
     Lattice,
     /// The state of the Raft groups.
     Group,
+    /// The frozen keys that are not listed in memory. Each is the same as its lattice's key but for the space.
+    Frozen,
 }
 
 pub type Key = SmallVec<[u8; 96]>;
@@ -66,9 +68,13 @@ impl Keys {
         partition_of_hash(self.hash(key))
     }
 
+    pub fn hashes(self) -> Hashes {
+        self.first..self.end
+    }
+
     /// Whether a stored key is this shard's.
     pub fn owns(self, stored: &[u8]) -> bool {
-        (self.first..self.end).contains(&hash_of(stored).into())
+        self.hashes().contains(&hash_of(stored).into())
     }
 
     pub fn digest(self, key: &[u8], value: &[u8]) -> u64 {

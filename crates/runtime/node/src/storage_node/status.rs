@@ -50,6 +50,7 @@ impl StorageNode {
             ("workflow_bytes", env.memory.held(Holder::Workflows)),
             ("rule_bytes", replica.evaluator.bytes()),
             ("frozen_keys", self.replica.frozen.len()),
+            ("frozen_keys_spilled", self.replica.frozen.spilled()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
         status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;

@@ -41,7 +41,7 @@ fn try_out(cx: Cx, event: &[u8]) -> Flow {
 }
 
 /// A cluster with one unit, and with `a` in the set `k`.
-fn optimised(tune: fn(&mut Tuning)) -> Cluster {
+pub fn optimised(tune: fn(&mut Tuning)) -> Cluster {
     let mut cluster = stocked(1);
     (cluster.edited_sets, cluster.edited, cluster.tune) = (Some(&THAWING_SETS), Some(&OPTIMISED_FLOWS), Some(tune));
     [SETS, FLOWS].concat().into_iter().for_each(|node| cluster.start(node));
@@ -51,7 +51,7 @@ fn optimised(tune: fn(&mut Tuning)) -> Cluster {
     cluster
 }
 
-fn frozen_keys(cluster: &Cluster) -> [u64; 3] {
+pub fn frozen_keys(cluster: &Cluster) -> [u64; 3] {
     SETS.map(|node| cluster.figure(node, "frozen_keys"))
 }
 
