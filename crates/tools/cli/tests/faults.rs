@@ -10,6 +10,7 @@ mod disks;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
 use clap::Parser;
 use quillmart_load::provider::Provider;
@@ -21,6 +22,9 @@ use tempfile::TempDir;
 /// Several devices on each cart and many checkouts, so that a fault finds all kinds of work half done.
 const RACING: &str = "--traffic shared --mix 40:35:10:10:4:1 --rate 1000";
 const TARGET: &str = "--admin-token token --threads 2 --cluster";
+
+/// Every cluster here holds this for reading, and one that needs the machine to itself for writing.
+static MACHINE: RwLock<()> = RwLock::new(());
 
 #[test]
 fn a_node_of_each_role_is_killed() {
@@ -44,15 +48,23 @@ fn a_restarted_node_counts_while_a_peer_is_away() {
 #[test]
 fn every_replica_drains_in_turn_and_no_attempt_fails() {
     let faults = (0..3).map(|nth| format!("drain:cart.{nth}/checkout.{nth}/stock.{nth}@{}+1", 1 + 5 * nth));
-    let report = check(18, &format!("--rate 1000 --faults {}", faults.collect::<Vec<_>>().join(",")));
-    let failed = report.timeline.iter().map(|second| (second.counts.refused, second.counts.unknown));
-    assert!(failed.clone().all(|counts| counts == (0, 0)), "{:?}", Vec::from_iter(failed));
+    check_that_no_attempt_fails(18, &format!("--rate 1000 --faults {}", faults.collect::<Vec<_>>().join(",")));
 }
 
 /// The generator takes a refused connection to another gateway, as a balancer does, and counts no attempt.
 #[test]
 fn every_gateway_drains_in_turn_and_no_attempt_fails() {
-    let report = check(14, "--rate 1000 --faults drain:gateway.0@1+1,drain:gateway.1@7+1");
+    check_that_no_attempt_fails(14, "--rate 1000 --faults drain:gateway.0@1+1,drain:gateway.1@7+1");
+}
+
+/// Nodes that are starved of CPU for a second refuse requests, as they should, with or without a fault. So these runs
+/// do not share the machine with the other tests' clusters.
+fn check_that_no_attempt_fails(seconds: u32, options: &str) {
+    let _alone = MACHINE.write().unwrap_or_else(PoisonError::into_inner);
+    let provider = provider();
+    let shop = Shop::start(None, &provider.url(), "128MiB", |_, _| {});
+    shop.fill("--carts 5000");
+    let report = shop.run(&provider, seconds, options);
     let failed = report.timeline.iter().map(|second| (second.counts.refused, second.counts.unknown));
     assert!(failed.clone().all(|counts| counts == (0, 0)), "{:?}", Vec::from_iter(failed));
 }
@@ -154,10 +166,20 @@ fn parse<'a, T: Parser>(words: &'a str, paths: impl IntoIterator<Item = &'a Path
 struct Shop {
     up: Child,
     folder: TempDir,
+    _share: Option<RwLockReadGuard<'static, ()>>,
 }
 
 impl Shop {
     fn up_with(provider: &str, memory: &str, adjust: impl FnOnce(&mut Command, &Path)) -> Shop {
+        Shop::start(Some(MACHINE.read().unwrap_or_else(PoisonError::into_inner)), provider, memory, adjust)
+    }
+
+    fn start(
+        share: Option<RwLockReadGuard<'static, ()>>,
+        provider: &str,
+        memory: &str,
+        adjust: impl FnOnce(&mut Command, &Path),
+    ) -> Shop {
         let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
         let folder = TempDir::with_prefix_in("faults-", scratch).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
@@ -168,7 +190,7 @@ impl Shop {
         command.args(["Cart=3", "Checkout=3", "Stock=3", "Gateway=2"].map(|count| format!("--nodes={count}")));
         command.envs([("TOKEN", "token"), ("KEY", "key")]).arg(format!("--set=payments_url={provider}"));
         command.args(["--set-env=admin_token=TOKEN", "--set-env=payments_key=KEY"]);
-        let mut shop = Shop { up: command.spawn().unwrap(), folder };
+        let mut shop = Shop { up: command.spawn().unwrap(), folder, _share: share };
         let mut output = BufReader::new(shop.up.stdout.as_mut().unwrap()).lines().map_while(Result::ok);
         assert!(output.any(|line| line.starts_with("Ctrl-C")), "`becalm up examples/quillmart` failed");
         shop
