@@ -6,14 +6,16 @@ use std::error::Error;
 use std::io;
 use std::net::IpAddr;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use becalm_node::flow_control::BYTES_PER_PLACE;
 use becalm_node::{Call, CallId};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Uri;
-use hyper::body::Bytes;
+use hyper::body::{Bytes, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -47,16 +49,21 @@ struct CallsState {
     remote: Client,
     /// A way to abandon each call that is in flight, which is to drop it.
     in_flight: Mutex<HashMap<CallId, oneshot::Sender<()>>>,
+    /// The bytes of the responses that have come only in part, and how many there may be.
+    received: AtomicUsize,
+    most_received: usize,
     mailbox: Mailbox,
     last_warning: Mutex<Option<Instant>>,
 }
 
 impl Calls {
-    pub fn new(own_ip: IpAddr, mailbox: Mailbox) -> Calls {
+    pub fn new(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox) -> Calls {
         let shared = CallsState {
             local: client(own_ip.is_loopback().then_some(own_ip)),
             remote: client(None),
             in_flight: Mutex::default(),
+            received: AtomicUsize::new(0),
+            most_received: MAX_RESPONSE.max(max_calls * BYTES_PER_PLACE / 4),
             mailbox,
             last_warning: Mutex::new(None),
         };
@@ -108,9 +115,21 @@ impl CallsState {
         let request = request.body(Full::from(call.body.0))?;
         let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
         let response = if is_local { &self.local } else { &self.remote }.request(request).await?;
-        let status = response.status().as_u16();
-        let body = Limited::new(response.into_body(), MAX_RESPONSE).collect().await?;
-        Ok((status, body.to_bytes().into()))
+        Ok((response.status().as_u16(), self.receive(response.into_body()).await?))
+    }
+
+    /// Reads a response's body. When too many long ones are under way, this one is given up, which makes room for the
+    /// others. Its call is retried like any that got no answer.
+    async fn receive(&self, body: Incoming) -> Result<Vec<u8>, Failure> {
+        let (mut body, mut so_far) =
+            (Limited::new(body, MAX_RESPONSE), Received { bytes: Vec::new(), counted: 0, total: &self.received });
+        while let Some(frame) = body.frame().await {
+            let total = so_far.extend(frame?.data_ref().map_or(&[], |data| data));
+            if total > self.most_received && so_far.bytes.len() > BYTES_PER_PLACE {
+                return Err("too many long responses are coming at once".into());
+            }
+        }
+        Ok(std::mem::take(&mut so_far.bytes))
     }
 
     /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
@@ -121,6 +140,38 @@ impl CallsState {
             let cause = std::iter::successors(Some(failure), |&error| error.source()).last().unwrap_or(failure);
             tracing::warn!(%cause, "an external call got no answer");
         }
+    }
+}
+
+/// The part of a response that has come. It counts towards `total` until it is dropped.
+struct Received<'a> {
+    bytes: Vec<u8>,
+    counted: usize,
+    total: &'a AtomicUsize,
+}
+
+impl Received<'_> {
+    /// Returns the new total.
+    fn extend(&mut self, more: &[u8]) -> usize {
+        self.bytes.extend(more);
+        self.counted += more.len();
+        self.total.fetch_add(more.len(), Relaxed) + more.len()
+    }
+}
+
+impl Drop for Received<'_> {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.counted, Relaxed);
+    }
+}
+
+/// The most calls that this machine has ports for. Linux looks through all of its even ports before it tries an odd one,
+/// or the other way round, so once half are taken each new connection holds up the calling thread for milliseconds.
+pub fn most_calls() -> usize {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    match range.split_whitespace().map(str::parse::<usize>).collect::<Vec<_>>()[..] {
+        [Ok(first), Ok(last)] => (last.saturating_sub(first) / 2).max(1),
+        _ => usize::MAX,
     }
 }
 
@@ -183,7 +234,7 @@ mod tests {
 
     fn calls() -> (Calls, Receiver<Report>) {
         let (mailbox, reports) = Mailbox::new(mio::Poll::new().unwrap().registry()).unwrap();
-        (Calls::new([127, 0, 0, 1].into(), mailbox), reports)
+        (Calls::new([127, 0, 0, 1].into(), 1, mailbox), reports)
     }
 
     fn call_to(url: String) -> Call {
@@ -239,6 +290,23 @@ mod tests {
         assert_eq!(reports.recv(), Ok(Report::Called(2, Some((307, Vec::new())))));
         thief.set_nonblocking(true).unwrap();
         assert!(thief.accept().is_err());
+    }
+
+    #[test]
+    fn long_responses_that_come_slowly_share_one_budget() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        let mut services = [0, 1].map(|id| {
+            calls.start(id, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+            let (mut service, _) = listener.accept().unwrap();
+            service.read_exact(&mut [0; 4]).unwrap();
+            write!(service, "HTTP/1.1 200 \r\nContent-Length: {MAX_RESPONSE}\r\n\r\n").unwrap();
+            let _ = service.write_all(&vec![0; MAX_RESPONSE - 1]);
+            service
+        });
+        let Ok(Report::Called(given_up, None)) = reports.recv_timeout(TIME_LIMIT / 2) else { panic!("both are kept") };
+        let kept = 1 - given_up;
+        services[kept as usize].write_all(&[0]).unwrap();
+        assert!(reports.recv() == Ok(Report::Called(kept, Some((200, vec![0; MAX_RESPONSE])))));
     }
 
     #[test]

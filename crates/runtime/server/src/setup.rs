@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Args;
-use crate::{net, os};
+use crate::{calls, net, os};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
@@ -127,7 +127,7 @@ impl NodeSetup {
             cache_bytes: scale(default.cache_bytes),
             log_bytes: shrink(default.log_bytes),
             retained_bytes: shrink(default.retained_bytes),
-            max_calls: shrink(default.max_calls).min(self.for_clients(sockets)),
+            max_calls: max_calls(shrink(default.max_calls), self.for_clients(sockets)),
             // Requests and workflows each have this much, and a front runs both.
             flow_bytes: self.for_clients(scale(default.flow_bytes)),
             ..default
@@ -188,6 +188,11 @@ impl ClusterIdentity {
     }
 }
 
+/// Each external call in flight needs memory, a file and a port.
+fn max_calls(fit_in_memory: usize, files: usize) -> usize {
+    fit_in_memory.min(files).min(calls::most_calls())
+}
+
 /// Resolves this node's own address. It retries, because an orchestrator may publish a machine's name a little after
 /// starting it.
 fn own_address(endpoint: &str) -> Result<IpAddr> {
@@ -206,6 +211,14 @@ mod tests {
     use becalm_node::Setting;
 
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_node_has_fewer_calls_in_flight_than_the_ports_that_linux_tries_first() {
+        let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap();
+        let ends: Vec<usize> = range.split_whitespace().map(|port| port.parse().unwrap()).collect();
+        assert!(max_calls(usize::MAX, usize::MAX) <= (ends[0]..=ends[1]).filter(|port| port % 2 == 0).count());
+    }
 
     #[test]
     fn only_a_setting_that_a_rule_reads_must_keep_its_value() {

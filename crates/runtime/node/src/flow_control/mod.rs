@@ -12,3 +12,4 @@ pub(crate) mod services;
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
+pub use services::BYTES_PER_PLACE;

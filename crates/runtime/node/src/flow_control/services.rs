@@ -1,8 +1,9 @@
 //! The windows that bound a node's calls to each external service.
 //!
-//! An attempt needs one of the node's *places*, each of which stands for a socket and its buffers. A service may take
-//! one only while it has less than four times as many as are free, so those that hang always leave some for the next
-//! (dynamic thresholds, Choudhury and Hahne 1998). Within a window, each [`Urgency`] leaves some for those before it.
+//! An attempt needs one of the node's *places*, each of which stands for a socket and its buffers, or several if its
+//! body is large. A service may take more only while it has less than four times as many as are free, so those that hang
+//! always leave some for the next (dynamic thresholds, Choudhury and Hahne 1998). Within a window, each [`Urgency`] leaves
+//! some for those before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,9 +16,12 @@ use crate::{CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
 const OVERDUE: Micros = 4;
+/// How much of a call's body, or of its response, one place stands for.
+pub const BYTES_PER_PLACE: usize = 16 << 10;
 
 pub struct Services {
     places: usize,
+    taken: usize,
     windows: BTreeMap<&'static str, Window>,
     /// The attempts that have places, whether or not they have been sent.
     attempts: HashMap<CallId, Place, FixedState>,
@@ -42,6 +46,13 @@ pub struct Ticket {
     pub service: &'static str,
     pub urgency: Urgency,
     pub resolves: fn(u16, &[u8]) -> bool,
+    pub body_bytes: usize,
+}
+
+impl Ticket {
+    fn places(&self) -> usize {
+        1 + self.body_bytes / BYTES_PER_PLACE
+    }
 }
 
 struct Place {
@@ -65,17 +76,18 @@ struct Window {
 impl Services {
     pub fn new(config: &Config) -> Services {
         let attempts = HashMap::with_hasher(FixedState::with_seed(config.seed));
-        Services { places: config.tuning.max_calls, windows: BTreeMap::new(), attempts }
+        Services { places: config.tuning.max_calls, taken: 0, windows: BTreeMap::new(), attempts }
     }
 
     /// Gives an attempt a place if there is one, and otherwise queues it. Returns whether it has a place.
     pub fn request(&mut self, now: Time, ticket: Ticket) -> bool {
-        let free = self.places.saturating_sub(self.attempts.len());
+        let free = self.places.saturating_sub(self.taken);
         let window = self.windows.entry(ticket.service).or_default();
         let class = ticket.urgency as usize;
         let is_granted = window.queue.first_class().is_none_or(|first| class < first) && window.admits(class, free);
         if is_granted {
-            window.taken[class] += 1;
+            window.taken[class] += ticket.places();
+            self.taken += ticket.places();
             self.attempts.insert(ticket.id, Place { ticket, sent_at: None });
         } else {
             covered("call waited for a place");
@@ -87,14 +99,15 @@ impl Services {
     /// Takes a queued attempt that has been given a place, or has waited too long for one, and says whether it has a
     /// place. If so, it must use it or give it back.
     pub fn poll(&mut self, now: Time) -> Option<(Ticket, bool)> {
-        let free = self.places.saturating_sub(self.attempts.len());
+        let free = self.places.saturating_sub(self.taken);
         for window in self.windows.values_mut() {
             while window.queue.first_class().is_some_and(|class| window.admits(class, free))
                 && let Some((_, ticket)) = window.queue.pop(now)
             {
                 // A workflow that was suspended while it queued may have queued again.
                 if self.attempts.try_insert(ticket.id, Place { ticket, sent_at: None }).is_ok() {
-                    window.taken[ticket.urgency as usize] += 1;
+                    window.taken[ticket.urgency as usize] += ticket.places();
+                    self.taken += ticket.places();
                     return Some((ticket, true));
                 }
             }
@@ -150,7 +163,8 @@ impl Services {
     pub fn end(&mut self, now: Time, id: CallId, is_answered: bool) -> Option<Ticket> {
         let Place { ticket, sent_at } = self.attempts.remove(&id)?;
         let window = self.windows.entry(ticket.service).or_default();
-        window.taken[ticket.urgency as usize] -= 1;
+        window.taken[ticket.urgency as usize] -= ticket.places();
+        self.taken -= ticket.places();
         if let Some(sent_at) = sent_at {
             if ticket.urgency == Urgency::First && !window.abandonable.remove(&(sent_at, id)) {
                 window.abandoned -= 1;

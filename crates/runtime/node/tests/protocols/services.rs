@@ -123,3 +123,17 @@ fn a_leader_that_is_deposed_gives_back_the_places_that_it_has_not_used() {
     cluster.run_until(|cluster| !cluster.status(leader).leader);
     assert_eq!(cluster.figure(leader, "calls_in_flight"), 0);
 }
+
+#[test]
+fn a_large_call_takes_as_many_places_as_its_body_takes_memory() {
+    let mut cluster = with_few_places();
+    cluster.hangs = true;
+    send_all(&mut cluster, &format!("say stuck{}", "x".repeat(120_000)), 20);
+    assert_eq!(cluster.calls.len(), 4, "each takes 8 of the 32 places");
+    assert_eq!(cluster.ask(&format!("order {}", "x".repeat(1_000_000))), "Done", "one call of any size is sent");
+
+    cluster.stuck = None;
+    cluster.time_out_calls();
+    cluster.quiesce();
+    assert_eq!(figure(&cluster, "calls_in_flight"), 0);
+}

@@ -119,7 +119,7 @@ impl Workflow {
             _ if env.now < self.asked_at + 3 * WAIT_LEASE => Urgency::Awaited,
             _ => Urgency::Background,
         };
-        let (service, resolves) = (calling.call.service, calling.resolves);
+        let (service, resolves, body_bytes) = (calling.call.service, calling.resolves, calling.call.body.len());
         let needs_no_round = calling.needs_no_round(env);
         if env.services.is_in_flight(id) {
             // It was sent before the workflow was suspended.
@@ -129,7 +129,7 @@ impl Workflow {
             self.back_off(env, shared);
         } else if !env
             .services
-            .request(env.now, Ticket { id, workflow: self.id, step: *step, service, urgency, resolves })
+            .request(env.now, Ticket { id, workflow: self.id, step: *step, service, urgency, resolves, body_bytes })
         {
             calling.attempt = Attempt::Queued;
         } else if needs_no_round {
