@@ -82,6 +82,17 @@ impl Gateway {
         }
     }
 
+    /// Ends any request that still has the id under which a new one comes. It is not answered, since whatever is said
+    /// under that id now goes to the newcomer.
+    pub fn take_back_id(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId) {
+        if !planted(Bug::NewcomerInheritsRpc)
+            && let Some((_, task)) = self.tasks.remove(&id)
+        {
+            covered("id taken from an unanswered request");
+            task.stop(env, caller);
+        }
+    }
+
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {
         env.counts.requests += 1;
         let cx = Cx::new(self.settings.clone());
@@ -128,7 +139,11 @@ impl Gateway {
         env.memory.set(Holder::Requests, 0);
     }
 
-    pub fn finish_step(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, outcome: Outcome) {
+    /// Gives an RPC's outcome to the task that began it, and to no other that has had its id.
+    pub fn finish_step(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, rpc: RpcId, outcome: Outcome) {
+        if self.tasks.get(&id).is_some_and(|(_, task)| task.rpc() != Some(rpc)) && !planted(Bug::NewcomerInheritsRpc) {
+            return;
+        }
         let Some((_, mut task)) = self.tasks.remove(&id) else { return };
         let waited_for = std::mem::replace(&mut task.waits, TaskWait::Nothing);
         // This outcome says that the step found no credits in time, and sent nothing.
@@ -277,15 +292,22 @@ impl Gateway {
 }
 
 impl Task {
+    fn rpc(&self) -> Option<RpcId> {
+        match self.waits {
+            TaskWait::Read(rpc) | TaskWait::Write(rpc) => Some(rpc),
+            TaskWait::Nothing | TaskWait::Probe { .. } => None,
+        }
+    }
+
     fn is_sent(&self, caller: &mut Caller) -> bool {
-        matches!(self.waits, TaskWait::Read(rpc) | TaskWait::Write(rpc) if caller.was_sent(rpc))
+        self.rpc().is_some_and(|rpc| caller.was_sent(rpc))
     }
 
     /// Frees the task's memory and cancels its step. Returns whether it may have written anything.
     fn stop(&self, env: &mut Env, caller: &mut Caller) -> bool {
         env.memory.update(Holder::Requests, self.memory, 0);
         let is_writing = matches!(self.waits, TaskWait::Write(rpc) if caller.was_sent(rpc));
-        if let TaskWait::Read(rpc) | TaskWait::Write(rpc) = self.waits {
+        if let Some(rpc) = self.rpc() {
             caller.cancel(env, rpc);
         }
         self.wrote || is_writing

@@ -20,6 +20,7 @@ bugs! {
     AckBeforeSync,
     ReadShowsUnsynced,
     RefuseAfterSending,
+    NewcomerInheritsRpc,
     FullOnOneReplica,
     ReadWithoutRepair,
     NoFence,

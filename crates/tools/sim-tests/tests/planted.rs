@@ -32,6 +32,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
+            // This shows only when ids are used again, which has a test of its own.
+            Bug::NewcomerInheritsRpc => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
@@ -54,6 +56,19 @@ fn every_bug_planted_in_the_runtime_is_caught() {
         println!("{bug:?}: seed {seed}, {}", violation.promise);
         assert_eq!(run(under_test, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
+}
+
+#[test]
+fn an_outcome_that_reaches_the_next_request_with_the_same_id_is_caught() {
+    let (quillmart, options) = (programs::quillmart(), Options { reuse_ids: true, ..Options::default() });
+    let summary = survey(&quillmart, 0..200, &options, programs::cores());
+    assert_eq!(summary.failures, []);
+    assert!(summary.counts.keys().any(|path| path.ends_with("id taken from an unanswered request")), "{summary}");
+
+    let planted = Options { plant: Some(Bug::NewcomerInheritsRpc), ..options };
+    let (seed, violation) = first_failure(&quillmart, &planted).expect("the bug is caught");
+    println!("seed {seed}, {violation}");
+    assert!(seed < 200, "the seed is one that passes without the bug");
 }
 
 /// `overload.rs` has these seeds pass without the bugs.

@@ -113,7 +113,7 @@ fn a_client_that_hangs_up_frees_its_wait_and_its_merge_is_not_sent_again() {
     assert_eq!(cluster.packets(&[GATE], &SETS), []);
 }
 
-/// Over HTTP/2, the next stream takes the id of one that was reset.
+/// A host may use an id again once its request is answered.
 #[test]
 fn the_id_of_a_write_whose_client_hung_up_during_a_probe_can_be_used_again() {
     for (target, answer) in [("read k", "open "), ("add k b", "Done")] {
@@ -128,6 +128,22 @@ fn the_id_of_a_write_whose_client_hung_up_during_a_probe_can_be_used_again() {
         cluster.wait(SECOND / 10);
         cluster.cut_off.clear();
         assert_eq!(cluster.answer(id), answer);
+    }
+}
+
+/// A host should not do this. If one does, the earlier request's outcome must not become the later one's.
+#[test]
+fn a_request_that_takes_the_id_of_an_unanswered_one_gets_its_own_answer_and_no_other() {
+    let mut cluster = Cluster::new();
+    cluster.ask("add alice a");
+    cluster.ask("add bob b");
+    for (target, answer) in [("read bob", "open b"), ("count u", "Units([0])")] {
+        let id = cluster.send("read alice");
+        let request = Request { method: "POST", target, authorization: None, body: None };
+        cluster.input(GATE, Input::Request { id, request, waited: 0 });
+        assert_eq!(cluster.answer(id), answer);
+        cluster.wait(SECOND);
+        assert_eq!(["requests_in_flight", "flow_bytes"].map(|name| cluster.figure(GATE, name)), [0, 0]);
     }
 }
 

@@ -10,29 +10,30 @@
 use std::io::ErrorKind;
 
 use becalm_node::flow_control::{LONGEST_WAIT, Queue, STANDING, Turn};
-use becalm_node::{Micros, RequestId, Time};
+use becalm_node::{Micros, Time};
 use mio::Registry;
 use mio::net::TcpStream;
 
 use super::connection::{Connection, LONG_READ, SHORT_READ};
+use super::ids::{ConnectionKey, Origin};
 use super::multiplexing::{Batch, REFUSALS_PER_ITERATION};
 use super::parse::Parser;
 use super::transport::Transport;
-use super::{Caller, Handler, Server};
+use super::{Handler, Server};
 use crate::net::Socket;
 use crate::os::tcp;
 
 /// The most work between two looks at the answers that have come. A request, an accept and a short read are one unit.
 pub const WORK_PER_ITERATION: usize = 256;
 
-/// An entry of the queue. A connection is named by its caller's id, since it may be closed while it waits.
+/// An entry of the queue.
 pub enum Work {
     /// A connection has a request to read, or room for more of a response.
-    Serve(RequestId),
+    Serve(ConnectionKey),
     /// The listener has connections to accept.
     Accept,
     /// A connection has more of a request that did not fit in one read.
-    Upload(RequestId),
+    Upload(ConnectionKey),
     /// One read of an HTTP/2 connection has completed these requests.
     Streams(Box<Batch>),
 }
@@ -80,11 +81,11 @@ impl Server {
             && connection.has_work()
             && !std::mem::replace(&mut connection.queued, true)
         {
-            let id = connection.caller.id;
+            let key = connection.key;
             if let Some(http2) = &connection.http2 {
-                self.unread.push(since, http2.rank(self.last_iteration), id);
+                self.unread.push(since, http2.rank(self.last_iteration), key);
             } else {
-                let work = if connection.is_uploading() { Work::Upload(id) } else { Work::Serve(id) };
+                let work = if connection.is_uploading() { Work::Upload(key) } else { Work::Serve(key) };
                 self.push(since, work);
             }
         }
@@ -105,8 +106,8 @@ impl Server {
                 next_turn(&mut self.queue, now, refused < REFUSALS_PER_ITERATION)
         {
             done += match item {
-                Work::Serve(id) => self.serve(now, Turn { since, item: id, expired }, SHORT_READ, handler),
-                Work::Upload(id) => self.serve(now, Turn { since, item: id, expired }, LONG_READ, handler),
+                Work::Serve(item) => self.serve(now, Turn { since, item, expired }, SHORT_READ, handler),
+                Work::Upload(item) => self.serve(now, Turn { since, item, expired }, LONG_READ, handler),
                 Work::Streams(item) if expired && refused < REFUSALS_PER_ITERATION => {
                     refused += self.serve_streams(now, Turn { since, item, expired }, usize::MAX, handler);
                     0
@@ -138,7 +139,7 @@ impl Server {
 
     /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was: a TLS
     /// handshake takes two turns, and up to a millisecond, so four of them fill an iteration.
-    fn serve(&mut self, now: Time, turn: Turn<RequestId>, limit: usize, handler: &mut Handler) -> usize {
+    fn serve(&mut self, now: Time, turn: Turn<ConnectionKey>, limit: usize, handler: &mut Handler) -> usize {
         let Some(connection_id) = self.connection_of(turn.item) else { return 0 };
         let connection = &mut self.connections[connection_id];
         let is_handshaking = connection.socket.is_handshaking();
@@ -147,11 +148,15 @@ impl Server {
             self.close(connection_id);
             return 1;
         }
-        connection.begin_turn(now.since(turn.since), turn.expired);
+        connection.begin_turn(self.requests.new_id(), now.since(turn.since), turn.expired);
         let mut requests = 0;
         let outcome = connection.advance(now, limit, &mut self.buffers, &mut |caller, request| {
             requests += 1;
-            handler(caller, request)
+            let response = handler(caller, request);
+            if response.is_none() {
+                self.requests.remember(caller.id, Origin { connection_id, slot: None });
+            }
+            response
         });
         let (is_uploading, is_http2) = (connection.is_uploading(), connection.http2.is_some());
         if !is_uploading && !is_http2 && connection.has_work() {
@@ -201,12 +206,12 @@ impl Server {
         let most = self.limits.connections;
         let late = late || self.connections.len() >= most - most / 8 && !self.close_an_idle_connection(now);
         let connection_id = self.connections.vacant_key();
-        self.accepted = self.accepted.wrapping_add(1);
-        let caller = Caller { id: u64::from(self.accepted) << 32 | connection_id as u64, late, waited: 0 };
+        self.accepted += 1;
+        let key = ConnectionKey { id: connection_id, serial: self.accepted };
         let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
         socket.assume_readable();
         let Ok(socket) = Transport::new(socket, self.tls.as_ref()) else { return };
-        self.connections.insert(Connection::new(now, socket, caller, Parser::new(self.own_name.clone())));
+        self.connections.insert(Connection::new(now, socket, key, late, Parser::new(self.own_name.clone())));
         self.enqueue(arrived, connection_id);
     }
 }

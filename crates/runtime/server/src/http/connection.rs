@@ -5,6 +5,7 @@ use std::io;
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
 use super::http2::{Http2, PREFACE_START};
+use super::ids::ConnectionKey;
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::transport::Transport;
 use super::{Caller, Handler, Response};
@@ -65,6 +66,8 @@ pub struct Connection {
     pub socket: Transport,
     /// Set while the connection speaks HTTP/2. Its own state is then `Idle`, and `multiplexing` gives it its turns.
     pub http2: Option<Box<Http2>>,
+    pub key: ConnectionKey,
+    /// Describes the current request over HTTP/1.1.
     pub caller: Caller,
     /// Whether this connection is in the server's queue.
     pub queued: bool,
@@ -88,13 +91,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Time, socket: Transport, caller: Caller, parser: Parser) -> Connection {
+    pub fn new(now: Time, socket: Transport, key: ConnectionKey, over_limit: bool, parser: Parser) -> Connection {
         Connection {
             socket,
             http2: None,
-            caller,
+            key,
+            caller: Caller { id: 0, late: over_limit, waited: 0 },
             queued: false,
-            over_limit: caller.late,
+            over_limit,
             is_closing: false,
             held: 0,
             held_since: now,
@@ -108,10 +112,12 @@ impl Connection {
     }
 
     /// Records how long the connection has `waited` in the queue, and whether that was too long. A request of which any
-    /// part was late stays late.
-    pub fn begin_turn(&mut self, waited: Micros, expired: bool) {
+    /// part was late stays late. A turn completes at most one request, which gets this `id`.
+    pub fn begin_turn(&mut self, id: RequestId, waited: Micros, expired: bool) {
         let was_late = self.caller.late && self.state == State::Receiving;
-        self.caller = Caller { late: expired || was_late || self.over_limit, waited, ..self.caller };
+        if !matches!(self.state, State::Handling(_)) {
+            self.caller = Caller { id, late: expired || was_late || self.over_limit, waited };
+        }
         self.queued = false;
     }
 
@@ -258,7 +264,7 @@ impl Connection {
             }
             // The preface of HTTP/2 is designed to be malformed in HTTP/1.
             Parsed::Malformed(_) if begins_http2 => {
-                self.http2 = Some(Box::new(Http2::new(now, self.caller.id, &std::mem::take(&mut self.input))));
+                self.http2 = Some(Box::new(Http2::new(now, &std::mem::take(&mut self.input))));
                 self.enter(now, State::Idle);
                 return Ok(());
             }

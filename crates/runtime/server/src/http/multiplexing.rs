@@ -9,6 +9,7 @@ use becalm_node::{RequestId, Time};
 
 use super::admission::{WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
+use super::ids::{ConnectionKey, Origin};
 use super::{Caller, Handler, Response, Server};
 
 /// The streams that are refused in one iteration, on top of its other work. It is as many as one iteration can read. If
@@ -17,8 +18,9 @@ pub const REFUSALS_PER_ITERATION: usize = 4 * WORK_PER_ITERATION;
 
 /// The requests that one read has completed. They share an entry of the queue, since they came together.
 pub struct Batch {
-    connection: RequestId,
-    requests: std::vec::IntoIter<RequestId>,
+    connection: ConnectionKey,
+    /// The slots of their streams.
+    requests: std::vec::IntoIter<usize>,
     /// How far back their connection stood when they came.
     pub rank: usize,
 }
@@ -60,10 +62,10 @@ impl Server {
     pub(super) fn read_frames(&mut self, now: Time) {
         let (mut done, mut overdue) = (0, 0);
         while done < WORK_PER_ITERATION
-            && let Some(Turn { since, item: id, expired }) =
+            && let Some(Turn { since, item: key, expired }) =
                 next_turn(&mut self.unread, now, overdue < WORK_PER_ITERATION / 4)
         {
-            let Some(connection_id) = self.connection_of(id) else { continue };
+            let Some(connection_id) = self.connection_of(key) else { continue };
             let Connection { socket, http2, queued, .. } = &mut self.connections[connection_id];
             *queued = false;
             let Some(http2) = http2 else {
@@ -78,7 +80,7 @@ impl Server {
             let outcome = outcome.map(|news| {
                 self.abandoned.extend(news.abandoned);
                 if !news.requests.is_empty() {
-                    let batch = Batch { connection: id, requests: news.requests.into_iter(), rank };
+                    let batch = Batch { connection: key, requests: news.requests.into_iter(), rank };
                     self.push(since, Work::Streams(Box::new(batch)));
                 }
             });
@@ -100,7 +102,16 @@ impl Server {
         let Some(connection_id) = self.connection_of(batch.connection) else { return 0 };
         let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] else { return 0 };
         let (late, waited) = (expired || *over_limit, now.since(since));
-        let serve = |&id: &RequestId| http2.streams.serve(now, Caller { id, late, waited }, since, handler);
+        let serve = |&slot: &usize| {
+            let caller = Caller { id: self.requests.new_id(), late, waited };
+            http2.streams.serve(now, slot, caller, since, &mut |caller, request| {
+                let response = handler(caller, request);
+                if response.is_none() {
+                    self.requests.remember(caller.id, Origin { connection_id, slot: Some(slot) });
+                }
+                response
+            })
+        };
         let served = batch.requests.by_ref().filter(serve).take(most).count();
         self.flush_later(connection_id);
         if batch.requests.len() > 0 {
@@ -109,10 +120,16 @@ impl Server {
         served
     }
 
-    pub(super) fn respond_to_stream(&mut self, now: Time, id: RequestId, response: &Response) {
-        let connection_id = id as u32 as usize;
+    pub(super) fn respond_to_stream(
+        &mut self,
+        now: Time,
+        connection_id: usize,
+        slot: usize,
+        id: RequestId,
+        response: &Response,
+    ) {
         if let Some(Connection { http2: Some(http2), .. }) = self.connections.get_mut(connection_id) {
-            http2.streams.respond(now, id, response);
+            http2.streams.respond(now, slot, id, response);
             self.flush_later(connection_id);
         }
     }

@@ -314,7 +314,8 @@ fn a_response_reaches_only_the_client_that_asked() {
     assert_eq!(rig.read(&cut, CLOSED), "", "its pipeline is over the limit");
     let next = rig.client(LATER);
     rig.run_until(|rig| rig.later.len() == 2);
-    assert_eq!(rig.later[0] as u32, rig.later[1] as u32, "the two have had the same connection id");
+    let ids = Vec::from_iter(rig.server.connections.iter().map(|(id, _)| id));
+    assert_eq!(ids, [0], "the two have had the same connection id");
 
     rig.server.respond(Time::MIN, rig.later[0], &Response::json(200, &b"[1]"[..]));
     rig.server.respond(Time::MIN, rig.later[1], &Response::json(200, &b"[2]"[..]));

@@ -74,7 +74,22 @@ impl<'s> World<'s> {
         if self.in_fault_phase && random.chance(self.fault_phase.profile.hang_up_rate) {
             self.later(gateway, self.now + random.span(100, 2 * SECOND), Local::HangUp(attempt));
         }
+        self.take_over_an_id(gateway, attempt);
         self.hand_over(gateway, attempt, self.clients.all[self.clients.open[&attempt].0].request, 0);
+    }
+
+    /// Now and then another client hangs up as this attempt comes, and the host gives it that client's id before the node
+    /// has heard.
+    fn take_over_an_id(&mut self, gateway: NodeId, attempt: RequestId) {
+        let random = &mut self.random(Purpose::RequestId, attempt);
+        let ids = &mut self.machines[gateway as usize].request_ids;
+        let holders = ids.holders();
+        if self.in_fault_phase && !holders.is_empty() && random.chance(0.2) {
+            let gone = random.pick(&holders);
+            ids.hand_on(gone, attempt);
+            self.remark(format!("attempt {gone} hangs up, and attempt {attempt} takes its id"));
+            self.reply(gone, Reply::unknown());
+        }
     }
 
     /// Gives the node a request that has `waited` at its host.

@@ -10,6 +10,7 @@ use becalm_node::{
 use super::clock::Clock;
 use super::cpu::Cpu;
 use super::disk::Disk;
+use super::request_ids::RequestIds;
 use super::rollback::{Recording, Step};
 use super::{Event, Purpose, World};
 use crate::history::{Entry, Process};
@@ -45,6 +46,7 @@ pub struct Machine {
     pub disk_fails: bool,
     /// By sender: when the latest packet that has reached this process was sent, and in which incarnation.
     pub heard: BTreeMap<NodeId, (Micros, Option<u64>)>,
+    pub request_ids: RequestIds,
     syncing: bool,
     /// When it is next flushed. A `Wake` for any other time is stale.
     wakes: Micros,
@@ -86,6 +88,7 @@ impl Machine {
             stalled_until: 0,
             disk_fails: false,
             heard: BTreeMap::new(),
+            request_ids: RequestIds::default(),
             syncing: false,
             wakes: Micros::MAX,
             recording: None,
@@ -158,6 +161,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
         machine.process.starts += 1;
+        machine.request_ids = RequestIds::default();
         machine.cpu.iter_mut().for_each(Cpu::clear);
         machine.heard.clear();
         (machine.deaf_until, machine.recording, machine.revived_in_a_step) = Default::default();
@@ -181,6 +185,8 @@ impl World<'_> {
 
     pub(super) fn handle(&mut self, id: NodeId, input: Input) {
         let machine = &mut self.machines[id as usize];
+        let input = if self.reuses_ids { machine.request_ids.translate_input(input) } else { Some(input) };
+        let Some(input) = input else { return };
         machine.record(self.now, || Step::of(&input));
         let Some(node) = &mut machine.node else { return };
         node.space_proposals(self.fault_phase.profile.proposal_interval);
@@ -274,7 +280,10 @@ impl World<'_> {
 
     fn perform_effects(&mut self, id: NodeId) {
         let random = &mut self.random(Purpose::Effects, id.into());
-        while let Some(effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
+        while let Some(mut effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
+            if self.reuses_ids {
+                self.machines[id as usize].request_ids.translate_effect(&mut effect);
+            }
             match &mut self.machines[id as usize].cpu {
                 Some(cpu) if !matches!(effect, Effect::Trace(_)) => cpu.effects.push(effect),
                 _ => self.perform(random, id, effect),

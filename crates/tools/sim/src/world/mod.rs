@@ -19,6 +19,7 @@ mod orphans;
 mod overload;
 mod phases;
 mod replacement;
+mod request_ids;
 mod rollback;
 mod service;
 mod volumes;
@@ -86,6 +87,8 @@ pub struct World<'s> {
     unmounted: BTreeMap<NodeId, (Backup, Option<Anchor>)>,
     replacement: Option<Replacement>,
     violation: Option<Violation>,
+    /// Whether hosts give a request an id that an earlier one has had. See `request_ids`.
+    pub reuses_ids: bool,
     pub history: History<'s>,
     pub counts: Counts,
     pub traffic: Traffic,
@@ -152,6 +155,7 @@ impl<'s> World<'s> {
             unmounted: BTreeMap::new(),
             replacement: None,
             violation: None,
+            reuses_ids: false,
             history: History::new(),
             counts: Counts::default(),
             traffic: Traffic { nodes: scenario.machines as u64, ..Traffic::default() },
@@ -245,4 +249,5 @@ enum Purpose {
     Build,
     HangUp,
     Delay,
+    RequestId,
 }

@@ -12,7 +12,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
-use becalm_node::{RequestId, SECOND, Time};
+use becalm_node::{SECOND, Time};
 use h2::server::{Builder, Connection, Handshake};
 
 use super::connection::Activity;
@@ -60,7 +60,7 @@ enum Protocol {
 
 impl Http2 {
     /// `input` is what has been read from the connection so far.
-    pub fn new(now: Time, connection: RequestId, input: &[u8]) -> Http2 {
+    pub fn new(now: Time, input: &[u8]) -> Http2 {
         let pipe = Pipe::default();
         let handshake = Builder::new()
             .max_concurrent_streams(MAX_STREAMS)
@@ -78,7 +78,7 @@ impl Http2 {
         let mut debt = Debt::new();
         debt.count_frames(input);
         Http2 {
-            streams: Streams::new(connection),
+            streams: Streams::default(),
             listed: false,
             last_request: now,
             blocked_since: None,

@@ -4,7 +4,7 @@ use std::io::Cursor;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use becalm_node::{MAX_BODY, Request, Time};
+use becalm_node::{MAX_BODY, Request, RequestId, Time};
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
 use http::{Method, StatusCode, header};
@@ -31,10 +31,8 @@ pub enum Stage {
     Receiving(RecvStream),
     /// The request is complete, and waits in the server's queue.
     Queued,
-    /// The handler has the request.
-    Handling,
-    /// The stream was reset while the handler had the request. It keeps its id until the handler has answered.
-    Abandoned,
+    /// The handler has the request, under this id.
+    Handling(RequestId),
 }
 
 /// What has become of a stream.
@@ -98,10 +96,10 @@ impl Stream {
     }
 
     /// Lends out the request, and then forgets it.
-    pub fn hand_over<T>(&mut self, handle: impl FnOnce(Request) -> T) -> T {
+    pub fn hand_over<T>(&mut self, id: RequestId, handle: impl FnOnce(Request) -> T) -> T {
         let (target, authorization, body) =
             (std::mem::take(&mut self.target), self.authorization.take(), self.body.take());
-        self.stage = Stage::Handling;
+        self.stage = Stage::Handling(id);
         let (method, authorization, body) = (self.method.as_str(), authorization.as_deref(), body.as_deref());
         handle(Request { method, target: &target, authorization, body })
     }

@@ -1,4 +1,4 @@
-//! The streams of one connection: their ids, their memory and their time limits.
+//! The streams of one connection: their slots, their memory and their time limits.
 
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
@@ -9,14 +9,12 @@ use slab::Slab;
 use super::stream::{Progress, Stage, Stream, Unsent};
 use crate::http::{Caller, Handler, Response};
 
-/// A stream's id is its connection's, with its slot mixed into the bits from this one up.
-const SLOT_SHIFT: u32 = 48;
 /// What a stream takes here and in `h2`, apart from its request and its response. Neither gives that back before the
 /// connection ends.
 const BYTES_PER_SLOT: usize = 1 << 10;
 
+#[derive(Default)]
 pub struct Streams {
-    connection: RequestId,
     open: Slab<Stream>,
     /// For each slot, the waker with which `h2` puts it in `woken` when its stream gets data or is reset.
     wakers: Vec<Waker>,
@@ -30,8 +28,8 @@ pub struct Streams {
 /// What a connection's turn has brought.
 #[derive(Default)]
 pub struct News {
-    /// The requests that are now complete, and must be queued.
-    pub requests: Vec<RequestId>,
+    /// The slots of the requests that are now complete, and must be queued.
+    pub requests: Vec<usize>,
     /// The requests that the handler has, and whose streams were reset.
     pub abandoned: Vec<RequestId>,
     /// How many complete requests were reset, those that were still queued included.
@@ -52,11 +50,6 @@ impl Wake for SlotWaker {
 }
 
 impl Streams {
-    pub fn new(connection: RequestId) -> Streams {
-        let (open, wakers, woken, unsent) = Default::default();
-        Streams { connection, open, wakers, woken, unsent, bytes: 0, queued: 0 }
-    }
-
     /// Adds a stream whose head reached the machine at `arrived`.
     pub fn insert(&mut self, arrived: Time, stream: Stream, news: &mut News) {
         self.bytes += stream.held();
@@ -74,22 +67,22 @@ impl Streams {
     }
 
     /// Gives the handler a request that has been queued `since`, unless its stream has been reset meanwhile.
-    pub fn serve(&mut self, now: Time, caller: Caller, since: Time, handler: &mut Handler) -> bool {
+    pub fn serve(&mut self, now: Time, slot: usize, caller: Caller, since: Time, handler: &mut Handler) -> bool {
         // By now the slot may hold a later stream, which has its own place in the queue.
-        let stream = self.slot_of(caller.id).and_then(|slot| self.open.get_mut(slot));
+        let stream = self.open.get_mut(slot);
         let Some(stream) = stream.filter(|it| matches!(it.stage, Stage::Queued) && it.since == since) else {
             return false;
         };
         (self.bytes, self.queued) = (self.bytes - stream.held(), self.queued - 1);
-        let response = stream.hand_over(|request| handler(caller, request));
+        let response = stream.hand_over(caller.id, |request| handler(caller, request));
         self.bytes += stream.held();
-        response.iter().for_each(|response| self.respond(now, caller.id, response));
+        response.iter().for_each(|response| self.respond(now, slot, caller.id, response));
         true
     }
 
-    pub fn respond(&mut self, now: Time, id: RequestId, response: &Response) {
-        let is_awaited = |stream: &Stream| matches!(stream.stage, Stage::Handling | Stage::Abandoned);
-        if let Some(slot) = self.slot_of(id).filter(|&slot| self.open.get(slot).is_some_and(is_awaited))
+    pub fn respond(&mut self, now: Time, slot: usize, id: RequestId, response: &Response) {
+        let is_awaited = |stream: &Stream| matches!(stream.stage, Stage::Handling(awaited) if awaited == id);
+        if self.open.get(slot).is_some_and(is_awaited)
             && let Some(unsent) = self.remove(slot).respond(now, response)
         {
             self.bytes += unsent.held();
@@ -136,12 +129,12 @@ impl Streams {
 
     /// Whether any complete request has yet to be answered.
     pub fn owes_an_answer(&self) -> bool {
-        self.open.iter().any(|(_, stream)| matches!(stream.stage, Stage::Queued | Stage::Handling))
+        self.open.iter().any(|(_, stream)| matches!(stream.stage, Stage::Queued | Stage::Handling(_)))
     }
 
     /// The requests that the handler has been given, and has yet to answer.
     pub fn unanswered(&self) -> impl Iterator<Item = RequestId> {
-        self.open.iter().filter(|(_, stream)| matches!(stream.stage, Stage::Handling)).map(|(slot, _)| self.id_of(slot))
+        self.open.iter().filter_map(|(_, stream)| if let Stage::Handling(id) = stream.stage { Some(id) } else { None })
     }
 
     pub fn held(&self) -> usize {
@@ -149,20 +142,19 @@ impl Streams {
     }
 
     fn poll(&mut self, arrived: Time, slot: usize, news: &mut News) {
-        let id = self.id_of(slot);
         let Some(stream) = self.open.get_mut(slot) else { return };
         self.bytes -= stream.held();
         let progress = stream.poll(&mut Context::from_waker(&self.wakers[slot]));
         self.bytes += stream.held();
         match (progress, &stream.stage) {
-            (Progress::None, _) | (Progress::Reset, Stage::Abandoned) => {}
+            (Progress::None, _) => {}
             (Progress::Complete, _) => {
                 (stream.stage, stream.since) = (Stage::Queued, arrived);
-                news.requests.push(id);
+                news.requests.push(slot);
                 self.queued += 1;
             }
-            (Progress::Reset, Stage::Handling) => {
-                stream.stage = Stage::Abandoned;
+            (Progress::Reset, &Stage::Handling(id)) => {
+                self.remove(slot);
                 news.abandoned.push(id);
                 news.cancelled += 1;
             }
@@ -182,14 +174,5 @@ impl Streams {
         self.bytes -= stream.held();
         self.queued -= usize::from(matches!(stream.stage, Stage::Queued));
         stream
-    }
-
-    fn id_of(&self, slot: usize) -> RequestId {
-        self.connection ^ (slot as u64 + 1) << SLOT_SHIFT
-    }
-
-    fn slot_of(&self, id: RequestId) -> Option<usize> {
-        let difference = id ^ self.connection;
-        ((difference >> SLOT_SHIFT) as usize).checked_sub(1).filter(|_| difference.trailing_zeros() >= SLOT_SHIFT)
     }
 }

@@ -417,3 +417,23 @@ fn draining_finishes_the_streams_that_have_begun() {
     assert!(rig.server.drain(true));
     assert_eq!(rig.server.take_abandoned().count(), 0);
 }
+
+/// The node learns of a hang-up only after the requests of the same iteration, so it may have both ids at once.
+#[test]
+fn no_two_requests_have_one_id_however_many_connections_come_between_them() {
+    for between in [0, (1 << 16) - 1, (1 << 32) - 1, (1 << 48) - 1] {
+        let mut rig = rig();
+        let mut alice = connected(&mut rig);
+        waiting(&mut rig, &mut alice, 1);
+        drop(alice);
+        rig.run_until(|rig| rig.server.connections.is_empty());
+        rig.server.accepted += between;
+        let bob = rig.client("GET /later HTTP/1.1\r\n\r\n");
+        rig.run_until(|rig| rig.later.len() == 2);
+        let [alices, bobs] = rig.later[..] else { panic!() };
+        assert_ne!(alices, bobs);
+        respond(&mut rig, alices, "[alice]");
+        respond(&mut rig, bobs, "[bob]");
+        assert!(rig.read(&bob, "]").ends_with("[bob]"));
+    }
+}
