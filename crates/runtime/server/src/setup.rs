@@ -18,7 +18,7 @@ const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
 /// The version of the format of the log, the store and the frames between peers. `tests/format.rs` says when it must be
 /// raised.
-const FORMAT: u32 = 12;
+const FORMAT: u32 = 13;
 
 pub struct NodeSetup {
     pub program: &'static Program,
@@ -137,6 +137,7 @@ impl NodeSetup {
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),
+            hubs: self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_hub()).map(|(_, id)| id).collect(),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
             version: self.program.versions().nth(self.served).map(|it| it.schema.version),

@@ -12,9 +12,11 @@
 //! `journal/starting.md` has the rules in full.
 
 mod heartbeat;
+mod probation;
 
+use heartbeat::Heard;
 pub use heartbeat::{GroupProgress, PAUSE_THRESHOLD};
-use heartbeat::{Heard, PROBATION_HEARTBEATS};
+use probation::Witnesses;
 
 use crate::clocks::Clocks;
 use crate::env::Env;
@@ -41,6 +43,9 @@ pub struct Lifecycle {
     /// The position that makes this incarnation durable. Until then the replica sends nothing, since a peer that learnt
     /// of an incarnation which a crash then undid would count on a member that never comes.
     begins_at: Position,
+    /// The position that makes the end of this process's probation or wait durable.
+    trusted_at: Position,
+    witnesses: Witnesses,
     /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
     heartbeat_at: Time,
@@ -53,12 +58,8 @@ enum StartupState {
     Waiting {
         offer: Incarnation,
     },
-    /// The replica has just started, and gives its peers a chance to say that they remember more of it. It counts
-    /// heartbeats and not time, so that neither a long replay of the log nor a pause can use the probation up.
-    Probation {
-        heartbeats_left: u32,
-        heartbeat_at: Time,
-    },
+    /// The replica has just started, and gives others a chance to say that they remember more of it.
+    Probation,
     Trusted,
 }
 
@@ -72,16 +73,19 @@ impl Lifecycle {
         );
         env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock);
         identity.clock = env.clocks.state(env.now);
+        let boot = (env.random() as u32, *identity.probation_from.get_or_insert(disk.position()));
         let mut lifecycle = Lifecycle {
             shard,
             replica_index,
             peers: env.replicas(shard).iter().copied().enumerate().filter(|peer| peer.0 != replica_index).collect(),
             identity,
-            startup_state: StartupState::Probation { heartbeats_left: PROBATION_HEARTBEATS, heartbeat_at: env.now },
+            startup_state: StartupState::Probation,
             is_anchored: anchor.is_some(),
             start: disk.position(),
-            boot: (env.random() as u32, disk.position()),
+            boot,
             begins_at: Position(0),
+            trusted_at: Position(0),
+            witnesses: Witnesses::new(env, boot.0),
             heard: Default::default(),
             heartbeat_at: env.now,
             is_draining: false,
@@ -134,13 +138,14 @@ impl Lifecycle {
     }
 
     pub fn progress(&self, disk: &Disk) -> LogProgress {
-        LogProgress { boot_id: self.boot.0, start: self.boot.1, position: disk.synced() }
+        let (boot_id, start) = self.boot;
+        LogProgress { boot_id, start, position: if self.may_resume_probation(disk) { start } else { disk.synced() } }
     }
 
     /// Takes a new boot id after a long pause. The process may have been resumed from a VM image, and may be about to
     /// reuse log positions that peers have already seen. A new boot id lets them detect that.
     pub fn renew_boot_id(&mut self, env: &mut Env, disk: &Disk) {
-        self.boot = (env.random() as u32, disk.appended());
+        self.boot = (env.random() as u32, if self.may_resume_probation(disk) { self.boot.1 } else { disk.appended() });
     }
 
     /// The latest incarnation of this replica's that the sender of a packet knows of.
@@ -178,6 +183,7 @@ impl Lifecycle {
         let offer = Incarnation::new(self.epoch_after(env, incarnation), env.random(), self.replica_index);
         (self.startup_state, self.heartbeat_at) = (StartupState::Waiting { offer }, env.now);
         self.heard.iter_mut().for_each(Heard::forget_echo);
+        self.witnesses = Witnesses::default();
     }
 
     /// Chooses the epoch of a new incarnation. The clock only makes it likely to be later than those of incarnations
@@ -219,9 +225,8 @@ impl Lifecycle {
 
     fn publish(&mut self, env: &mut Env, disk: &mut Disk) {
         env.outbox.clear();
-        self.save(disk);
-        (self.startup_state, self.is_anchored) = (StartupState::Trusted, true);
-        (self.begins_at, self.heartbeat_at) = (disk.position(), env.now);
+        self.become_trusted(env, disk);
+        (self.begins_at, self.is_anchored) = (disk.position(), true);
     }
 
     /// Records the later incarnations of peers that a peer's header names.

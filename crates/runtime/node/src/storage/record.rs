@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::key::Hashes;
 use crate::clocks::ClockState;
 use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
-use crate::{FactsRef, Term};
+use crate::{FactsRef, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct Identity {
     pub clock: ClockState,
     /// The groups that this replica, as a founder, has left to a peer: its replica index, and how far its log went.
     pub delegated: PerGroup<Option<(u8, LogEnd)>>,
+    /// Where the log stood when the replica went on probation, if no process has seen that probation through since.
+    pub probation_from: Option<Position>,
 }
 
 /// How far a replica is in its present incarnation.

@@ -7,11 +7,20 @@ use crate::{NodeId, Time};
 impl StorageNode {
     /// Handles a hint that another node's process has died.
     pub fn suspect(&mut self, env: &mut Env, node: NodeId) {
+        self.lifecycle.handle_disconnected(node);
         let Some(&(replica_index, _)) = self.lifecycle.peers.iter().find(|peer| peer.1 == node) else { return };
         self.lifecycle.suspect(replica_index);
         for member in self.members.iter_mut().filter(|member| member.is_running(&self.lifecycle)) {
             member.group.suspect(env, replica_index, node);
         }
+    }
+
+    pub fn handle_recalled(&mut self, env: &Env, witness: NodeId, nonce: u32) {
+        self.lifecycle.handle_recalled(env, &mut self.disk, witness, nonce);
+    }
+
+    pub fn is_on_probation(&self) -> bool {
+        self.lifecycle.is_on_probation()
     }
 
     pub fn drain(&mut self, env: &Env) {

@@ -169,6 +169,7 @@ impl Cluster {
             node,
             layout: Arc::new(layout),
             near: vec![],
+            hubs: vec![],
             cluster,
             settings: vec![vec![]; program.versions().count()],
             front: self.fronts,

@@ -1,8 +1,8 @@
 //! A whole machine goes back to a snapshot, anchor and all. Anyone who remembers more of it exposes that.
 
-use becalm_node::{MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, SECOND};
 
-use crate::cluster::{Cluster, GATE, SETS};
+use crate::cluster::{Cluster, Data, GATE, SETS, UNITS};
 
 /// The first replica forgets an add that the third never had. Only the gateway and the second know better.
 fn roll_back(before_it_starts: impl FnOnce(&mut Cluster)) -> Cluster {
@@ -154,4 +154,124 @@ fn a_caller_that_is_resumed_with_its_memory_takes_no_late_reply_for_the_answer_t
     cluster.cut_links.clear();
     cluster.deliver_again(late);
     assert_eq!(cluster.answer(read), "open ");
+}
+
+/// Like [`roll_back`], but the second replica stays down, and the gateway has nothing to ask of the shard.
+fn roll_back_unasked(before_it_starts: impl FnOnce(&mut Cluster)) -> Cluster {
+    roll_back(|cluster| {
+        cluster.kill(SETS[1]);
+        cluster.wait(2 * SECOND);
+        before_it_starts(cluster);
+    })
+}
+
+#[test]
+fn a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it() {
+    let mut cluster = roll_back_unasked(|_| {});
+    cluster.wait(SECOND);
+    assert_eq!([cluster.ask("increment u 1"), cluster.ask("buy k 1")], ["Done", "Unavailable"]);
+    cluster.start(SETS[1]);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("buy k 2"), "sealed a");
+}
+
+#[test]
+fn a_replica_asks_the_fronts_of_other_shards() {
+    let mut cluster = Cluster::with_groups(1);
+    cluster.wait(SECOND);
+    let (data, anchor) = (cluster.data(SETS[0]), cluster.anchors[&SETS[0]]);
+    cluster.kill(SETS[2]);
+    let add = cluster.send_to(UNITS[2], "add k a");
+    assert_eq!(cluster.answer(add), "Done");
+    [SETS[0], SETS[1]].into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(GATE);
+    cluster.wait(20 * SECOND);
+    cluster.anchors.insert(SETS[0], anchor);
+    cluster.restart_with(SETS[0], data);
+    cluster.start(SETS[2]);
+    cluster.wait(SECOND);
+    assert_eq!(cluster.ask("read k"), "503");
+}
+
+/// Finding a way around dead hubs takes 0.6 s. A connection is reset meanwhile, which does not prove the witness dead.
+#[test]
+fn a_replica_waits_for_a_witness_to_which_the_way_must_first_be_found() {
+    let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
+    cluster.input(SETS[0], Input::Disconnected { peer: GATE });
+    cluster.wait(620 * MILLISECOND);
+    assert!(!cluster.status(SETS[0]).ready);
+    cluster.cut_from_gateway.clear();
+    cluster.wait(70 * MILLISECOND);
+    assert!(cluster.status(SETS[0]).data_missing);
+}
+
+#[test]
+fn a_witness_that_was_cut_off_at_the_start_is_asked_again() {
+    let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
+    cluster.wait(60 * SECOND);
+    cluster.cut_from_gateway.clear();
+    cluster.wait(1100 * MILLISECOND);
+    assert!(cluster.status(SETS[0]).data_missing);
+}
+
+/// Each start logs a batch, and so comes nearer to the position that the witness saw.
+#[test]
+fn starts_and_pauses_that_cut_a_probation_short_do_not_wear_the_evidence_away() {
+    let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
+    for _ in 0..10 {
+        cluster.wait(20 * MILLISECOND);
+        cluster.start(SETS[0]);
+    }
+    cluster.wait(20 * MILLISECOND);
+    cluster.pause(SETS[0], |cluster| cluster.wait(2 * SECOND));
+    cluster.cut_from_gateway.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.status(SETS[0]).data_missing);
+}
+
+#[test]
+fn a_late_answer_to_an_earlier_process_does_not_end_the_wait_for_a_witness() {
+    let mut cluster = Cluster::new();
+    cluster.history.clear();
+    cluster.start(SETS[0]);
+    cluster.quiesce();
+    cluster.lost = cluster.history.clone();
+    cluster.cut_from_gateway.insert(SETS[0]);
+    cluster.start(SETS[0]);
+    cluster.deliver_lost(GATE, SETS[0]);
+    cluster.wait(500 * MILLISECOND);
+    assert!(!cluster.status(SETS[0]).ready);
+}
+
+#[test]
+fn a_restarted_replica_counts_within_a_second_although_a_witness_is_silent_and_at_once_if_it_is_dead() {
+    for (refusals, within) in [(0, 800 * MILLISECOND), (2, 10 * MILLISECOND)] {
+        let mut cluster = Cluster::new();
+        cluster.kill(GATE);
+        cluster.start(SETS[0]);
+        (0..refusals).for_each(|_| cluster.input(SETS[0], Input::Disconnected { peer: GATE }));
+        let started = cluster.now;
+        cluster.run_until(|cluster| cluster.status(SETS[0]).ready);
+        assert!(cluster.now - started <= within, "it took {} µs", cluster.now - started);
+    }
+}
+
+#[test]
+fn a_replica_that_waits_is_a_witness_too() {
+    let mut cluster = Cluster::new();
+    [UNITS[0], UNITS[1]].into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
+    cluster.start(SETS[0]);
+    cluster.wait(10 * MILLISECOND);
+    assert!(cluster.status(SETS[0]).ready);
+}
+
+#[test]
+fn a_probation_that_ended_in_a_new_incarnation_is_not_resumed() {
+    let mut cluster = roll_back(|_| {});
+    cluster.quiesce();
+    assert_eq!(cluster.ask("add k b"), "Done");
+    let incarnation = cluster.anchors[&SETS[0]].incarnation;
+    cluster.start(SETS[0]);
+    cluster.quiesce();
+    assert_eq!(cluster.anchors[&SETS[0]].incarnation, incarnation);
 }

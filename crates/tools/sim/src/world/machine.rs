@@ -124,6 +124,8 @@ impl World<'_> {
         let config = Config {
             front: is_replica && scenario.http_nodes.contains(&id),
             near: Vec::new(),
+            // The id that is kept for reading the final state runs no node until then, as a hub does not.
+            hubs: (scenario.machines as NodeId..scenario.layout.nodes as NodeId).collect(),
             node: id,
             layout: scenario.layout.clone(),
             cluster: "sim".to_owned(),

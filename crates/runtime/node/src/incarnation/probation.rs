@@ -1,0 +1,115 @@
+//! Probation: a replica that has just started asks every other node what that remembers of it, before it serves.
+//!
+//! Any node may have been given a vote that the replica has since lost with a rollback, and may have no reason to speak
+//! to it before someone else is given a wrong answer. What such a *witness* remembers is in the header of its answer, as
+//! it is in every packet's: see [`crate::last_seen`].
+//!
+//! That is compared with the position at which the replica found its log. Every start logs something, so probations
+//! that crashes or pauses cut short would move that position past the evidence. It is therefore logged, and stands
+//! until some probation has been seen through.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Lifecycle, StartupState};
+use crate::env::Env;
+use crate::storage::Disk;
+use crate::wire::Message;
+use crate::{MILLISECOND, Micros, NodeId, SECOND, Time};
+
+/// A silent witness is asked this many times, this far apart, before the replica serves without its answer. That is
+/// longer than the host needs to find a way around dead hubs, and less than the second in which writes must go on.
+const ROUNDS: u32 = 14;
+const ROUND: Micros = 50 * MILLISECOND;
+/// A peer is waited for only this long, since it is dialed first and never reached through a hub.
+const PEER_ROUNDS: u32 = 5;
+/// Probation lasts at least this many rounds after each answer, since a host dials hundreds of nodes only one by one.
+const ROUNDS_AFTER_AN_ANSWER: u32 = 3;
+/// A witness is taken for dead, and so to have forgotten, at this many hints. A single one may be a connection's reset.
+const HINTS_OF_DEATH: u8 = 2;
+/// After the probation, a silent witness is asked this often, in case it was only cut off.
+const ASK_AGAIN_EVERY: Micros = SECOND;
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// Tells an answer to this process from a late one to an earlier process.
+    nonce: u32,
+    /// The witnesses that have not answered, each with the number of hints that it is dead.
+    silent: Vec<(NodeId, u8)>,
+    /// Rounds are counted and not time, so that neither a long replay of the log nor a pause can use them up.
+    round: u32,
+    last_round: u32,
+    ask_at: Time,
+}
+
+impl Witnesses {
+    pub fn new(env: &Env, nonce: u32) -> Witnesses {
+        let is_witness = |node: &NodeId| *node != env.config.node && !env.config.hubs.contains(node);
+        let mut silent: Vec<_> = (0..env.config.layout.nodes as NodeId).filter(is_witness).map(|it| (it, 0)).collect();
+        // The host dials in this order. Gateways go first, and no run of dead neighbours may look like the list's end.
+        let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());
+        silent.sort_by_key(|&(node, _)| (env.shard_and_index(node).is_some(), shuffled(node)));
+        Witnesses { nonce, silent, round: 0, last_round: ROUNDS, ask_at: env.now }
+    }
+
+    fn are_awaited(&self, shard: &[NodeId]) -> bool {
+        let last_round = |node| if shard.contains(node) { PEER_ROUNDS } else { self.last_round };
+        self.silent.iter().any(|(node, hints)| *hints < HINTS_OF_DEATH && self.round <= last_round(node))
+    }
+
+    pub fn next_timer(&self) -> Time {
+        if self.silent.is_empty() { Time::MAX } else { self.ask_at }
+    }
+}
+
+impl Lifecycle {
+    pub fn ask_witnesses(&mut self, env: &mut Env, disk: &mut Disk) {
+        if env.now >= self.witnesses.next_timer() {
+            let pause = if self.is_on_probation() { ROUND } else { ASK_AGAIN_EVERY };
+            let Witnesses { nonce, silent, round, ask_at, .. } = &mut self.witnesses;
+            // The questions wait for the disk, so until its first sync none has gone out.
+            *round = round.saturating_add(u32::from(disk.synced() > self.start));
+            *ask_at = env.now + pause;
+            silent.iter().for_each(|&(node, _)| env.outbox.send_durably(node, &Message::Recall(*nonce)));
+        }
+        self.end_probation_if_due(env, disk);
+    }
+
+    pub fn handle_recalled(&mut self, env: &Env, disk: &mut Disk, witness: NodeId, nonce: u32) {
+        let Witnesses { nonce: asked, silent, round, last_round, .. } = &mut self.witnesses;
+        if let Some(at) = silent.iter().position(|it| it.0 == witness).filter(|_| nonce == *asked) {
+            silent.remove(at);
+            *last_round = ROUNDS.max(round.saturating_add(ROUNDS_AFTER_AN_ANSWER));
+            self.end_probation_if_due(env, disk);
+        }
+    }
+
+    /// Handles a hint that some node's process has died.
+    pub fn handle_disconnected(&mut self, node: NodeId) {
+        if let Some((_, hints)) = self.witnesses.silent.iter_mut().find(|it| it.0 == node) {
+            *hints = hints.saturating_add(1);
+        }
+    }
+
+    pub fn is_on_probation(&self) -> bool {
+        matches!(self.startup_state, StartupState::Probation)
+    }
+
+    fn end_probation_if_due(&mut self, env: &Env, disk: &mut Disk) {
+        if self.is_on_probation() && !self.witnesses.are_awaited(env.replicas(self.shard)) {
+            self.become_trusted(env, disk);
+        }
+    }
+
+    /// Ends a probation or a wait, and saves the identity.
+    pub(super) fn become_trusted(&mut self, env: &Env, disk: &mut Disk) {
+        self.identity.probation_from = None;
+        self.save(disk);
+        (self.startup_state, self.trusted_at, self.heartbeat_at) = (StartupState::Trusted, disk.position(), env.now);
+    }
+
+    /// Whether the next process could still go back to the position at which the probation began. Nobody may be shown a
+    /// later one until then, or that would look like a rollback. No acknowledgement leaves so soon.
+    pub(super) fn may_resume_probation(&self, disk: &Disk) -> bool {
+        self.identity.probation_from.is_some() || disk.synced() < self.trusted_at
+    }
+}

@@ -1,0 +1,34 @@
+# 4. A rolled-back replica never asked the nodes that remembered it
+
+## How it showed
+One cart replica was put back from an image, data and anchor together, while the other replica that had the last add was down. The gateway that had been
+given the acknowledgement ran all along and could be reached. A checkout was then confirmed and charged without that add.
+
+## Cause
+A node tells a replica what it remembers only in the packets that it sends to it anyway. On probation the replica greeted only its peers. A checkout makes the
+gateway send nothing to the cart's replicas, so the replica counted in the fence of a leader that had never met it.
+
+## Fix
+A replica that starts asks every node of the layout but the hubs, and these answer whatever state they are in (`incarnation/probation.rs`). It serves once
+each has answered or has twice refused a connection, or after 0.7 s; it waits 0.3 s for a peer, as before. The 0.7 s outlasts the search for a way around dead
+hubs. The wait goes on while answers keep coming, because 600 nodes without hubs are dialed one by one. Whoever stays silent is asked again every second.
+
+A relative was fixed with it. Each start logs a batch, so a few starts or pauses that cut the probation short carried the replica past the position that the
+witness had seen. The position at which a probation began is now logged, and stands until a probation has been seen through.
+
+What is left is the assumption in [the guarantees](../../docs/guarantees.md#assumptions): no node that remembers answers within the probation. To wait for
+every node would let one dead gateway keep a replica out for ever, against the contract's sixth promise. A witness that answers later exposes the replica
+then, unless the replica has meanwhile written past the evidence and restarted or been paused.
+
+A reading of the rule on paper found that a witness with a backlog on its disk, or one that was itself waiting, would not have answered; that one reset
+connection would have passed for a death; and that a run of dead neighbours could have ended the wait early. All three were changed.
+
+## Test
+In `node/tests/protocols/rollback.rs`, from `a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it` on. The reproduction on real processes no longer shows the bug.
+
+## Cost
+These are reasoned, and not measured on real machines.
+- A start takes one round trip and one sync more. With a node whose process is dead, it takes about 0.1 s, or 0.7 s through hubs.
+- While some machine outside the shard is silent, a restarted replica counts after 0.75 s, where it took up to 0.3 s.
+- Each replica connects to every node. With 600 nodes and no hubs, which is not the default, that takes about 1.6 s, and so more than the contract's second.
+- Two new messages and a new field in the log: format 13.
