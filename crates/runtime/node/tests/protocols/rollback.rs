@@ -176,13 +176,11 @@ fn a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it() {
 }
 
 #[test]
-fn a_replica_asks_the_fronts_of_other_shards() {
-    let mut cluster = Cluster::with_groups(1);
-    cluster.wait(SECOND);
+fn a_replica_asks_the_leader_of_another_shard_whose_workflow_it_acknowledged() {
+    let mut cluster = Cluster::new();
     let (data, anchor) = (cluster.data(SETS[0]), cluster.anchors[&SETS[0]]);
     cluster.kill(SETS[2]);
-    let add = cluster.send_to(UNITS[2], "add k a");
-    assert_eq!(cluster.answer(add), "Done");
+    assert_eq!(cluster.ask("pay k 1"), "Done");
     [SETS[0], SETS[1]].into_iter().for_each(|node| cluster.kill(node));
     cluster.start(GATE);
     cluster.wait(20 * SECOND);
