@@ -21,7 +21,8 @@ every node would let one dead gateway keep a replica out for ever, against the c
 then, unless the replica has meanwhile written past the evidence and restarted or been paused.
 
 A reading of the rule on paper found that a witness with a backlog on its disk, or one that was itself waiting, would not have answered; that one reset
-connection would have passed for a death; and that a run of dead neighbours could have ended the wait early. All three were changed.
+connection would have passed for a death; and that a run of dead neighbours could have ended the wait early. All three were changed. The first version also held
+back the position of a founder that was not on probation, which could then be taken for rolled back until its founding was synced.
 
 ## Test
 In `node/tests/protocols/rollback.rs`, from `a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it` on. The reproduction on real processes no longer shows the bug.

@@ -43,7 +43,7 @@ pub struct Lifecycle {
     /// The position that makes this incarnation durable. Until then the replica sends nothing, since a peer that learnt
     /// of an incarnation which a crash then undid would count on a member that never comes.
     begins_at: Position,
-    /// The position that makes the end of this process's probation or wait durable.
+    /// The position that makes the end of this process's probation durable.
     trusted_at: Position,
     witnesses: Witnesses,
     /// Each peer's last heartbeat, by replica index.

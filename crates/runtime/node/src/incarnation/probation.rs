@@ -100,11 +100,14 @@ impl Lifecycle {
         }
     }
 
-    /// Ends a probation or a wait, and saves the identity.
+    /// Ends a probation or a wait, if there is one, and saves the identity.
     pub(super) fn become_trusted(&mut self, env: &Env, disk: &mut Disk) {
-        self.identity.probation_from = None;
+        let was_on_probation = self.identity.probation_from.take().is_some();
         self.save(disk);
-        (self.startup_state, self.trusted_at, self.heartbeat_at) = (StartupState::Trusted, disk.position(), env.now);
+        if was_on_probation {
+            self.trusted_at = disk.position();
+        }
+        (self.startup_state, self.heartbeat_at) = (StartupState::Trusted, env.now);
     }
 
     /// Whether the next process could still go back to the position at which the probation began. Nobody may be shown a

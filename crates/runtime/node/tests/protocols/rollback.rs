@@ -273,3 +273,14 @@ fn a_probation_that_ended_in_a_new_incarnation_is_not_resumed() {
     cluster.quiesce();
     assert_eq!(cluster.anchors[&SETS[0]].incarnation, incarnation);
 }
+
+#[test]
+fn a_founder_that_was_serving_is_not_taken_for_rolled_back_while_it_syncs() {
+    let (mut cluster, [founder, lost @ ..]) = (crate::stocked(1), UNITS);
+    lost.into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
+    cluster.wait(2 * SECOND);
+    cluster.hung_logs.insert(founder, Default::default());
+    cluster.found(founder);
+    assert_eq!(cluster.ask("count u"), "503");
+    assert!(!cluster.status(founder).data_missing);
+}
