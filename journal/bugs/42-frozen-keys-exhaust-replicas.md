@@ -11,9 +11,11 @@ Of the keys that have been frozen for 1.5 s, only the latest 2,000 stay in memor
 so an orphan among them is still thawed. A spilled key that was mute stays mute. One that was not can still be read: its entry names this run of the process,
 and so stops counting at a restart, or when the replica mutes every key. Spilling is not logged, since a checkpoint has both lists.
 
+A review on paper found that the look for spilled keys was not bounded after an outage, when nearly all of them are tombstones. Those now count towards its budget.
+
 ## Test
 The three tests in `node/tests/protocols/spilled_keys.rs`. With spilling switched off, each fails on the number of keys in memory.
 
 ## Cost
-The format changed. Among more than 2,000 keys that stay frozen, an orphan that is not thawed at its first report may wait 8 s for its next turn, or longer if there are over about 25,000.
+The format changed. Among more than 2,000 keys that stay frozen, an orphan that has been spilled may wait 8 s for its turn, and a second more for each 3,000 or so that are spilled.
 A request for a spilled key reads one more entry of the store, and every request makes one more lookup in a hash table. That is reasoned and not measured.
