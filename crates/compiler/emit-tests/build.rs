@@ -5,9 +5,10 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 4] = [
+const PROGRAMS: [(&str, &str); 5] = [
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
+    ("limited", "programs/limited.calm"),
     ("echo", "programs/echo.calm"),
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
 ];
@@ -27,6 +28,7 @@ fn main() {
         code += &module(name, &text);
         if name == "quillmart" {
             code += &module("extended", &format!("{REFUNDS}{text}"));
+            code += &module("five_replicas", &text.replace("replicas 3", "replicas 5"));
         }
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));

@@ -7,7 +7,7 @@ use quote::quote;
 
 use crate::Emitter;
 use crate::names::Case;
-use crate::print::option;
+use crate::print::{number, option};
 use crate::scope::{Input, Kind};
 
 /// A request's parameters: those of its path in the path's order, and the others.
@@ -87,6 +87,7 @@ impl Emitter<'_> {
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
             this.flow_function(&request.name, request.span, &params, body)
         });
+        let budget = self.budget();
         let mut checked = |id: &VarId| {
             let (name, shape) = (&self.program.variables[*id].name, self.types.shape(&self.program.variables[*id].ty));
             quote!((#name, #shape))
@@ -106,10 +107,16 @@ impl Emitter<'_> {
                 fields: &[#(#fields),*],
                 bearer: #bearer,
                 durable: #durable,
-                start: |cx, input| flow::start(self::#function(cx.clone(), #(#args),*)),
+                start: |cx, input| flow::start(#budget, self::#function(cx.clone(), #(#args),*)),
             }
         };
         (route, flow)
+    }
+
+    /// An expression for the budget of a flow or an update.
+    fn budget(&self) -> TokenStream {
+        let factor = Some(self.program.budget_factor()).filter(|factor| *factor > 1).map(number).into_iter();
+        quote!(#(#factor *)* becalm_data::budget::EVENT)
     }
 
     fn flow_function(&mut self, name: &str, span: Span, params: &[Input], body: &Block) -> (Ident, TokenStream) {
@@ -127,8 +134,9 @@ impl Emitter<'_> {
         let (step, version) = (self.constants.step(once), self.constants.version(once));
         let args = event.iter().map(|_| quote!(event.given(&cx)));
         let event = if event.is_empty() { quote!(_) } else { quote!(event) };
+        let budget = self.budget();
         let entry = quote!((#step, #version, |cx, event| {
-            flow::resume(event, |#event| #function(cx.clone(), #(#args),*))
+            flow::resume(#budget, event, |#event| #function(cx.clone(), #(#args),*))
         }));
         (entry, item)
     }
@@ -137,7 +145,7 @@ impl Emitter<'_> {
     fn update(&mut self, update: &Update) -> (TokenStream, TokenStream) {
         let state = self.globals.states[update.state].clone();
         let function = self.types.names.claim(&format!("fold {state}"), Case::Snake);
-        let heading = self.heading(update.fold.span);
+        let (heading, budget) = (self.heading(update.fold.span), self.budget());
         let item = self.function_scope(None, |this| {
             let params: Vec<_> = update.event.iter().map(|input| this.parameter(*input)).collect();
             let before = this.bind(update.before, Kind::Place);
@@ -148,7 +156,7 @@ impl Emitter<'_> {
                 fn #function(#stored: Option<&[u8]>, #event: &[u8]) -> Option<Bytes> {
                     let mut #event = Decoder::new(#event);
                     #(let #params = #event.take();)*
-                    #state.apply(#stored, |#before| { #statements Ok(#value) })
+                    #state.apply(#budget, #stored, |#before| { #statements Ok(#value) })
                 }
             }
         });

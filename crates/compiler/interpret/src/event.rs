@@ -21,6 +21,8 @@ use crate::{Action, Answer, Context, EVENT_BUDGET, ExternalCall, Fault, Held, Ou
 #[derive(Clone, Debug)]
 pub struct Event<'p> {
     scope: Scope<'p>,
+    /// The whole of its budget, which is renewed at each outcome.
+    budget: usize,
     /// What is left of the flow that the event is in.
     steps: &'p [Step],
     end: &'p End,
@@ -68,14 +70,25 @@ enum Turn {
 impl<'p> Event<'p> {
     pub fn start(context: Context<'p>, routed: Routed) -> Event<'p> {
         let request = &context.program.requests[routed.request];
+        let budget = context.program.budget_factor() * EVENT_BUDGET;
         let mut scope = Scope::new(context);
+        scope.budget = budget;
         for (param, arg) in request.params.iter().zip(routed.args) {
             scope.bind(*param, arg);
         }
         let Flow { steps, end } = &request.flow;
         let next = Next::Answer(Answer::unknown());
-        let mut event =
-            Event { scope, steps, end, holds: BTreeMap::new(), fault: None, has_called: false, too_large: None, next };
+        let mut event = Event {
+            scope,
+            budget,
+            steps,
+            end,
+            holds: BTreeMap::new(),
+            fault: None,
+            has_called: false,
+            too_large: None,
+            next,
+        };
         let turn = event.begin_step();
         event.next = event.follow(turn);
         event
@@ -105,13 +118,18 @@ impl<'p> Event<'p> {
         &self.scope
     }
 
+    /// How much of its budget the event has spent since its last outcome.
+    pub fn spent(&self) -> usize {
+        self.budget - self.scope.budget
+    }
+
     /// What the `fold` that the event is at makes of a value. After a fault the state stays as it was.
     pub fn folded(&self, value: &Value) -> Result<Value, Fault> {
         let Some(Op::Fold { before, update, .. }) = self.step().map(|step| &step.op) else {
             panic!("the event is not at a fold")
         };
         let mut scope = self.scope.clone();
-        scope.budget = EVENT_BUDGET;
+        scope.budget = self.budget;
         scope.bind(*before, value.clone());
         scope.send(update)
     }
@@ -119,7 +137,7 @@ impl<'p> Event<'p> {
     /// Takes the outcome of the action that was asked for, and goes on to the next action or the answer.
     pub fn resume(&mut self, outcome: Outcome) -> Resumed {
         let Next::Action { action, .. } = self.next.clone() else { return Resumed::Impossible };
-        self.scope.budget = EVENT_BUDGET;
+        self.scope.budget = self.budget;
         let turn = match (self.fault, outcome) {
             (None, outcome) => self.finish_step(action, outcome),
             (Some(fault), Outcome::Done) => Ok(Turn::Answer(fault.into())),

@@ -3,6 +3,7 @@
 //! This is plain data, and the meeting point of the pipeline: `resolve` makes it, `check` judges it, and `plan`,
 //! `emit` and `interpret` read it. Items refer to each other by their index in [`Program`].
 
+mod budget;
 mod expr;
 mod flow;
 mod injective;
@@ -101,8 +102,8 @@ pub enum StateKind {
 
 /// The number of facts under one key at which `merge` starts to say `full` to one that needs room.
 ///
-/// A merge never gets `full` below the limit, but a race, a replica that is behind or a change of leader can let a
-/// merge past.
+/// A merge never gets `full` below the limit, but each replica counts for itself, so a key can hold this many facts
+/// for each of them.
 #[derive(Clone, Debug)]
 pub struct Limit {
     pub facts: usize,

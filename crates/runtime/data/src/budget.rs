@@ -11,7 +11,8 @@ use std::cmp::Ordering;
 
 use crate::{Fault, Value};
 
-/// The budget for one run of a flow, one update of a fold, or one test of a service's answer.
+/// The budget for one run of a flow, one update of a fold, or one test of a service's answer. In a program that has
+/// a state with a `limit`, flows and updates have this much for each of the state's replicas.
 pub const EVENT: usize = 8 << 20;
 /// The budget for one rule on one key. A rule has no client to tell of a runtime error, so only a runaway is stopped.
 pub const RULE: usize = 16 * EVENT;
@@ -24,33 +25,43 @@ const SENDING: usize = 4;
 thread_local! {
     /// Negative once it is overspent, so that every later cost is refused as well.
     static LEFT: Cell<i64> = const { Cell::new(EVENT as i64) };
+    /// What there was when the budget was last renewed.
+    static WHOLE: Cell<usize> = const { Cell::new(EVENT) };
 }
 
 #[inline]
 pub(crate) fn renew(budget: usize) {
     LEFT.set(budget as i64);
+    WHOLE.set(budget);
 }
 
 /// Runs `work` on a budget of its own.
 pub(crate) fn apart<T>(work: impl FnOnce() -> T) -> T {
-    let outer = LEFT.get();
-    let result = afresh(work);
-    LEFT.set(outer);
+    let (left, whole) = (LEFT.get(), WHOLE.get());
+    let result = afresh(EVENT, work);
+    LEFT.set(left);
+    WHOLE.set(whole);
     result
 }
 
 /// Runs `work` on a new budget, and tells the node what it has spent, so that the node knows how busy it is.
 #[inline]
-pub(crate) fn afresh<T>(work: impl FnOnce() -> T) -> T {
-    renew(EVENT);
+pub(crate) fn afresh<T>(budget: usize, work: impl FnOnce() -> T) -> T {
+    renew(budget);
     let result = work();
-    becalm_node::count_work(EVENT.saturating_sub(left().unwrap_or(0)));
+    becalm_node::count_work(spent());
     result
 }
 
 /// `None` if it is overspent.
 pub fn left() -> Option<usize> {
     LEFT.get().try_into().ok()
+}
+
+/// How much has been spent since the budget was renewed: all of it, if it is overspent.
+#[inline]
+pub fn spent() -> usize {
+    WHOLE.get() - left().unwrap_or(0)
 }
 
 #[inline]

@@ -197,8 +197,13 @@ impl<K: Value, V: Value> Ordered<K, V> {
     }
 
     /// The other end of [`fold`](Ordered::fold), at the role that keeps the state.
-    pub fn apply(&self, stored: Option<&[u8]>, update: impl FnOnce(V) -> Result<V, Fault>) -> Option<Bytes> {
-        budget::afresh(|| {
+    pub fn apply(
+        &self,
+        budget: usize,
+        stored: Option<&[u8]>,
+        update: impl FnOnce(V) -> Result<V, Fault>,
+    ) -> Option<Bytes> {
+        budget::afresh(budget, || {
             let after = self.value(stored).and_then(update).ok()?;
             Some(budget::sent(&after).ok()?.to_bytes())
         })

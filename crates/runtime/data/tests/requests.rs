@@ -18,7 +18,7 @@ const SIZE: Shape = Shape::Enum(&[("small", None), ("exact", Some(Shape::int(1, 
 /// Replies with the parameters, as nested pairs.
 fn echo<T: Value + 'static>(_: Cx, input: &mut Decoder) -> Flow {
     let params: T = input.take();
-    flow::start(async move { flow::reply(200, &params) })
+    flow::start(becalm_data::budget::EVENT, async move { flow::reply(200, &params) })
 }
 
 const OPEN: Route = Route { method: "POST", path: &[], fields: &[], bearer: None, durable: false, start: echo::<bool> };

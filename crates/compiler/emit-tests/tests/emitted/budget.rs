@@ -46,6 +46,14 @@ fn a_costly_request_faults_from_the_same_size_in_both_forms() {
 }
 
 #[test]
+fn a_program_with_a_limit_has_a_budget_for_each_replica_in_both_forms() {
+    // Each pair of numbers costs 64, so 361 numbers fit in one budget and 809 in five.
+    for target in ["/gateway", "/workflow", "/update"] {
+        assert_eq!([809, 810].map(|count| twins!(limited).post(target, numbers(count)).status), [200, 422], "{target}");
+    }
+}
+
+#[test]
 fn a_turn_or_a_call_costs_as_much_as_there_is_in_it_in_both_forms() {
     // A square of 360 is within the budget at 64 for each turn, and one of 480 at 32.
     for (target, too_many) in [("/grinds", 360), ("/churns", 480)] {
@@ -231,12 +239,15 @@ fn check_out(lines: usize, are_removed: bool) -> (u16, usize, usize) {
 }
 
 /// The lines cost five times their size before the call and four times after it, which leaves a fifth of the budget
-/// for a response that can cost an eighth.
+/// for a response that can cost a twenty-fourth.
 #[test]
 fn a_cart_of_any_size_is_either_bought_or_refused_before_its_card_is_charged() {
-    for (largest, are_removed) in [(3911, false), (5874, true)] {
+    for (largest, are_removed) in [(11_736, false), (17_590, true)] {
         let (status, calls, spent) = check_out(largest, are_removed);
-        assert!((status, calls) == (200, 1) && spent < EVENT_BUDGET * 9 / 10, "{status} after {calls} calls, {spent}");
+        assert!(
+            (status, calls) == (200, 1) && spent < 3 * EVENT_BUDGET * 9 / 10,
+            "{status} after {calls} calls, {spent}"
+        );
         assert_eq!(check_out(largest + 1, are_removed), (422, 0, 0));
     }
 }

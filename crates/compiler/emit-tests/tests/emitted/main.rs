@@ -2,6 +2,7 @@
 
 mod budget;
 mod ids;
+mod largest_carts;
 mod requests;
 mod settings;
 mod twins;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use becalm_data::budget;
-use becalm_interpret::{self as reference, Action, Answer, Context, Event, HttpRequest, Resumed, Scope, Value};
+use becalm_interpret::{self as reference, Action, Answer, Context, Event, Held, HttpRequest, Resumed, Scope, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{
-    Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request, StepId,
+    Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request, StepId, Verdict,
 };
 use serde_json::Value as Json;
 
-/// What every external service answers, with status 200, unless a test gives the emitted code another response.
+/// What every external service answers, with status 200, unless a test gives it another response.
 const RESPONSE: &[u8] = br#"{"id": "pi_1", "status": "succeeded", "word": "w", "xs": [3, 1]}"#;
 
 /// What the emitted code and the interpreter must agree on for one event: its costs and its response.
@@ -56,9 +56,15 @@ impl Twins {
                 response: RESPONSE.into(),
                 calls: 0,
                 performed: Vec::new(),
+                notes: None,
             },
-            reference: Reference { context, facts: BTreeMap::new() },
+            reference: Reference { context, facts: BTreeMap::new(), response: RESPONSE.into(), notes: None },
         }
+    }
+
+    /// From now on, a read finds that a key is sealed once its seal has been committed.
+    pub fn keep_seals(&mut self) {
+        (self.emitted.notes, self.reference.notes) = (Some(BTreeMap::new()), Some(BTreeMap::new()));
     }
 
     /// Sends a request to both, which must agree.
@@ -96,6 +102,8 @@ pub struct Emitted {
     pub calls: usize,
     /// Every operation so far, with its step.
     pub performed: Vec<(StepId, Op)>,
+    /// The note on each sealed key, if seals are kept.
+    notes: Option<BTreeMap<(u16, Bytes), Bytes>>,
 }
 
 impl Emitted {
@@ -114,7 +122,7 @@ impl Emitted {
         let (mut flow, mut outcome) = (Coroutine::new(cx.clone(), flow), None);
         loop {
             let next = flow.resume(outcome);
-            spent.push(budget::EVENT - budget::left().unwrap_or(0));
+            spent.push(budget::spent());
             if let Next::Perform(step, op) = &next {
                 self.performed.push((*step, op.clone()));
             }
@@ -132,7 +140,20 @@ impl Emitted {
 
     fn perform(&mut self, step: u32, op: Op) -> Outcome {
         let facts = |table, key| self.facts.get(&(table, key)).cloned().unwrap_or_default();
+        let note = |table, keys: &[Bytes]| self.notes.as_ref()?.get(&(table, keys.first()?.clone())).cloned();
         match op {
+            Op::Read { table, keys, .. } if let Some(payload) = note(table, &keys) => {
+                Outcome::Final { facts: facts(table, keys[0].clone()), payload }
+            }
+            Op::Settle { holds } if let Some(notes) = &mut self.notes => {
+                for (taken, verdict) in holds {
+                    let hold = self.performed.iter().rfind(|(step, _)| *step == taken);
+                    if let (Some((_, Op::Seal { table, key })), Verdict::Commit { payload }) = (hold, verdict) {
+                        notes.insert((*table, key.clone()), payload);
+                    }
+                }
+                Outcome::Done
+            }
             Op::Read { table, keys, .. } => Outcome::Facts(keys.into_iter().map(|key| facts(table, key)).collect()),
             Op::Seal { table, key } => Outcome::SealedValue(facts(table, key)),
             Op::Merge { table, writes } => {
@@ -158,6 +179,8 @@ impl Emitted {
 pub struct Reference {
     pub context: Context<'static>,
     pub facts: BTreeMap<(StateId, Value), reference::Facts>,
+    pub response: Vec<u8>,
+    notes: Option<BTreeMap<(StateId, Value), Value>>,
 }
 
 impl Reference {
@@ -172,7 +195,7 @@ impl Reference {
             let is_tidying = matches!(event.next(), reference::Next::Action { action: Action::Release(_), .. })
                 && !event.step().is_some_and(|step| matches!(step.op, ir::Op::Release { .. }));
             if !is_tidying {
-                spent.push(reference::EVENT_BUDGET - event.scope().budget);
+                spent.push(event.spent());
             }
             let outcome = match event.next() {
                 reference::Next::Answer(answer) => return Passage::new(spent, answer.status, answer.body.clone()),
@@ -185,7 +208,19 @@ impl Reference {
     }
 
     fn perform(&mut self, action: &Action) -> reference::Outcome {
+        let note = |state, key: Option<&Value>| self.notes.as_ref()?.get(&(state, key?.clone())).cloned();
         match action {
+            Action::Read { state, keys } if let Some(note) = note(*state, keys.first()) => {
+                reference::Outcome::Final { contents: self.value(*state, keys.first().unwrap()), note }
+            }
+            Action::Commit(holds) if let Some(notes) = &mut self.notes => {
+                for hold in holds {
+                    if let (Held::Key { state, key, .. }, Some(note)) = hold {
+                        notes.insert((*state, key.clone()), note.clone());
+                    }
+                }
+                reference::Outcome::Done
+            }
             Action::Read { state, keys } => {
                 reference::Outcome::Values(keys.iter().map(|key| (key.clone(), self.value(*state, key))).collect())
             }
@@ -198,7 +233,7 @@ impl Reference {
                 }
                 reference::Outcome::Done
             }
-            Action::Call(call) => call.outcome(self.context, 200, RESPONSE).unwrap(),
+            Action::Call(call) => call.outcome(self.context, 200, &self.response).unwrap(),
             _ => reference::Outcome::Done,
         }
     }
