@@ -6,7 +6,7 @@ use crate::caller::Responder;
 use crate::consensus::Group;
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
-use crate::leader::{Leader, NodeParts};
+use crate::leader::{Leader, NodeParts, Numbers};
 use crate::storage::Disk;
 use crate::wire::{GroupMessage, Message, PeerMessage};
 
@@ -66,13 +66,15 @@ impl Member {
         let may_lead = self.is_running(lifecycle)
             && lifecycle.is_majority(self.group.voters().len())
             && parts.env.clocks.knows_a_peer();
-        let (term, index) = (self.group.leading_term().filter(|_| may_lead), self.group.id.index);
-        if self.leader.take_if(|leader| Some(leader.term) != term).is_some() {
+        let leading_term = |group: &Group| group.leading_term().filter(|&term| may_lead && Numbers::exist_for(term));
+        let (term, index) = (leading_term(&self.group), self.group.id.index);
+        if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != term || leader.must_resign()) {
+            self.group.resign(leader.term);
             parts.env.notice(format!("no longer leads group {index}"));
             parts.caller.cancel_workflows(parts.env, index);
             parts.env.services.give_back_all(index);
         }
-        if let (None, Some(term)) = (&self.leader, term) {
+        if let (None, Some(term)) = (&self.leader, leading_term(&self.group)) {
             parts.env.notice(format!("leads group {index} in term {term}"));
             self.leader = Some(Leader::begin(parts, term, program, &self.group));
         }

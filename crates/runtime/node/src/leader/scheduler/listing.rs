@@ -6,8 +6,8 @@ use super::Scheduler;
 use crate::api::BITS_IN_PARTITION;
 use crate::env::Env;
 use crate::leader::Context;
+use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::suspended::MAX_REPORTED;
-use crate::leader::workflow::NUMBER_STEP;
 use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowPage, metered};
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.

@@ -30,7 +30,7 @@ impl Scheduler {
         let (partition, lock_key) = (cx.disk.keys.partition(&key), (table, key));
         let is_locked = self.shared.lock(cx, partition, &lock_key).is_some() || !self.unreadable.is_empty();
         if (!is_locked || planted(Bug::ThawIgnoresLocks)) && self.thaws.keys.insert(lock_key.clone(), ()).is_none() {
-            let token = FencingToken(self.shared.next_number());
+            let token = FencingToken(self.shared.numbers.next());
             cx.proposer.then(Then::Thaw(Fence { table, key: lock_key.1, token }));
         }
     }

@@ -1,0 +1,55 @@
+//! The numbers that a leader gives to workflows, operation ids and fencing tokens.
+//!
+//! A number has the term in its high bits, and the index of the group in its low bits. So numbers grow from leader to
+//! leader with nothing stored, as long as each leader counts once from the start of its term, and stops before the end.
+
+use crate::sim_hooks::{Bug, planted};
+use crate::{GroupId, MAX_GROUPS, Term};
+
+/// The gap between a leader's numbers, which leaves their low bits for the index of its group.
+pub const NUMBER_STEP: u64 = MAX_GROUPS as u64;
+const TERM_SHIFT: u32 = 36;
+
+pub struct Numbers {
+    term: Term,
+    last: u64,
+}
+
+impl Numbers {
+    /// Whether there are numbers for this term. A fencing token must be below 2^63, which leaves 2^27 terms.
+    pub fn exist_for(term: Term) -> bool {
+        term.0 < (u64::MAX / 2) >> TERM_SHIFT
+    }
+
+    pub fn new(group: GroupId, term: Term) -> Numbers {
+        assert!(Numbers::exist_for(term), "nobody leads in a term that has no numbers");
+        let index = if planted(Bug::NumbersWithoutGroup) { 0 } else { u64::from(group.index) };
+        Numbers { term, last: term.0 << TERM_SHIFT | index }
+    }
+
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    pub fn next(&mut self) -> u64 {
+        self.last += NUMBER_STEP;
+        assert_eq!(self.last >> TERM_SHIFT, self.term.0, "a leader resigns long before its numbers end");
+        self.last
+    }
+
+    /// Whether half of the term's numbers are used, so that the leader must resign. It does so in the same iteration,
+    /// which cannot use the other half.
+    pub fn are_running_out(&self) -> bool {
+        self.last >= self.halfway()
+    }
+
+    fn halfway(&self) -> u64 {
+        self.term.0 << TERM_SHIFT | 1 << (TERM_SHIFT - 1)
+    }
+
+    /// Skips `count` numbers. Like a leader that gave them out one by one, it stops where they are running out.
+    #[cfg(feature = "sim")]
+    pub fn spend(&mut self, count: u64) {
+        self.last += NUMBER_STEP * count.min(self.halfway().saturating_sub(self.last).div_ceil(NUMBER_STEP));
+    }
+}
