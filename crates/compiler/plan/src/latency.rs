@@ -82,6 +82,14 @@ struct Timeline {
 impl Timeline {
     /// `outcome` is that of the arm by which the path leaves the operation, if it does.
     fn perform(&mut self, operation: &Operation, outcome: Option<&Outcome>) {
+        // With several keys, the others may still be written.
+        let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
+        if operation.checks_for_room {
+            self.check_for_room();
+            if outcome == Some(&Outcome::Full) {
+                return;
+            }
+        }
         // No message overtakes one that is waiting for a commit.
         let is_held_back = !operation.messages.is_empty() && !self.unsent.is_empty();
         // An intent that no message waits for is committed no later than whatever the workflow next waits to commit.
@@ -89,13 +97,19 @@ impl Timeline {
             self.commit();
         }
         let start = self.now;
-        // With several keys, the others may still be written.
-        let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
         operation.messages.iter().for_each(|&message| self.send(message, start, outcome));
         if let Action::Settle { .. } = operation.action {
             self.wait_until(self.outstanding);
         }
         self.answer_needs_commit &= operation.commit != Commit::IntentAndAnswer;
+    }
+
+    /// A check is a read: it needs no commit of its own, but overtakes no message that is waiting for one.
+    fn check_for_room(&mut self) {
+        if !self.unsent.is_empty() {
+            self.commit();
+        }
+        self.now = self.now + crate::Mechanism::MajorityRead.round_trip();
     }
 
     fn answer(mut self) -> Latency {

@@ -151,7 +151,11 @@ impl<'a> Lowering<'a> {
         let arms = step.arms.iter().map(|arm| self.arm(arm, hold, scope.clone())).collect();
         scope.holds.extend(hold);
         let commit = if is_journalled { Commit::Intent } else { Commit::Nothing };
-        Operation { step, action, commit, messages, arms, rewrites: Vec::new() }
+        let has_limit = |state: StateId| {
+            matches!(self.plan.program.states[state].kind, ir::StateKind::Lattice { limit: Some(_), .. })
+        };
+        let checks_for_room = is_journalled && matches!(action, Action::Merge(merge) if has_limit(merge.state));
+        Operation { step, action, checks_for_room, commit, messages, arms, rewrites: Vec::new() }
     }
 
     /// Chooses the cheapest mechanism that is sound for the action.

@@ -17,6 +17,8 @@ pub struct Operation<'a> {
     /// The step of the source, which gives the operation its id.
     pub step: &'a Step,
     pub action: Action<'a>,
+    /// Whether a workflow first asks a majority if the keys have room under their `limit`, which commits nothing.
+    pub checks_for_room: bool,
     pub commit: Commit,
     /// The messages, which are all in flight together. A pure operation has none.
     pub messages: Vec<Message>,

@@ -164,8 +164,7 @@ mod tests {
     fn a_flood_for_one_node_is_bounded_and_costs_no_other_a_message() {
         let (mut outbox, long) = (Outbox::new(2), vec![0; 100_000]);
         for _ in 0..2 {
-            let message =
-                Message::ToLeader(CorrelationId { rpc: 0, sub_request: 0 }, ToLeader { group: 0, request: &long });
+            let message = Message::ToLeader(CorrelationId::new(0, 0), ToLeader { group: 0, request: &long });
             (0..1000).for_each(|_| outbox.send(0, &message));
             outbox.send(1, &Message::Pong);
             let packets = outbox.take_ready();
@@ -176,7 +175,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_long_answers_crowds_out_no_short_message() {
-        let (mut outbox, correlation_id) = (Outbox::new(1), CorrelationId { rpc: 0, sub_request: 0 });
+        let (mut outbox, correlation_id) = (Outbox::new(1), CorrelationId::new(0, 0));
         let long = Message::Outcome(correlation_id, crate::Outcome::Values(vec![Some(vec![0; 100_000][..].into())]));
         (0..1000).for_each(|_| outbox.send(0, &long));
         outbox.send(0, &Message::Pong);

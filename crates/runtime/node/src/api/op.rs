@@ -166,6 +166,8 @@ pub enum Outcome {
         status: u16,
         body: Bytes,
     },
+    /// The keys that have no room for a workflow's merge. The runtime asks for this itself, and no flow is given it.
+    FullKeys(Vec<Bytes>),
 }
 
 impl Outcome {

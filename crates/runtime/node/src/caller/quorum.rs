@@ -1,13 +1,19 @@
 //! One exchange with a majority of one key's replicas: a merge, a read, a fence or a seal decision.
 //!
 //! This is the caller's half of `verify/models/seal.rs`.
+//!
+//! A new fact enters a key only at a replica that has room for it under the key's limit. A *forced* write ignores the
+//! limit, but only copies what its *suppliers* have said that they hold, and is refused once one of them has lost its
+//! data. So a key never has more facts than its limit times its replicas.
 
 use super::peers::Peers;
-use super::{RESEND_DELAY, Responder, SubRequestStatus};
+use super::{Merger, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, ToReplica};
-use crate::{Bytes, Facts, FactsRef, FencingToken, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId};
+use crate::wire::{CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, Suppliers, ToReplica};
+use crate::{
+    Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
+};
 
 /// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
 const HEDGE: Micros = 4 * MILLISECOND;
@@ -25,10 +31,17 @@ pub struct Quorum {
     incarnations: Incarnations,
     /// The incarnations that this node had heard of when the exchange began.
     first_incarnations: Incarnations,
-    /// The replicas that have been asked, as a mask of replica indexes. The next three fields are such masks too.
+    /// How often the exchange has started again, because a supplier had ended.
+    round: u32,
+    /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
+    /// next five fields are such masks too.
     asked: u8,
+    /// The replicas that may be sent a merge which is not forced.
+    allowed: u8,
+    /// The replicas that a read or a fence has its facts from, or on whose word a merge is forced.
+    suppliers: u8,
     votes: u8,
-    /// For a merge, the replicas at which the key has reached its size limit. For a read, those that hold all of
+    /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
     /// `facts`.
     flagged: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
@@ -36,16 +49,17 @@ pub struct Quorum {
     frozen_at: Phase,
     /// The replica that was asked to gather the quorum on this node's behalf.
     coordinator: Option<NodeId>,
-    /// Whether this node is the coordinator of another's sub-request. That may be one of several, so what to do at a
-    /// size limit is left to its owner.
-    as_coordinator: bool,
-    /// Whether the owner is a gateway, which can answer that it does not know what became of a merge.
-    pub may_stay_unknown: bool,
+    /// On whose behalf this is, if it is a merge into a state that has a size limit.
+    merger: Option<Merger>,
 }
 
 pub enum Stage {
     Merge {
-        repair: bool,
+        forced: bool,
+    },
+    /// A dry run of a merge, which can find the key full with nothing sent that could land later.
+    Check {
+        waits_for_thaw: bool,
     },
     Read,
     /// Read repair: a read whose replies differed writes their union back, and may show it only once a majority holds
@@ -89,30 +103,39 @@ impl Quorum {
             open: Default::default(),
             incarnations,
             first_incarnations: incarnations,
+            round: 0,
             asked: 0,
+            allowed: u8::MAX,
+            suppliers: 0,
             votes: 0,
             flagged: 0,
             frozen: 0,
             frozen_at: Phase::default(),
             coordinator: None,
-            as_coordinator: false,
-            may_stay_unknown: false,
+            merger: None,
         }
     }
 
+    pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
+        let merger = env.has_limit(table).then_some(merger);
+        Quorum { merger, ..Quorum::new(env, table, key, Stage::Merge { forced: false }, facts) }
+    }
+
     /// Builds the exchange for a request that another node has asked this one to coordinate.
-    pub fn as_coordinator(env: &Env, key: KeyRef, request: ToReplica) -> Option<Quorum> {
+    pub fn as_coordinator(env: &Env, key: KeyRef, request: ToReplica, allowed: u8) -> Option<Quorum> {
+        let KeyRef { table, key } = Some(key).filter(|key| env.table(key.table).is_some())?;
         let (stage, facts) = match request {
-            ToReplica::Merge { facts, repair } => (Stage::Merge { repair }, facts),
+            ToReplica::Merge { facts, suppliers: None } => {
+                return Some(Quorum::merge(env, Merger::Forwarder(allowed), table, key.into(), facts.to_facts()));
+            }
             ToReplica::Read => (Stage::Read, FactsRef::default()),
             ToReplica::Fence { token } => (Stage::Fence { token }, FactsRef::default()),
             ToReplica::SealDecision { phase, sealed_value, payload } => {
                 (Stage::SealDecision { phase, payload: payload.into() }, sealed_value)
             }
-            ToReplica::Watch { .. } => return None,
+            _ => return None,
         };
-        env.table(key.table)?;
-        Some(Quorum { as_coordinator: true, ..Quorum::new(env, key.table, key.key.into(), stage, facts.to_facts()) })
+        Some(Quorum::new(env, table, key.into(), stage, facts.to_facts()))
     }
 
     pub fn shard(&self) -> Shard {
@@ -132,27 +155,41 @@ impl Quorum {
     }
 
     pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
-        self.first_incarnations
-            .iter_mut()
-            .zip(env.replicas(self.shard))
-            .for_each(|(incarnation, &node)| *incarnation = peers.incarnation(node));
-        self.coordinator = peers.coordinator(env, self.shard).filter(|_| !matches!(self.stage, Stage::Probe { .. }));
+        self.first_incarnations = peers.incarnations(env, self.shard);
+        self.choose_recipients(env, peers);
+        let is_direct = matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. });
+        self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
         if let Some(coordinator) = self.coordinator {
+            self.asked = self.merger.map_or(0, |_| self.allowed);
             let key = KeyRef { table: self.table, key: &self.key };
-            return env
-                .outbox
-                .send(coordinator, &Message::Forward(correlation_id, Forwarded::Quorum(key, self.request())));
+            let forwarded = Forwarded::Quorum(key, self.request(), self.allowed);
+            return env.outbox.send(coordinator, &Message::Forward(correlation_id, forwarded));
         }
-        let present = peers.present(env, self.shard);
-        if let Stage::Merge { .. } = self.stage {
-            peers.expect_answers(env, self.shard);
-        }
+        let present = peers.present(env, self.shard, Time::MIN);
+        peers.ping_the_silent(env, self.shard);
         let replica_mask = match self.stage {
             Stage::Read => peers.readers(env, self.shard, correlation_id.rpc as usize),
-            // A replica that is never sent the merge need not say that the key is full. Anti-entropy will reach it.
-            Stage::Merge { .. } if present.count_ones() < env.replicas(self.shard).len() as u32 => present,
+            Stage::Merge { .. } if matches!(self.merger, None | Some(Merger::Forwarder(_))) => present,
             _ => u8::MAX,
         };
+        self.ask(env, peers, correlation_id, replica_mask);
+    }
+
+    fn choose_recipients(&mut self, env: &mut Env, peers: &mut Peers) {
+        match (self.merger, &self.stage) {
+            (Some(merger @ Merger::Holder), _) => self.allowed = merger.recipients(env, peers, self.shard),
+            (Some(merger), Stage::Merge { .. }) => {
+                self.allowed = self.asked | merger.recipients(env, peers, self.shard)
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends the request. For a merge it matters which replicas then stay silent, so that is noted.
+    fn ask(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId, replica_mask: u8) {
+        if let Stage::Merge { .. } | Stage::Check { .. } = self.stage {
+            peers.expect_answers(env, self.shard, replica_mask & self.allowed);
+        }
         self.send(env, correlation_id, replica_mask);
     }
 
@@ -173,18 +210,22 @@ impl Quorum {
                 .for_each(|(_, &node)| peers.lagged(env, node));
         }
         self.frozen = 0;
-        self.send(env, correlation_id, !self.votes);
+        self.choose_recipients(env, peers);
+        self.ask(env, peers, correlation_id, !self.votes);
     }
 
     fn request(&self) -> ToReplica<'_> {
         let facts = self.facts.view();
         match &self.stage {
-            &Stage::Merge { repair } => ToReplica::Merge { facts, repair },
-            Stage::ReadRepair => ToReplica::Merge { facts, repair: true },
+            Stage::Merge { forced: false } => ToReplica::Merge { facts, suppliers: None },
+            Stage::Merge { forced: true } | Stage::ReadRepair => {
+                ToReplica::Merge { facts, suppliers: Some(self.suppliers()) }
+            }
+            Stage::Check { .. } => ToReplica::Check { facts },
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => ToReplica::Fence { token },
             &Stage::FenceRepair { token } => {
-                ToReplica::SealDecision { phase: Phase::frozen(token), sealed_value: facts, payload: &[] }
+                ToReplica::WriteBack { phase: Phase::frozen(token), facts, suppliers: self.suppliers() }
             }
             // A decision for the first phase changes nothing, and is answered with the present one.
             Stage::Probe { .. } => {
@@ -199,12 +240,23 @@ impl Quorum {
         }
     }
 
-    fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
+    fn suppliers(&self) -> Suppliers {
+        let supplies = |index: usize| self.suppliers & 1 << index != 0;
+        Suppliers(std::array::from_fn(
+            |index| if supplies(index) { self.incarnations[index] } else { Incarnation::NONE },
+        ))
+    }
+
+    fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, mut replica_mask: u8) {
+        if let Stage::Merge { forced: false } = self.stage {
+            replica_mask &= self.allowed;
+        }
         self.post(env, correlation_id, replica_mask, self.request());
         self.asked |= replica_mask;
     }
 
     fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
+        let correlation_id = CorrelationId { round: self.round, ..correlation_id };
         let message = Message::ToReplica(correlation_id, KeyRef { table: self.table, key: &self.key }, request);
         for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
             if replica_mask & 1 << replica_index != 0 {
@@ -220,16 +272,32 @@ impl Quorum {
         from: &Responder,
         reply: FromReplica,
     ) -> SubRequestStatus {
-        if !self.learn_incarnations(from) {
+        if self.learn_incarnations(from) & self.suppliers != 0 {
+            self.start_again(env, correlation_id);
+        }
+        if from.header.incarnations[from.replica_index] != self.incarnations[from.replica_index] {
             covered("reply from an ended incarnation");
+            return SubRequestStatus::Waiting;
+        }
+        if correlation_id.round != self.round {
             return SubRequestStatus::Waiting;
         }
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
-            (FromReplica::Changed | FromReplica::Waiting, _)
+            (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
             | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
                 return SubRequestStatus::Waiting;
+            }
+            // The merge itself will find out what becomes of facts that a sealed or a frozen key is sent.
+            (FromReplica::Final(..), Stage::Check { .. }) => {
+                return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
+            }
+            (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
+            (FromReplica::Room(phase) | FromReplica::Full(phase), Stage::Check { .. }) => {
+                self.learn_phase(phase);
+                self.votes |= voter;
+                self.flagged |= if let FromReplica::Full(_) = reply { voter } else { 0 };
             }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
             (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
@@ -276,6 +344,21 @@ impl Quorum {
         };
         self.stage = Stage::Sealed { payload: payload.into(), outcome: outcome.map(Box::new) };
         (self.facts, self.votes, self.flagged, self.frozen) = (facts.to_facts(), voter, 0, 0);
+        self.suppliers = 0;
+    }
+
+    /// Begins a new round without what a supplier that has ended had said, since no replica would take that from it now.
+    fn start_again(&mut self, env: &mut Env, correlation_id: CorrelationId) {
+        covered("exchange started again");
+        (self.stage, self.facts) = match self.stage {
+            Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
+            Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
+            Stage::Fence { token } | Stage::FenceRepair { token } => (Stage::Fence { token }, Facts::default()),
+            _ => unreachable!("no other stage has suppliers"),
+        };
+        (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);
+        self.round += 1;
+        self.send(env, correlation_id, u8::MAX);
     }
 
     fn write_seal_back(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
@@ -285,19 +368,21 @@ impl Quorum {
         }
     }
 
-    /// Records the incarnations in a reply's header, and drops the votes of those that have ended. Returns whether the
-    /// reply's own incarnation is the latest.
-    fn learn_incarnations(&mut self, from: &Responder) -> bool {
+    /// Records the incarnations in a reply's header, and drops the votes of those that have ended. Returns those
+    /// replicas, as a mask.
+    fn learn_incarnations(&mut self, from: &Responder) -> u8 {
+        let mut ended = 0;
         for (replica_index, (known, &incarnation)) in
             self.incarnations.iter_mut().zip(&from.header.incarnations).enumerate()
         {
             if incarnation > *known {
                 *known = incarnation;
-                self.votes &= if planted(Bug::EndedIncarnationKeepsItsVote) { u8::MAX } else { !(1 << replica_index) };
-                self.flagged &= !(1 << replica_index);
+                ended |= 1 << replica_index;
             }
         }
-        from.header.incarnations[from.replica_index] == self.incarnations[from.replica_index]
+        self.votes &= if planted(Bug::EndedIncarnationKeepsItsVote) { u8::MAX } else { !ended };
+        self.flagged &= !ended;
+        ended
     }
 
     fn learn_phase(&mut self, phase: Phase) {
@@ -308,6 +393,7 @@ impl Quorum {
 
     fn gather(&mut self, voter: u8, facts: FactsRef) {
         self.votes |= voter;
+        self.suppliers |= voter;
         if !self.facts.view().covers(facts) {
             self.facts = if self.facts.is_empty() { facts.to_facts() } else { self.facts.view().union(facts) };
             self.flagged = 0;
@@ -322,8 +408,6 @@ impl Quorum {
         let replicas = env.replicas(self.shard).len() as u32;
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
         let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
-        let silent = self.asked & !self.flagged & ((1 << replicas) - 1);
-        let all_are_full = majority(self.flagged) && (silent == 0 || planted(Bug::FullIgnoresASilentReplica));
         match self.stage {
             Stage::Sealed { ref mut payload, ref mut outcome } if enough => {
                 let read =
@@ -355,19 +439,20 @@ impl Quorum {
             Stage::Read | Stage::ReadRepair if enough => {
                 return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
             }
-            Stage::Merge { .. } if self.as_coordinator => {}
-            // `Full` needs every replica that was sent the merge to be full, or a late copy could still land. It also
-            // needs the same incarnations throughout: one that has ended may have stored the facts, and shown them to a
-            // read that is about to write them back.
-            Stage::Merge { repair: false } if all_are_full && !self.outlived() => {
+            Stage::Check { .. } if enough => {
+                let full = majority(self.flagged).then(|| self.key.clone());
+                return SubRequestStatus::Done(Outcome::FullKeys(Vec::from_iter(full)));
+            }
+            // A coordinator may be one of several for the same merge, so what to do at a size limit is left to the owner.
+            Stage::Merge { .. } if matches!(self.merger, Some(Merger::Forwarder(_))) => {}
+            Stage::Merge { forced: false } if self.is_full(replicas) && !self.stays_unknown() => {
                 return SubRequestStatus::Done(Outcome::Full);
             }
-            Stage::Merge { .. } if self.flagged != 0 && planted(Bug::FullOnOneReplica) => {
-                return SubRequestStatus::Done(Outcome::Full);
-            }
-            Stage::Merge { repair: false } if self.flagged != 0 && (self.votes != 0 || self.must_force()) => {
+            Stage::Merge { forced: false }
+                if self.votes != 0 && (self.flagged != 0 || self.merger == Some(Merger::Holder)) =>
+            {
                 covered("merge passed a limit to repair");
-                self.stage = Stage::Merge { repair: true };
+                (self.stage, self.suppliers) = (Stage::Merge { forced: true }, self.votes);
                 self.send(env, correlation_id, !self.votes);
             }
             _ => {}
@@ -387,21 +472,27 @@ impl Quorum {
         match self.stage {
             // No majority can be had until some replica thaws, and says so.
             _ if replicas - self.frozen.count_ones() <= replicas / 2 => SubRequestStatus::Parked,
-            Stage::Read | Stage::Sealed { .. } if self.asked != u8::MAX => SubRequestStatus::RetryIn(HEDGE),
+            Stage::Read | Stage::Sealed { .. } if self.asked.trailing_ones() < replicas => {
+                SubRequestStatus::RetryIn(HEDGE)
+            }
             _ => SubRequestStatus::Waiting,
         }
     }
 
-    /// Whether a merge must ignore the size limit. One during which an incarnation may have ended cannot be called
-    /// full. A gateway leaves it unknown, since any number of clients' merges may be waiting. A workflow or a rule has
-    /// no such outcome, and so exceeds the limit.
-    fn must_force(&self) -> bool {
-        self.outlived() && !self.may_stay_unknown
+    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. They must be a majority,
+    /// so that if one of them loses its disk, another makes it full again as it catches up.
+    fn is_full(&self, replicas: u32) -> bool {
+        let silent = self.asked & !self.flagged & ((1 << replicas) - 1);
+        self.flagged.count_ones() > replicas / 2 && (silent == 0 || planted(Bug::FullIgnoresASilentReplica))
+            || self.flagged != 0 && planted(Bug::FullOnOneReplica)
     }
 
-    /// Whether an incarnation may have ended since this exchange began.
-    fn outlived(&self) -> bool {
-        self.first_incarnations != self.incarnations
+    /// Whether a gateway does better to say that it does not know than to say `full`. An incarnation that has ended
+    /// meanwhile may have stored the facts on a volume that is only unmounted. A workflow has no such choice.
+    fn stays_unknown(&self) -> bool {
+        let has_ended =
+            |index: usize| self.asked & 1 << index != 0 && self.first_incarnations[index] != self.incarnations[index];
+        self.merger == Some(Merger::Ordinary) && (0..self.incarnations.len()).any(has_ended)
     }
 
     fn trusts_one_replica(&self) -> bool {

@@ -88,7 +88,7 @@ impl Rpcs {
                 .sub_requests
                 .iter_mut()
                 .zip(0..)
-                .map(move |(it, sub_request)| (it, CorrelationId { rpc, sub_request }))
+                .map(move |(it, sub_request)| (it, CorrelationId::new(rpc, sub_request)))
         });
         all.filter_map(|(sub_request, id)| is_wanted(sub_request).then_some(id)).collect()
     }

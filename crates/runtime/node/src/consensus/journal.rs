@@ -18,7 +18,7 @@ pub enum JournalEntry {
     Admitted(Admission),
     /// Committed before anything of the step leaves the node, unless that is a fence which is sent at once.
     Began(StepId, Intent),
-    /// A step's outcome. A step that only read has no `Began`.
+    /// A step's outcome. A step that only read, or was refused with nothing sent, has no `Began`.
     Ended(StepId, Outcome),
     /// An operator cancelled the workflow. The flow goes no further, and what it holds is released.
     Cancelled,
@@ -30,7 +30,8 @@ pub enum JournalEntry {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Intent {
     /// An operation on the cluster's own state. `number` is a seal's fencing token, or a take's or a fold's operation id.
-    Op { op: Op, number: u64 },
+    /// `full_keys` are those that a merge leaves out, because its check found no room in them.
+    Op { op: Op, number: u64, full_keys: Vec<Bytes> },
     /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
     /// response, so it may as well rebuild the request too.
     Call { since: ClockReadings },
@@ -56,6 +57,9 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 }
                 JournalEntry::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
                 JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run }),
+                JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
+                    env.trace(|| Trace::MergeIntended { run, step })
+                }
                 JournalEntry::Began(..) | JournalEntry::TimerRestarted(_) => {}
             }
         }

@@ -69,7 +69,7 @@ impl Member {
         let leading_term = |group: &Group| group.leading_term().filter(|&term| may_lead && Numbers::exist_for(term));
         let (term, index) = (leading_term(&self.group), self.group.id.index);
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != term || leader.must_resign()) {
-            self.group.resign(leader.term);
+            self.group.resign(leader.term, may_lead);
             parts.env.notice(format!("no longer leads group {index}"));
             parts.caller.cancel_workflows(parts.env, index);
             parts.env.services.give_back_all(index);

@@ -10,9 +10,11 @@ use crate::{Status, Time};
 
 impl StorageNode {
     pub fn header(&self, env: &Env) -> Header {
+        let absent = self.lifecycle.peers.iter().filter(|peer| !self.lifecycle.peer_is_serving(env.now, peer.0));
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
+            absent_peers: absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded()

@@ -38,7 +38,7 @@ fn vote_and_restart(mut cluster: Cluster) {
 }
 
 #[test]
-fn only_the_leader_that_first_sends_a_merge_may_say_that_its_key_is_full() {
+fn a_change_of_leader_does_not_take_a_merge_past_the_limit() {
     let mut cluster = Cluster::new();
     cluster.disconnect(&FLOWS, &SETS);
     let pay = cluster.send("pay k 1");
@@ -46,7 +46,7 @@ fn only_the_leader_that_first_sends_a_merge_may_say_that_its_key_is_full() {
     ["a", "b", "c"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add k {fact}")), "Done"));
     cluster.kill(cluster.leader(FLOWS));
     cluster.cut_links.clear();
-    assert_eq!([cluster.answer(pay), cluster.ask("read k")], ["Done", "open abcpaid"]);
+    assert_eq!([cluster.answer(pay), cluster.ask("read k")], ["Full", "open abc"]);
 
     ["a", "b", "c"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add j {fact}")), "Done"));
     assert_eq!([cluster.ask("pay j 1"), cluster.ask("read j")], ["Full", "open abc"]);

@@ -166,7 +166,9 @@ impl<'h> Runs<'h> {
                 Entry::Quiescent => runs.settled.push(moment),
                 Entry::LivenessPhase => runs.liveness_requests.start = moment,
                 Entry::TargetedScenario => runs.liveness_requests.end = moment,
-                Entry::Traced(_, Trace::Errored { .. }) | Entry::Served { .. } | Entry::Remark(_) => {}
+                Entry::Traced(_, Trace::Errored { .. } | Trace::MergeIntended { .. })
+                | Entry::Served { .. }
+                | Entry::Remark(_) => {}
             }
         }
         for (run, mut all) in performed {

@@ -1,7 +1,8 @@
 //! Who may go unanswered while a replica is isolated.
 //!
-//! Only all of a key's replicas together can say `full`, so this is the one thing for which a majority is not enough.
-//! It exempts that merge and what waits for it, and nothing else.
+//! A workflow whose check found room sends its merge, and if the key has filled meanwhile, only all of the replicas that
+//! it may have gone to can say `full`. That is the one thing for which a majority is not enough. This exempts that
+//! workflow and what waits for it, and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,8 @@ pub struct Limits {
     /// The keys that workflows are fencing or holding, by the step of the seal.
     sealing: BTreeMap<(Run, StepId), StateKey>,
     sealed: BTreeSet<StateKey>,
+    /// The merges that workflows may have sent, having found room for them.
+    intended: BTreeSet<(Run, StepId)>,
     workflows: BTreeMap<Event, Run>,
 }
 
@@ -57,6 +60,7 @@ impl Limits {
             Trace::Admitted { run, step, key, identity, .. } => {
                 self.workflows.insert((*step, key.clone(), identity.clone()), *run);
             }
+            Trace::MergeIntended { run, step } => _ = self.intended.insert((*run, *step)),
             Trace::Logged { .. } | Trace::Cancelled { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
         }
     }
@@ -108,11 +112,11 @@ impl Limits {
         }
     }
 
-    /// Whether a reachable node is merging a new path for it into an unsealed key that may be full, and that has a
-    /// replican isolated.
+    /// Whether a reachable node has sent this workflow's merge of a new path to an unsealed key that may be full, and
+    /// that has an isolated replica.
     fn is_at_limit(&self, run: Run, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
-        let Some((_, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
-        if isolated.contains(&self.runners[&run]) {
+        let Some((step, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
+        if isolated.contains(&self.runners[&run]) || !self.intended.contains(&(run, *step)) {
             return false;
         }
         let declared = scenario.variant.schema.table(*table).expect("a table is a state");

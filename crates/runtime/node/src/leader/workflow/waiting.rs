@@ -48,7 +48,7 @@ impl Workflow {
         let only_waits = match &self.state {
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
             State::Watching { .. } | State::Blocked => true,
-            State::Working { give_up_at: None, .. } => {
+            State::Working { give_up_at: None, .. } | State::Checking { .. } => {
                 (self.obligations.pending.is_none() || self.is_merging()) && now >= self.wait.since + TIME_TO_READ
             }
             _ => false,
@@ -58,7 +58,7 @@ impl Workflow {
 
     /// Whether the workflow should leave memory now. One that is only being looked at leaves as soon as it may.
     ///
-    /// A merge leaves only if memory `is_short`, because one that is begun again can no longer say `full`.
+    /// A merge leaves only if memory `is_short`, because one that is begun again needs every replica to say `full`.
     pub fn should_be_suspended(&self, now: Time, suspend_after: Micros, is_short: bool) -> bool {
         let has_waited = now >= self.wait.since + suspend_after && !self.is_merging();
         (is_short || has_waited || self.journal.suspended && self.waiters.is_empty()) && self.may_be_suspended(now)
@@ -121,7 +121,11 @@ impl Workflow {
     fn may_be_cancelled(&self) -> bool {
         let is_waiting = matches!(
             self.state,
-            State::Working { .. } | State::Queued { .. } | State::Watching { .. } | State::Blocked
+            State::Working { .. }
+                | State::Checking { .. }
+                | State::Queued { .. }
+                | State::Watching { .. }
+                | State::Blocked
         );
         is_waiting && self.has_nothing_to_finish()
     }
@@ -157,7 +161,7 @@ impl Workflow {
             State::Logging(Some((_, Op::Call { .. }))) => (WaitsFor::Call, None),
             _ if matches!(self.body, Body::Errored) => (WaitsFor::Operator, None),
             State::Blocked => (WaitsFor::Program, None),
-            State::Watching { .. } => (WaitsFor::Data, None),
+            State::Watching { .. } | State::Checking { .. } => (WaitsFor::Data, None),
             State::Working { .. } if self.obligations.pending.is_none() => (WaitsFor::Data, None),
             _ => (WaitsFor::Shard, None),
         };

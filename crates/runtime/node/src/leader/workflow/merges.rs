@@ -1,0 +1,52 @@
+//! A workflow's merge into a state that has a size limit.
+//!
+//! Once a merge has been sent, only all of the replicas that it may have gone to can say `full`, and a workflow has no
+//! other way to end the step. So it first *checks* for room, at a majority and before it journals any intent. Until that
+//! is over it has sent nothing that could land, and so it can be told `full`, be suspended, or be cancelled.
+
+use std::collections::BTreeSet;
+
+use super::{SchedulerState, State, Workflow};
+use crate::caller::{Merger, Owner, Work};
+use crate::consensus::journal::Intent;
+use crate::env::Env;
+use crate::leader::Context;
+use crate::sim_hooks::covered;
+use crate::{Bytes, Facts, Op, Outcome, StepId, TableId};
+
+impl Workflow {
+    pub(super) fn check_for_room(&mut self, cx: &mut Context, step: StepId, merge: Op) {
+        let Op::Merge { table, writes } = &merge else { unreachable!("only a merge needs room") };
+        let rpc = cx.caller.begin(cx.env, Owner::Step(self.id), Work::check(cx.env, *table, writes));
+        self.state = State::Checking { step, rpc, merge: Box::new(merge) };
+    }
+
+    /// Handles the outcome of the step's RPC, which ends the step unless it was a check that found some room.
+    pub fn rpc_done(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
+        let State::Checking { step, ref merge, .. } = self.state else {
+            let is_partly_full =
+                matches!(&self.obligations.pending, Some((_, Intent::Op { full_keys, .. })) if !full_keys.is_empty());
+            let outcome = if is_partly_full && outcome == Outcome::Done { Outcome::Full } else { outcome };
+            return self.end_step(cx, shared, outcome);
+        };
+        let full_keys = if let Outcome::FullKeys(keys) = outcome { keys } else { Vec::new() };
+        if matches!(&**merge, Op::Merge { writes, .. } if !writes.is_empty() && writes.len() == full_keys.len()) {
+            covered("merge found full with nothing sent");
+            return self.end_step(cx, shared, Outcome::Full);
+        }
+        let intent = Intent::Op { op: Op::clone(merge), number: shared.numbers.next(), full_keys };
+        self.intend(cx, shared, step, intent);
+        self.act_after_commit(cx, None);
+    }
+}
+
+pub(super) fn merge_where_there_is_room(
+    env: &Env,
+    merger: Merger,
+    table: TableId,
+    writes: Vec<(Bytes, Facts)>,
+    full_keys: &[Bytes],
+) -> Work {
+    let full_keys = BTreeSet::from_iter(full_keys);
+    Work::merge_for(env, merger, table, writes.into_iter().filter(|(key, _)| !full_keys.contains(key)))
+}

@@ -1,0 +1,253 @@
+//! A key's size limit, which is 3 here. `full` is said only if the facts can never land, and needs only a majority.
+
+use becalm_node::{Input, MILLISECOND, NodeId, SECOND};
+
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
+use crate::quorums::{ROTATIONS, lose_the_disk, separate_the_replicas};
+use crate::stocked;
+
+fn with_a_full_key() -> Cluster {
+    let mut cluster = stocked(1);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.quiesce();
+    cluster
+}
+
+/// Freezes `k` under a checkout, which releases it once `Cluster::cut_links` is cleared.
+fn hold_the_key(cluster: &mut Cluster) {
+    assert_eq!(cluster.ask("buy other 1"), "sealed ");
+    cluster.disconnect(&FLOWS, &crate::cluster::UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+}
+
+#[test]
+fn a_leader_that_has_never_heard_from_the_shard_keeps_to_the_limit() {
+    let mut cluster = with_a_full_key();
+    assert_eq!([cluster.ask("pay k 1"), cluster.ask("read k")], ["Full", "open abc"]);
+}
+
+#[test]
+fn a_workflow_is_told_full_at_once_when_a_replica_has_just_gone_silent() {
+    for silent in SETS {
+        let mut cluster = with_a_full_key();
+        assert_eq!(cluster.ask("pay j 1"), "Done");
+        cluster.cut_off.insert(silent);
+        let began = cluster.now;
+        assert_eq!(cluster.ask("pay k 1"), "Full");
+        assert!(cluster.now - began < 10 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_workflow_that_waits_at_a_frozen_key_keeps_to_the_limit_under_a_new_leader() {
+    let mut cluster = with_a_full_key();
+    hold_the_key(&mut cluster);
+    let pay = cluster.send("pay k 1");
+    cluster.wait(SECOND / 2);
+    cluster.kill(cluster.leader(FLOWS));
+    cluster.kill(SETS[0]);
+    cluster.cut_links.clear();
+    assert_eq!([cluster.answer(pay), cluster.ask("read k")], ["Full", "open abc"]);
+}
+
+#[test]
+fn a_workflow_that_waits_at_a_frozen_key_can_be_cancelled_and_stores_nothing() {
+    let mut cluster = stocked(1);
+    hold_the_key(&mut cluster);
+    let pay = cluster.send("pay k 1");
+    cluster.wait(SECOND / 2);
+    let leader = cluster.leader(FLOWS);
+    let waiting = cluster.workflows(leader).pop().unwrap();
+    cluster.input(leader, Input::Cancel { workflow: waiting.workflow });
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(pay), "409");
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "open ");
+}
+
+/// Starts a workflow whose check finds room in `k`, and fills the key before its merge can arrive.
+fn fill_the_key_after_the_check(cluster: &mut Cluster) {
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.send("pay k 1");
+    cluster.wait(10 * MILLISECOND);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.cut_links.clear();
+    cluster.disconnect(&FLOWS, &SETS);
+    let leader = cluster.leader(FLOWS);
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+    cluster.wait(10 * MILLISECOND);
+}
+
+#[test]
+fn an_inherited_merge_is_full_once_every_replica_says_so() {
+    let mut cluster = Cluster::new();
+    fill_the_key_after_the_check(&mut cluster);
+    cluster.kill(cluster.leader(FLOWS));
+    cluster.cut_links.clear();
+    assert_eq!([cluster.ask("pay k 1"), cluster.ask("read k")], ["Full", "open abc"]);
+}
+
+#[test]
+fn an_inherited_merge_is_not_called_full_while_a_replica_that_has_it_is_away() {
+    let [holder, ..] = SETS;
+    let mut cluster = Cluster::new();
+    separate_the_replicas(&mut cluster);
+    cluster.disconnect(&[GATE], &[holder]);
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.send("pay k 1");
+    cluster.wait(10 * MILLISECOND);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    let leader = cluster.leader(FLOWS);
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+    cluster.wait(10 * MILLISECOND);
+    cluster.kill(leader);
+    cluster.cut_off.insert(holder);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("pay k 1"), "504");
+    cluster.cut_off.clear();
+    assert_eq!([cluster.ask("pay k 1"), cluster.ask("read k")], ["Done", "open abcpaid"]);
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a majority is enough to end the workflow")]
+fn a_merge_whose_key_filled_after_its_check_ends_while_a_replica_is_away() {
+    let mut cluster = Cluster::new();
+    fill_the_key_after_the_check(&mut cluster);
+    cluster.kill(SETS[0]);
+    cluster.cut_links.clear();
+    assert_ne!(cluster.ask("pay k 1"), "504", "a majority is enough to end the workflow");
+}
+
+#[test]
+fn a_merge_leaves_out_a_replica_that_has_not_answered_its_check() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("pay j 1"), "Done");
+    cluster.kill(SETS[0]);
+    fill_the_key_after_the_check(&mut cluster);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("pay k 1"), "Full");
+}
+
+#[test]
+fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
+    for away in SETS {
+        let mut cluster = with_a_full_key();
+        cluster.coordinators = true;
+        cluster.start(GATE);
+        cluster.quiesce();
+        cluster.cut_off.insert(away);
+        cluster.wait(2 * SECOND);
+        assert_eq!(["add k d", "add j a", "add k d"].map(|it| cluster.ask(it)), ["Full", "Done", "Full"]);
+    }
+}
+
+#[test]
+fn a_gateway_is_told_full_while_a_replica_catches_up() {
+    for [loser, slow, _] in ROTATIONS {
+        let mut cluster = with_a_full_key();
+        let incarnation = cluster.anchors[&loser].incarnation;
+        cluster.restart_with(loser, Data::default());
+        cluster.run_until(|cluster| cluster.anchors[&loser].incarnation > incarnation);
+        cluster.disconnect(&[loser], &[slow]);
+        cluster.wait(2 * SECOND);
+        assert_eq!(["add k d"; 3].map(|it| cluster.ask(it)), ["Full"; 3]);
+        assert!(!cluster.status(loser).ready);
+    }
+}
+
+/// Fills `k` at every replica but `loser`, and sends `d`, which only that one stores. The gateway does not hear so.
+fn store_at_one_replica(cluster: &mut Cluster, loser: NodeId) {
+    separate_the_replicas(cluster);
+    cluster.disconnect(&[GATE], &[loser]);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.cut_links.remove(&(GATE, loser));
+    cluster.disconnect(&[loser], &[GATE]);
+    cluster.send("add k d");
+    cluster.wait(MILLISECOND);
+}
+
+/// The workflow of `request` reads `d` from the one replica that has it. What it writes back is delayed until that
+/// replica has lost its disk, and its successor has no room for `d`.
+fn write_back_late(request: &str) {
+    let [loser, second, third] = SETS;
+    let mut cluster = Cluster::new();
+    store_at_one_replica(&mut cluster, loser);
+    cluster.disconnect(&FLOWS, &[second, third]);
+    cluster.disconnect(&SETS, &FLOWS);
+    let leader = cluster.leader(FLOWS);
+    cluster.send(request);
+    cluster.wait(150 * MILLISECOND);
+    cluster.deliver_lost(leader, second);
+    cluster.lost.retain(|packet| packet.1 == leader);
+    cluster.disconnect(&FLOWS, &SETS);
+    [loser, second].into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+    let mut write_back = std::mem::take(&mut cluster.lost);
+    write_back.retain(|packet| (packet.0, packet.1) == (leader, third));
+    assert!(!write_back.is_empty());
+
+    cluster.kill(leader);
+    cluster.cut_links.retain(|&(from, to)| from != loser && to != loser);
+    lose_the_disk(&mut cluster, loser);
+    cluster.cut_links.remove(&(leader, third));
+    cluster.deliver_again(write_back);
+    cluster.cut_links.clear();
+    cluster.wait(5 * SECOND);
+    cluster.kill(second);
+    assert_eq!(cluster.ask("read k"), "open abc");
+}
+
+#[test]
+fn a_late_read_repair_does_not_bring_back_a_fact_that_only_a_lost_disk_had() {
+    write_back_late("ship k 1");
+}
+
+#[test]
+fn a_fences_late_write_back_does_not_bring_back_a_fact_that_only_a_lost_disk_had() {
+    write_back_late("buy k 1");
+}
+
+#[test]
+fn a_merge_that_was_forced_on_the_word_of_a_lost_disk_starts_again_and_is_full() {
+    let [loser, second, third] = SETS;
+    let mut cluster = Cluster::new();
+    separate_the_replicas(&mut cluster);
+    cluster.disconnect(&[GATE], &[loser]);
+    cluster.disconnect(&SETS, &FLOWS);
+    let pay = cluster.send("pay k 1");
+    cluster.wait(10 * MILLISECOND);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    let leader = cluster.leader(FLOWS);
+    // The first replies are to the check, and the next to the merge, which only `loser` stores.
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+    cluster.wait(10 * MILLISECOND);
+    cluster.disconnect(&FLOWS, &SETS);
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+    let mut forced = std::mem::take(&mut cluster.lost);
+    forced.retain(|packet| (packet.0, packet.1) == (leader, third));
+    assert!(!forced.is_empty());
+
+    cluster.cut_links.retain(|&(from, to)| from != loser && to != loser || from == leader || to == leader);
+    lose_the_disk(&mut cluster, loser);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(pay), "Full");
+    cluster.deliver_again(forced);
+    cluster.kill(second);
+    assert_eq!(cluster.ask("read k"), "open abc");
+}
+
+#[test]
+fn a_read_starts_again_when_a_replica_that_it_has_read_loses_its_disk() {
+    let [loser, second, third] = SETS;
+    let mut cluster = Cluster::new();
+    store_at_one_replica(&mut cluster, loser);
+    cluster.disconnect(&[second, third], &FLOWS);
+    let ship = cluster.send("ship k 1");
+    cluster.wait(150 * MILLISECOND);
+    cluster.cut_links.retain(|&(from, to)| from != loser && to != loser);
+    cluster.disconnect(&[loser], &FLOWS);
+    lose_the_disk(&mut cluster, loser);
+    cluster.cut_links.clear();
+    assert_eq!([cluster.answer(ship), cluster.ask("read k")], ["open abc"; 2]);
+}
