@@ -1,0 +1,31 @@
+# 07. Workflows passed a limit without bound
+
+## How it showed
+Adds went through a `once` into a set with `limit 50`, and waited while a slow payment held it. When they went on, the set grew to 6,574 facts, with no fault.
+The purchase that followed was charged, went over its budget, and was never answered. A leader's first merges into a full key passed its limit too.
+
+## Cause
+`full` promises that the facts can never land, and a workflow cannot answer "unknown". So whenever it could not be sure, it ignored the limit: if it had been
+suspended or inherited, if an incarnation had ended, or if its leader had merely never heard of the shard's incarnations.
+
+## Fix
+A key now holds at most its `limit` times its replicas. Bugs [36](36-workflow-hangs-at-a-full-key.md) and [37](37-full-key-gets-504.md) share the design.
+
+1. A new fact enters only at a replica that has room for it. Nothing is forced for want of knowledge.
+2. A *forced* write copies only what some replicas have durably said that they hold, and names the incarnations of these *suppliers*. That covers a merge's second round,
+   read repair, a fence's write-back and a rule's saving of its cause. A replica that knows a later incarnation of a supplier refuses the write, and the caller starts again in a new round.
+3. An inherited merge is sent like any other, and is `full` when every replica says so.
+
+Every peer records a new incarnation before it answers its pull. So a copy of what only the old one had has either landed, and is pulled and counted, or is refused for ever.
+Each replica, over all of its incarnations, therefore admits no more than `limit` facts that survive.
+
+**What this does not cover.** A volume that comes back after its replica has caught up on another brings back whatever it alone had. Those facts are outside the bound, and one may have been told
+`full` meanwhile. A gateway leaves a merge unknown if it sees an incarnation end during it, as before, but a workflow cannot. Review on paper found this, and no repair. Forced recovery is outside the bound too.
+
+## Test
+`protocols/limits.rs`. Each of its tests failed on the old code, some of them in setting up, which relies on the check. Three also fail when only the refusal in rule 2 is taken out.
+The rule's cause has no test of its own. The model of the seal has the fence that starts again, and its case `disk-safe` holds.
+
+## Cost
+The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,
+and stands still at a replica that is catching up. These are reasoned, and not measured.
