@@ -1,7 +1,7 @@
 //! Expressions. A fault leaves by `?`. Whatever costs something is paid for out of `becalm_data::budget`.
 
 use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, FunctionId, Pattern, Type};
-use proc_macro2::TokenStream;
+use proc_macro2::{Ident, TokenStream};
 use quote::quote;
 
 use crate::Emitter;
@@ -306,7 +306,7 @@ impl<'a> Emitter<'a> {
         }
         self.block_scope(|this| {
             let name = this.temporary(name);
-            let loops = this.clauses(clauses, size, false, &mut |this| {
+            let loops = this.clauses(clauses, size, None, &mut |this| {
                 let item = item(this);
                 quote!(#name.push(#item);)
             });
@@ -314,18 +314,24 @@ impl<'a> Emitter<'a> {
         })
     }
 
-    /// Nested loops around `body`. If they are `forgiving`, a number out of range ends only the turn of the innermost.
-    pub fn clauses(&mut self, clauses: &[Clause], size: usize, forgiving: bool, body: Body<'_, 'a>) -> TokenStream {
+    /// Nested loops around `body`. A rule's loops are run by its `rounds`, which can stop them and go on later.
+    pub fn clauses(
+        &mut self,
+        clauses: &[Clause],
+        size: usize,
+        rounds: Option<&Ident>,
+        body: Body<'_, 'a>,
+    ) -> TokenStream {
         let Some((clause, rest)) = clauses.split_first() else { return body(self) };
         self.block_scope(|this| {
             let (source, names) = match clause {
                 Clause::If(condition) => {
-                    let (condition, rest) = (this.owned(condition), this.clauses(rest, size, forgiving, body));
+                    let (condition, rest) = (this.owned(condition), this.clauses(rest, size, rounds, body));
                     return quote!(if #condition { #rest });
                 }
                 Clause::Let(variable, value) => {
                     let (value, name) = (this.owned(value), this.bind(*variable, Kind::Place));
-                    let rest = this.clauses(rest, size, forgiving, body);
+                    let rest = this.clauses(rest, size, rounds, body);
                     return quote!(let #name = #value; #rest);
                 }
                 Clause::Each(item, source) => (this.receiver(source), vec![*item]),
@@ -333,10 +339,12 @@ impl<'a> Emitter<'a> {
             };
             let names: Vec<_> = names.into_iter().map(|name| this.bind(name, Kind::Reference)).collect();
             let pattern = if let [name] = names.as_slice() { quote!(#name) } else { quote!((#(#names),*)) };
-            let rest = this.clauses(rest, size, forgiving, body);
-            let rest = if forgiving { quote!(flow::derive(|| { #rest Ok(()) })?;) } else { rest };
+            let rest = this.clauses(rest, size, rounds, body);
             let turn = turn(size);
-            quote!(for #pattern in #source.iter() { #turn #rest })
+            match rounds {
+                Some(rounds) => quote!(#rounds.each(#source.iter(), |#rounds, #pattern| { #turn #rest Ok(()) });),
+                None => quote!(for #pattern in #source.iter() { #turn #rest }),
+            }
         })
     }
 }

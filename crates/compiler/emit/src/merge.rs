@@ -75,19 +75,28 @@ impl Emitter<'_> {
         let item = self.function_scope(Some(quote!(settings)), |this| {
             let (key, value) = (this.parameter(Input::Variable(rule.key)), this.bind(rule.name, Kind::Place));
             let (bytes, facts, writes) = (this.temporary("key"), this.temporary("facts"), this.temporary("writes"));
-            let loops = this.clauses(&rule.merge.clauses, Expr::size_of(rule.merge.expressions()), true, &mut |this| {
+            let (slice, rounds, progress) =
+                (this.temporary("slice"), this.temporary("rounds"), this.temporary("progress"));
+            let size = Expr::size_of(rule.merge.expressions());
+            let loops = this.clauses(&rule.merge.clauses, size, Some(&rounds), &mut |this| {
                 let write = this.write(&rule.merge);
                 quote!(#writes.push(#write);)
             });
             quote! {
-                fn #function(settings: &Settings, #bytes: &[u8], #facts: &Facts) -> Option<Vec<Derived>> {
-                    let mut #writes = Vec::new();
-                    if !#facts.is_empty() {
-                        let #key = Value::from_bytes(#bytes);
-                        let #value = #watched.value(#facts);
-                        flow::rule(|| { #loops Ok(()) })?;
+                fn #function(
+                    settings: &Settings,
+                    #bytes: &[u8],
+                    #facts: &Facts,
+                    #slice: becalm_node::RuleSlice,
+                ) -> (Vec<Derived>, becalm_node::RuleProgress) {
+                    if #facts.is_empty() {
+                        return Default::default();
                     }
-                    Some(#target.derive(#writes))
+                    let mut #writes = Vec::new();
+                    let #key = Value::from_bytes(#bytes);
+                    let #value = #watched.value(#facts);
+                    let #progress = becalm_data::Rounds::run(#slice, |#rounds| { #loops Ok(()) });
+                    (#target.derive(#writes), #progress)
                 }
             }
         });

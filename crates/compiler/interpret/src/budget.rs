@@ -7,6 +7,7 @@ use becalm_ir::{Builtin, Expr};
 use crate::{Fault, Scope, Value};
 
 pub const EVENT_BUDGET: usize = 8 * 1024 * 1024;
+/// The budget for one round of a rule.
 pub const RULE_BUDGET: usize = 128 * 1024 * 1024;
 
 impl Value {

@@ -29,8 +29,8 @@ pub struct Scope<'p> {
     variables: BTreeMap<VarId, Value>,
 }
 
-/// Is shown each combination of values that a comprehension's clauses bind, or the fault that cut one short.
-pub(crate) type Visitor<'v, 'p> = dyn FnMut(Result<&mut Scope<'p>, Fault>) -> Result<(), Fault> + 'v;
+/// Is shown each combination of values that a comprehension's clauses bind.
+type Visitor<'v, 'p> = dyn FnMut(&mut Scope<'p>) -> Result<(), Fault> + 'v;
 
 impl<'p> Scope<'p> {
     pub fn new(context: Context<'p>) -> Scope<'p> {
@@ -148,7 +148,7 @@ impl<'p> Scope<'p> {
     ) -> Result<Vec<T>, Fault> {
         let mut items = Vec::new();
         self.visit(clauses, size, &mut |scope| {
-            items.push(item(scope?)?);
+            items.push(item(scope)?);
             Ok(())
         })?;
         Ok(items)
@@ -159,17 +159,9 @@ impl<'p> Scope<'p> {
     }
 
     /// Goes on for as long as the visitor succeeds. `size` is that of the whole loop.
-    pub(crate) fn visit(
-        &mut self,
-        clauses: &[Clause],
-        size: usize,
-        visitor: &mut Visitor<'_, 'p>,
-    ) -> Result<(), Fault> {
-        let Some((clause, rest)) = clauses.split_first() else { return visitor(Ok(self)) };
-        let value = match self.eval(clause.input()) {
-            Ok(value) => value,
-            Err(fault) => return visitor(Err(fault)),
-        };
+    fn visit(&mut self, clauses: &[Clause], size: usize, visitor: &mut Visitor<'_, 'p>) -> Result<(), Fault> {
+        let Some((clause, rest)) = clauses.split_first() else { return visitor(self) };
+        let value = self.eval(clause.input())?;
         match clause {
             Clause::Each(name, _) => value.elements().into_iter().try_for_each(|element| {
                 self.turn(size)?;

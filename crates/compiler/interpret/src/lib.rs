@@ -32,7 +32,7 @@ pub use event::{Event, Next, Resumed};
 pub use facts::{Fact, Facts, Leaf, Place};
 pub use json::Invalid;
 pub use route::{HttpRequest, MAX_BODY_BYTES, Routed};
-pub use rules::derive;
+pub use rules::{Derivation, derive};
 pub use schedule::{Anomaly, Schedule};
 pub use value::Value;
 pub use world::World;

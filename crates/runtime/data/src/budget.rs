@@ -13,8 +13,6 @@ use crate::{Fault, Value};
 
 /// The budget for one run of a flow, one update of a fold, or one test of a service's answer.
 pub const EVENT: usize = 8 << 20;
-/// The budget for one rule on one key. A rule has no client to tell of a runtime error, so only a runaway is stopped.
-pub const RULE: usize = 16 * EVENT;
 
 /// The size of a value apart from its contents, and the least cost of a call or of one iteration of a loop.
 pub const UNIT: usize = 32;

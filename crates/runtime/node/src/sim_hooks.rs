@@ -46,6 +46,7 @@ bugs! {
     RuleBacklogNotDurable,
     ProductRuleLacksATerm,
     JoinedFactsNotSaved,
+    LargeRunIsDropped,
     CheckpointLacksBufferedFacts,
     NoAntiEntropy,
     MergeSkipsAKey,

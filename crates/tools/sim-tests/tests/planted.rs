@@ -32,7 +32,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
-            Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm => &reach,
+            Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,

@@ -87,7 +87,7 @@ fn rounds(program: &Program) -> Option<usize> {
     for round in 0..MAX_ROUNDS {
         let before = keys.clone();
         for (key, facts) in &before {
-            for (target, derived) in program.rules.iter().flat_map(|rule| derive(context, rule, key, facts)) {
+            for (target, derived) in program.rules.iter().flat_map(|rule| derive(context, rule, key, facts).facts) {
                 keys.entry(target).or_default().merge(&derived);
             }
         }

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use becalm_data::{FactPath, Text, budget};
 use becalm_emit_tests::costs::{GATEWAY, ROLES};
-use becalm_interpret::{EVENT_BUDGET, HttpRequest, derive};
-use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request, Rule};
+use becalm_interpret::{EVENT_BUDGET, HttpRequest};
+use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -115,31 +115,6 @@ fn a_wait_costs_the_same_however_often_it_reads() {
         budget::left()
     };
     assert_eq!(left_after(20), left_after(0));
-}
-
-#[test]
-fn a_rule_stops_at_the_same_size_in_both_forms() {
-    let Part::Role { rules: [Rule { table, derive: rule, .. }], .. } = ROLES[0].part else { panic!() };
-    let with_numbers = |count| {
-        let mut twins = twins!(costs);
-        // The rule divides by each of them, and so drops the facts for zero.
-        twins.post("/derives", json!({ "id": "a", "xs": Vec::from_iter(0..count) }));
-        twins
-    };
-    let emitted = |count| {
-        let (key, facts) = with_numbers(count).emitted.facts.pop_first().unwrap();
-        assert_eq!(key.0, *table);
-        rule(&[], &key.1, &facts).map(|derived| derived[0].facts.len())
-    };
-    let reference = |count| {
-        let mut reference = with_numbers(count).reference;
-        let ((_, key), facts) = reference.facts.pop_first().unwrap();
-        let derived = derive(reference.context, &reference.context.program.rules[0], &key, &facts);
-        derived.into_values().next().map(|facts| facts.len())
-    };
-    let least = first_to_fail(2..1000, |count| emitted(count).is_some());
-    assert_eq!((reference(least - 1), reference(least)), (emitted(least - 1), None));
-    assert_eq!(emitted(10_000), None);
 }
 
 /// The answer is kept for ever, and a client can have one more for each small request.

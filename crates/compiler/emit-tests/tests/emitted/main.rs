@@ -3,5 +3,6 @@
 mod budget;
 mod ids;
 mod requests;
+mod rules;
 mod settings;
 mod twins;

@@ -51,6 +51,11 @@ impl World<'_> {
         schedule.index(self.tasks.len()).map(|index| self.do_task(index, schedule)).is_some()
     }
 
+    /// Returns a state on which a rule has gone over its budget since it was last returned.
+    pub fn take_state_over_budget(&mut self) -> Option<StateId> {
+        self.over_budget.pop_first()
+    }
+
     /// Whether some counter has yet to hear that this event gives units back. Until all have, its answer is not given.
     pub fn is_giving_back(&self, event: u64) -> bool {
         self.tasks.iter().any(|task| task.gives_back_for(event))
@@ -104,7 +109,9 @@ impl World<'_> {
             self.watch(address.clone());
         }
         for rule in self.context.program.rules.iter().filter(|rule| rule.state == address.0) {
-            for (key, derived) in derive(self.context, rule, &address.1, &facts) {
+            let derivation = derive(self.context, rule, &address.1, &facts);
+            self.over_budget.extend(derivation.is_over_budget.then_some(rule.state));
+            for (key, derived) in derivation.facts {
                 let target = (rule.merge.state, key);
                 let news: Vec<_> =
                     derived.singly().filter(|fact| !self.stored_value(&target).facts.covers(fact)).collect();

@@ -30,6 +30,8 @@ pub struct World<'p> {
     tasks: Vec<Task>,
     /// Keys that have grown since the rules last saw them.
     grown: BTreeSet<Address>,
+    /// The states on which a rule has gone over its budget, and that have yet to be reported.
+    over_budget: BTreeSet<StateId>,
     /// How often a key has grown or been unlocked.
     changes: u64,
     /// Events that read too little to go on, with the count of changes at which they began to. Only another change
@@ -45,8 +47,8 @@ type OnceKey = (StepId, Value, Vec<Value>);
 
 impl<'p> World<'p> {
     pub fn new(context: Context<'p>) -> World<'p> {
-        let (stored_values, answers, running, in_flight, tasks, grown, waiting) = Default::default();
-        World { context, stored_values, answers, running, in_flight, tasks, grown, changes: 0, waiting }
+        let (stored_values, answers, running, in_flight, tasks, grown, over_budget, waiting) = Default::default();
+        World { context, stored_values, answers, running, in_flight, tasks, grown, over_budget, changes: 0, waiting }
     }
 
     /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under

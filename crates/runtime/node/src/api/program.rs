@@ -171,9 +171,33 @@ pub type WorkflowFn = fn(Cx, &[u8]) -> Flow;
 /// Computes a fold's next value from the value so far (`None` at first) and the `event` of
 /// [`Op::Fold`](crate::Op::Fold). Returns `None` for a runtime error.
 pub type FoldFn = fn(Option<&[u8]>, &[u8]) -> Option<Bytes>;
-/// Derives everything that follows from some of one key's facts, as one write for each key of its target. More facts
-/// never give less, unless the rule goes over its budget, which gives `None`.
-pub type RuleFn = fn(&Settings, &[u8], &Facts) -> Option<Vec<Derived>>;
+/// Derives a slice of what follows from some of one key's facts, as one write for each key of its target. Over all the
+/// slices, more facts never give less, unless a round goes over its budget.
+pub type RuleFn = fn(&Settings, &[u8], &Facts, RuleSlice) -> (Vec<Derived>, RuleProgress);
+
+/// The least budget that a node gives one round of a rule. It stops only a runaway.
+pub const RULE_BUDGET: usize = 128 << 20;
+
+/// Some consecutive rounds of a rule. A *round* is one way through its steps, with one item for each `each`.
+#[derive(Clone, Copy)]
+pub struct RuleSlice<'a> {
+    /// Where to begin: empty at first, and then the last slice's [`RuleProgress::rest`] for the same facts.
+    pub from: &'a [usize],
+    /// The slice ends once its rounds have cost this much, in the units of the language's budget.
+    pub work: usize,
+    /// The most that one round may cost.
+    pub budget: usize,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct RuleProgress {
+    /// Where the next slice begins, as an index for each of the nested loops. It is `None` after the last.
+    pub rest: Option<Vec<usize>>,
+    /// Whether a round was skipped because it went over the budget.
+    pub is_over_budget: bool,
+    /// What the slice cost in all, in the units of the language's budget.
+    pub cost: usize,
+}
 
 pub struct Routed {
     pub flow: Flow,

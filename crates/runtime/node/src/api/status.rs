@@ -23,8 +23,8 @@ pub struct Status {
     pub data_missing: bool,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
     pub clock_is_slow: bool,
-    /// Whether a rule has gone over its budget on some key since the node started. What follows from that key is then
-    /// incomplete.
+    /// Whether a rule is over its budget on some key. What follows from that key is incomplete until the rule has run
+    /// on all of it within the budget.
     pub rules_stopped: bool,
     /// Whether this node leads a group that has no capacity for new workflows.
     pub full: bool,

@@ -3,45 +3,54 @@
 //! Every replica does so for itself, since repeats are harmless. A key stays listed, across restarts, until all that
 //! follows from it is saved.
 //!
-//! Evaluation is semi-naive. For each input that a rule distributes over, it runs on that input's new facts and on the
-//! whole of its other inputs. If any other input has changed it runs on the whole of them all, and need only be
-//! monotone; what is sent is then the difference from what followed before.
+//! However much follows from a key, it is derived and saved a *pass* at a time. A *job* is all the passes for the changes
+//! that a key had when the job began. Jobs are not stored: after a restart, the rules run on the whole of each listed key.
 //!
-//! The backlog and the passes in flight are charged to the node's account of memory, and each has half of what that
-//! allows the rules. Passes wait for room. A backlog that is over its half has new writes refused, and if it still
-//! grows it forgets *what* has changed, and keeps only the keys.
+//! A round of a rule that is over the budget by itself is skipped, and the rule is then *stalled* on that key. The key is
+//! remembered and reported until the rule has run on all of it within the budget.
+//!
+//! The backlog and the jobs are charged to the node's account of memory, and each has half of what that allows the
+//! rules. Jobs wait for room. A backlog that is over its half has new writes refused, and if it still grows it forgets
+//! *what* has changed, and keeps only the keys.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hashbrown::hash_map::Entry;
 
 use super::delta::{Delta, ENTRY_BYTES};
 use super::large::LargeValues;
+use super::rule_run::{Effort, Run, write_bytes};
 use crate::caller::{Caller, Owner, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::Holder;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Space, split};
 use crate::storage::{Disk, Meta};
-use crate::{Bytes, Derived, Facts, FactsRef, Rule, RuleInput};
+use crate::{Bytes, Derived, Facts, FactsRef, Rule, RuleInput, Time};
 
-/// Roughly the memory that a write takes beside its key and its facts, while it is being sent to each replica.
-const WRITE_BYTES: usize = 512;
+/// The place of a rule among those of its role.
+type RuleIndex = usize;
 
 pub struct RuleEvaluator {
     rules: Vec<(&'static Rule, Vec<RuleInput>)>,
-    /// The keys whose rules have yet to be run or saved, each with the facts that no pass has taken up yet.
+    /// The keys whose rules have yet to be run or saved, each with the facts that no job has taken up yet.
     listed: HashMap<Bytes, Unseen>,
-    /// The listed keys that are not in flight.
+    /// The listed keys that have no job.
     queue: VecDeque<Bytes>,
+    /// The jobs that are between two passes.
+    paused: VecDeque<Job>,
+    /// No job goes on before this, so that one with many costly rounds cannot take most of the node's time.
+    resume_at: Time,
     in_flight: HashMap<u64, Pass>,
     /// The passes whose causes are saved, and whose consequences have yet to be sent.
     ready: VecDeque<u64>,
     next_pass: u64,
-    /// The memory that `listed` takes, and that the passes in flight take.
+    stalled: BTreeSet<(Bytes, RuleIndex)>,
+    /// The memory that `listed` takes, that the jobs' unfinished runs take, and that the writes in flight take.
     backlog_bytes: usize,
+    run_bytes: usize,
     pass_bytes: usize,
-    /// What the account of memory last allowed those two together.
+    /// What the account of memory last allowed those three together.
     allowance: usize,
 }
 
@@ -51,19 +60,20 @@ enum Unseen {
     Delta(Delta),
 }
 
-/// One pass over one key. The facts that it used are saved on a majority first: a consequence must not outlive its cause.
-struct Pass {
+struct Job {
     key: Bytes,
+    /// The runs that are not finished.
+    runs: VecDeque<(RuleIndex, Run)>,
+    /// What the planted bug saves in place of all the facts that were used.
+    only_new_facts: Option<Facts>,
+}
+
+/// The facts that a pass used are saved on a majority first: a consequence must not outlive its cause.
+struct Pass {
+    job: Job,
     /// Empty once they have been sent.
     consequences: Vec<Derived>,
     bytes: usize,
-}
-
-/// One run of one rule.
-struct Run {
-    facts: Facts,
-    /// Facts whose consequences are all saved already.
-    before: Facts,
 }
 
 impl RuleEvaluator {
@@ -72,10 +82,14 @@ impl RuleEvaluator {
             rules: rules.iter().map(|rule| (rule, (rule.inputs)())).collect(),
             listed: env.new_map(),
             queue: VecDeque::new(),
+            paused: VecDeque::new(),
+            resume_at: env.now,
             in_flight: env.new_map(),
             ready: VecDeque::new(),
             next_pass: 0,
+            stalled: BTreeSet::new(),
             backlog_bytes: 0,
+            run_bytes: 0,
             pass_bytes: 0,
             allowance: env.memory.allowance(Holder::Rules),
         };
@@ -86,7 +100,11 @@ impl RuleEvaluator {
     }
 
     pub(super) fn checkpoint(&self) -> (Bytes, Bytes) {
-        Meta::RuleBacklog.entry(&self.listed.keys().collect::<Vec<_>>())
+        Meta::RuleBacklog.entry(&self.listed.keys().chain(self.only_stalled_keys()).collect::<Vec<_>>())
+    }
+
+    fn only_stalled_keys(&self) -> BTreeSet<&Bytes> {
+        self.stalled.iter().map(|(key, _)| key).filter(|key| !self.listed.contains_key(*key)).collect()
     }
 
     /// Notes that a key has taken `incoming`. `before` has at least the facts that the key had on their paths, and is
@@ -113,53 +131,114 @@ impl RuleEvaluator {
     }
 
     /// Does about a chunk's worth of work, counted in the bytes that it reads and writes, and leaves the rest for the
-    /// next iteration. One pass is never divided: only the rule's own budget bounds that.
+    /// next iteration. A long job has one pass in each iteration, so that it and the other keys never starve each other.
     pub(super) fn flush(&mut self, env: &mut Env, disk: &mut Disk, large: &LargeValues, caller: &mut Caller) {
         self.allowance = env.memory.allowance(Holder::Rules);
+        if self.can_resume() && env.now >= self.resume_at {
+            let job = self.paused.pop_front().expect("a job is paused");
+            self.begin_pass(env, caller, job);
+        }
         let mut work = 0;
-        while work < env.config.tuning.chunk_bytes && self.has_work() {
+        while work < env.config.tuning.chunk_bytes {
             work += match self.ready.pop_front() {
                 Some(number) => self.send_consequences(env, caller, number),
-                None => self.begin_pass(env, disk, large, caller),
+                None if self.can_begin() => {
+                    let job = self.begin_job(disk, large);
+                    self.begin_pass(env, caller, job)
+                }
+                None => break,
             };
         }
         env.memory.set(Holder::Rules, self.bytes());
     }
 
-    /// Runs the rules on the next key in the queue, and begins to save the facts that they used. Returns the work done.
-    fn begin_pass(&mut self, env: &mut Env, disk: &mut Disk, large: &LargeValues, caller: &mut Caller) -> usize {
-        let key = self.queue.pop_front().expect("there is work");
+    fn can_begin(&self) -> bool {
+        !self.queue.is_empty() && self.run_bytes + self.pass_bytes <= self.allowance / 2
+    }
+
+    /// A job that has begun waits only for writes, and not for the runs' memory, which only its going on can free.
+    fn can_resume(&self) -> bool {
+        !self.paused.is_empty() && self.pass_bytes <= self.allowance / 2
+    }
+
+    /// Takes up the changes of the next key in the queue.
+    fn begin_job(&mut self, disk: &mut Disk, large: &LargeValues) -> Job {
+        let key = self.queue.pop_front().expect("a key is queued");
         let unseen = self.listed.insert(key.clone(), Unseen::Delta(Delta::default())).expect("it was queued");
         self.backlog_bytes -= unseen.bytes();
-        let (table, name) = split(Space::Lattice, &key).expect("only lattice keys are listed");
+        let (table, _) = split(Space::Lattice, &key).expect("only lattice keys are listed");
         let mut facts_under = |prefix: &[u8]| large.facts_under(&mut disk.cache, &key, prefix);
-        let (mut cause, mut consequences, mut work) = (Facts::default(), Vec::new(), listing_bytes(&key));
-        for (rule, inputs) in self.rules.iter().filter(|it| it.0.table == table) {
-            for run in runs(inputs, &unseen, &mut facts_under) {
-                let derived = run.new_consequences(env, rule, name, &mut work);
-                if !derived.is_empty() {
-                    cause.merge(&run.facts);
-                    consequences.extend(derived);
+        let mut runs = VecDeque::new();
+        for (index, (_, inputs)) in self.rules.iter().enumerate().filter(|(_, (rule, _))| rule.table == table) {
+            let of_rule = match &unseen {
+                Unseen::WholeValue => vec![Run::on_whole_value(facts_under(&[]))],
+                Unseen::Delta(delta) => {
+                    Run::on_delta(inputs, delta, self.stalled.contains(&(key.clone(), index)), &mut facts_under)
                 }
-            }
+            };
+            self.run_bytes += of_rule.iter().map(Run::bytes).sum::<usize>();
+            runs.extend(of_rule.into_iter().map(|run| (index, run)));
         }
+        let only_new_facts = match unseen {
+            Unseen::Delta(delta) if planted(Bug::JoinedFactsNotSaved) => Some(delta.new_under(&[])),
+            _ => None,
+        };
+        Job { key, runs, only_new_facts }
+    }
+
+    /// Runs a job until it ends or one of its runs has filled a slice, and begins to save what follows. Returns the work
+    /// done.
+    fn begin_pass(&mut self, env: &mut Env, caller: &mut Caller, mut job: Job) -> usize {
+        let (table, name) = split(Space::Lattice, &job.key).expect("only lattice keys are listed");
+        let (mut cause, mut consequences, mut effort) = (Facts::default(), Vec::new(), Effort::default());
+        while let Some((index, mut run)) = job.runs.pop_front() {
+            let derived = run.advance(env, self.rules[index].0, name, &mut effort);
+            if !derived.is_empty() && !std::mem::replace(&mut run.has_saved_its_facts, true) {
+                cause.merge(run.facts());
+            }
+            consequences.extend(derived);
+            self.note_stall(env, &job.key, index, &run);
+            if !run.is_finished() {
+                covered("rule went on in another pass");
+                self.resume_at = self.resume_at.max(env.now + effort.rest);
+                job.runs.push_front((index, run));
+                break;
+            }
+            self.run_bytes -= run.bytes();
+        }
+        let work = effort.bytes + listing_bytes(&job.key);
         if consequences.is_empty() {
-            self.unlist(&key);
+            self.end_pass(job);
             return work;
         }
         covered("rule fired");
-        if let Unseen::Delta(delta) = &unseen
-            && planted(Bug::JoinedFactsNotSaved)
-        {
-            cause = delta.new_under(&[]);
-        }
-        let (cause, consequences) = (Derived { table, key: name.into(), facts: cause }, by_target(consequences));
+        let cause = Derived { table, key: name.into(), facts: job.only_new_facts.take().unwrap_or(cause) };
+        let consequences = by_target(consequences);
         let bytes = consequences.iter().chain([&cause]).map(write_bytes).sum();
         self.next_pass += 1;
         self.pass_bytes += bytes;
-        caller.begin(env, Owner::Rule(self.next_pass), Work::merge(env, [cause], true));
-        self.in_flight.insert(self.next_pass, Pass { key, consequences, bytes });
+        self.in_flight.insert(self.next_pass, Pass { job, consequences, bytes });
+        if cause.facts.is_empty() {
+            self.send_consequences(env, caller, self.next_pass);
+        } else {
+            caller.begin(env, Owner::Rule(self.next_pass), Work::merge(env, [cause], true));
+        }
         work
+    }
+
+    /// A stall can end before the run's consequences are saved, since the key stays listed until they are.
+    fn note_stall(&mut self, env: &mut Env, key: &Bytes, index: RuleIndex, run: &Run) {
+        if run.is_over_budget() && self.stalled.insert((key.clone(), index)) {
+            env.counts.rules_over_budget += 1;
+            if self.stalled.len().is_power_of_two() {
+                let state = env.known_table(self.rules[index].0.table).name;
+                env.notice(format!(
+                    "a rule is over its budget on a key of `{state}`, so some derived facts are missing"
+                ));
+            }
+        } else if run.is_whole && run.is_finished() && !run.is_over_budget() && self.is_stalled() {
+            self.stalled.remove(&(key.clone(), index));
+        }
     }
 
     /// Returns the work done.
@@ -175,31 +254,41 @@ impl RuleEvaluator {
         if !pass.get().consequences.is_empty() {
             return self.ready.push_back(number);
         }
-        let Pass { key, bytes, .. } = pass.remove();
+        let Pass { job, bytes, .. } = pass.remove();
         self.pass_bytes -= bytes;
-        if matches!(&self.listed[&key], Unseen::Delta(delta) if delta.is_empty()) {
-            self.unlist(&key);
-        } else {
-            self.queue.push_back(key);
-        }
+        self.end_pass(job);
         env.memory.set(Holder::Rules, self.bytes());
     }
 
-    fn unlist(&mut self, key: &Bytes) {
-        self.listed.remove(key);
-        self.backlog_bytes -= listing_bytes(key);
+    /// Goes on with a job, all of whose consequences so far are saved.
+    fn end_pass(&mut self, job: Job) {
+        if !job.runs.is_empty() {
+            self.paused.push_back(job);
+        } else if matches!(&self.listed[&job.key], Unseen::Delta(delta) if delta.is_empty()) {
+            self.listed.remove(&job.key);
+            self.backlog_bytes -= listing_bytes(&job.key);
+        } else {
+            self.queue.push_back(job.key);
+        }
     }
 
-    pub fn has_work(&self) -> bool {
-        !self.ready.is_empty() || !self.queue.is_empty() && self.pass_bytes <= self.allowance / 2
+    pub fn next_timer(&self, now: Time) -> Option<Time> {
+        if !self.ready.is_empty() || self.can_begin() {
+            return Some(now);
+        }
+        self.can_resume().then_some(self.resume_at.max(now))
     }
 
     pub fn backlog(&self) -> usize {
-        self.listed.len()
+        self.listed.len() + self.only_stalled_keys().len()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        !self.stalled.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
-        self.backlog_bytes + self.pass_bytes
+        self.backlog_bytes + self.run_bytes + self.pass_bytes
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -221,62 +310,6 @@ fn listing_bytes(key: &[u8]) -> usize {
     2 * key.len() + ENTRY_BYTES
 }
 
-fn write_bytes(write: &Derived) -> usize {
-    write.key.len() + write.facts.view().bytes().len() + WRITE_BYTES
-}
-
-/// The runs of a rule with these inputs that between them derive all that newly follows from a key.
-fn runs(inputs: &[RuleInput], unseen: &Unseen, facts_under: &mut impl FnMut(&[u8]) -> Facts) -> Vec<Run> {
-    let Unseen::Delta(delta) = unseen else {
-        // Not only the inputs: a rule may derive something from a key that has facts in none of them.
-        return vec![Run { facts: facts_under(&[]), before: Facts::default() }];
-    };
-    let mut changed: Vec<_> = inputs.iter().filter(|input| delta.touches(&input.prefix)).collect();
-    if changed.iter().any(|input| !input.distributes) {
-        let facts = union(inputs.iter().map(|input| facts_under(&input.prefix)));
-        return vec![Run { before: delta.undo(&facts), facts }];
-    }
-    if planted(Bug::ProductRuleLacksATerm) {
-        changed.retain(|input| **input == inputs[0]);
-    }
-    let term = |new: &RuleInput| {
-        covered("rule ran on a delta");
-        let others = inputs.iter().filter(|input| *input != new).map(|input| facts_under(&input.prefix));
-        Run { facts: union(others.chain([delta.new_under(&new.prefix)])), before: Facts::default() }
-    };
-    changed.into_iter().map(term).collect()
-}
-
-impl Run {
-    fn new_consequences(&self, env: &mut Env, rule: &Rule, key: &[u8], work: &mut usize) -> Vec<Derived> {
-        let known = derive(env, rule, key, &self.before, work).into_iter().map(|derived| (derived.key, derived.facts));
-        let known = BTreeMap::from_iter(known);
-        let mut consequences = derive(env, rule, key, &self.facts, work);
-        consequences.retain_mut(|derived| {
-            if let Some(known) = known.get(&derived.key) {
-                derived.facts = derived.facts.view().minus(known.view());
-            }
-            !derived.facts.is_empty()
-        });
-        consequences
-    }
-}
-
-/// Runs a rule, and adds to `work` the bytes that went in and came out.
-fn derive(env: &mut Env, rule: &Rule, key: &[u8], facts: &Facts, work: &mut usize) -> Vec<Derived> {
-    let derived = (rule.derive)(&env.settings[0], key, facts).unwrap_or_else(|| {
-        *work += env.config.tuning.chunk_bytes;
-        env.counts.rules_over_budget += 1;
-        if env.counts.rules_over_budget.is_power_of_two() {
-            let state = env.known_table(rule.table).name;
-            env.notice(format!("a rule is over its budget on a key of `{state}`, so some derived facts are missing"));
-        }
-        Vec::new()
-    });
-    *work += facts.view().bytes().len() + derived.iter().map(write_bytes).sum::<usize>();
-    derived
-}
-
 /// Makes one write of all that goes to the same key.
 fn by_target(consequences: Vec<Derived>) -> Vec<Derived> {
     let mut targets = BTreeMap::<_, Facts>::new();
@@ -284,8 +317,4 @@ fn by_target(consequences: Vec<Derived>) -> Vec<Derived> {
         targets.entry((table, key)).or_default().merge(&facts);
     }
     targets.into_iter().map(|((table, key), facts)| Derived { table, key, facts }).collect()
-}
-
-fn union(all: impl Iterator<Item = Facts>) -> Facts {
-    all.reduce(|so_far, next| so_far.view().union(next.view())).unwrap_or_default()
 }

@@ -54,7 +54,7 @@ impl StorageNode {
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
         status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;
         status.shard = env.replicas(self.lifecycle.shard).to_vec();
-        status.rules_stopped = env.counts.rules_over_budget > 0;
+        status.rules_stopped = replica.evaluator.is_stalled();
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
         status.clock_is_slow = env.clocks.is_slow(now);

@@ -32,14 +32,14 @@ fn distributing(prefix: &[u8; 1]) -> RuleInput {
 }
 
 /// For each element that begins with `a` and each that begins with `b`, puts `x` and the latter under the former.
-fn join(_: &Settings, _: &[u8], facts: &Facts) -> Option<Vec<Derived>> {
+fn join(_: &Settings, _: &[u8], facts: &Facts, _: RuleSlice) -> (Vec<Derived>, RuleProgress) {
     FACTS_SEEN.set(FACTS_SEEN.get() + facts.len());
     let starting = |letter| facts.iter().map(|fact| fact.0).filter(move |path| path[0] == letter);
     let pairs = starting(b'a').map(|a| {
         let marked = Vec::from_iter(starting(b'b').map(|b| [b"x", b].concat()));
         Derived { table: 0, key: a.into(), facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))) }
     });
-    Some(pairs.filter(|derived| !derived.facts.is_empty()).collect())
+    (pairs.filter(|derived| !derived.facts.is_empty()).collect(), RuleProgress::default())
 }
 
 fn watched() -> Cluster {

@@ -58,6 +58,10 @@ impl Events {
     /// Does what no event waits for, and never returns.
     pub async fn work_in_background(&self) {
         loop {
+            if let Some(state) = self.world().take_state_over_budget() {
+                let state = &self.context.program.states[state].name;
+                eprintln!("a rule is over its budget on a key of `{state}`, so some derived facts are missing");
+            }
             let changed = self.changed.notified();
             if self.world().work_in_background(&mut Chance) { self.pass_the_turn().await } else { changed.await }
         }

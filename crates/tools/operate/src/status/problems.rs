@@ -60,8 +60,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "`becalm workflows` lists their calls' keys. Undo or accept each call with its service, then `becalm cancel`.",
         ),
         "rules_stopped" => (
-            "A rule has gone over its budget",
-            "The node's log names the state. Make the rule cheaper or its keys smaller; a restart clears this notice.",
+            "A rule is over its budget, so some derived facts are missing",
+            "The node's log names the state. Give the nodes more `memory` and restart each; the rule then tries those keys again.",
         ),
         "lacks_version" => (
             "A leader lacks a version that a gateway or a front serves",
@@ -105,7 +105,7 @@ mod tests {
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
-            (Status { rules_stopped: true, ..well() }, "rule cheaper"),
+            (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { errored: vec![1], ..well() }, "Undo or accept each call"),
             (Status { stuck_calls: vec![call; 3], ..well() }, "store-1: 3"),

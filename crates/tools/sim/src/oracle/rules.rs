@@ -90,7 +90,7 @@ fn consequences(judge: &Judge, (state, key): &StateKey, facts: &Facts) -> Vec<(S
     let mut all = Vec::new();
     for rule in judge.context.program.rules.iter().filter(|rule| rule.state == *state) {
         let target = rule.merge.state;
-        for (key, facts) in derive(judge.context, rule, &key, facts) {
+        for (key, facts) in derive(judge.context, rule, &key, facts).facts {
             all.push(((target, wire.key(target, &key).into()), wire.encode_facts(&rule.merge, &facts)));
         }
     }
