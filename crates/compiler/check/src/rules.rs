@@ -1,4 +1,4 @@
-//! `watch` rules: each is monotone, and every cycle of them reaches a fixpoint.
+//! `watch` rules: each is monotone, in its runtime errors too, and every cycle of them reaches a fixpoint.
 //!
 //! Why a cycle rests. The growth analysis lets only *fixed* values be keys, set elements, identities and amounts, and
 //! nothing that is read out of a `Max`, a `Min` or a counter is fixed. [`FinitenessAnalysis`] lets a cycle merge only
@@ -18,7 +18,7 @@ use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::finiteness::{Finiteness, FinitenessAnalysis};
-use crate::growth::Shape;
+use crate::growth::{Failure, Failures, Shape};
 use crate::merge::{address, target};
 use crate::misuse::{Origin, OriginKind};
 use crate::values::Inputs;
@@ -49,9 +49,11 @@ impl<'a> Checker<'a> {
     /// Checks every rule, and gives those that are recursive.
     pub(crate) fn rules(&mut self) -> BTreeSet<StepId> {
         let mut analysis = FinitenessAnalysis::new(self.program);
+        let mut failures = Failures::new(self.program);
         let mut recursive = BTreeSet::new();
         for rule in &self.program.rules {
             let StateKind::Lattice { lattice, .. } = &self.program.states[rule.state].kind else { continue };
+            let errors = self.errors.len();
             self.values.bind(rule.key, Shape::FIXED, &Inputs::EVENT);
             self.values.bind(rule.name, Shape::of_lattice(lattice, rule.name), &Inputs::EVENT);
             let span = self.program.variables[rule.name].span;
@@ -65,8 +67,30 @@ impl<'a> Checker<'a> {
                 self.reaches_a_fixpoint(rule, &mut analysis);
             }
             self.values.end_step();
+            // Any other error is the more telling, and its remedy often removes this one.
+            if self.errors.len() == errors
+                && let Err(failure) = failures.in_rule(rule, Shape::of_lattice(lattice, rule.name))
+            {
+                self.errors.push(self.fails_on_more_facts(rule, failure));
+            }
         }
         recursive
+    }
+
+    fn fails_on_more_facts(&self, rule: &Rule, Failure { at, gate }: Failure) -> Diagnostic {
+        let error = Diagnostic::new("a rule can fail because more has arrived", at, "this can be a runtime error")
+            .explain("The rule would then derive less from more facts, so what is stored would depend on their order.");
+        match gate {
+            Some(gate) => error.also(gate, "more facts can lead to it here, and it would fail this whole step").hint(
+                "put it in a step of its own, after an `each` or a `filter`, so that an error drops only one fact",
+            ),
+            None => {
+                let growing = format!("`{}` is still growing", self.variable_name(rule.name));
+                error.also(self.program.variables[rule.name].span, growing).hint(
+                    "do the arithmetic on each fact before it is merged; for a total, merge the amounts into a `Counter`",
+                )
+            }
+        }
     }
 
     fn reaches_a_fixpoint(&mut self, rule: &'a Rule, analysis: &mut FinitenessAnalysis) {

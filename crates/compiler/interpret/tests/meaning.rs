@@ -221,3 +221,22 @@ fn a_fault_after_a_call_keeps_the_holds_and_is_never_answered() {
     check(&mut machine, &[("POST /shut/0/1/0", "waiting"), ("POST /shut/0/2/1", r#"200 "taken""#)]);
     assert_eq!(machine.answer(1), "errored");
 }
+
+#[test]
+fn a_runtime_error_in_a_list_that_a_rule_goes_through_drops_one_fact_in_any_order() {
+    let program = load(
+        r#"role Meter by meter: Int, replicas 3
+        state readings at Meter: Set<Int>
+        state periods at Meter: Set<Int>
+        request record(reading: Int) = PUT "/{reading}"
+        request show(meter: Int) = GET "/{meter}"
+        record |> merge reading into readings[1] |> reply {}
+        show |> read periods[meter] as found |> reply so far found
+        watch readings[meter] as all |> each period in [1000 / it for it in all] |> merge period into periods[meter]"#,
+    );
+    for order in [["PUT /10", "PUT /20", "PUT /0"], ["PUT /0", "PUT /10", "PUT /20"]] {
+        let mut machine = Machine::new(program);
+        check(&mut machine, &order.map(|request| (request, "200 {}")));
+        check(&mut machine, &[("GET /1", "200 [50,100]")]);
+    }
+}

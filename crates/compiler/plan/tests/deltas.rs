@@ -27,6 +27,7 @@ fn check(steps: &str, expected: &str) {
 fn a_rule_that_visits_facts_one_at_a_time_runs_on_deltas() {
     check("each n in it.a", "on the deltas of it.a");
     check("each n in it.inner.b |> each m in it.a |> filter n < m", "on the deltas of it.a and it.inner.b");
+    check("each n in [m for m in it.a]", "on the deltas of it.a");
     check("each n in keys(it.rows)", "on the deltas of it.rows");
     check("each n, row in it.rows", "on the deltas of it.rows");
     check("each k, row in it.rows |> each n in row.xs", "on the deltas of it.rows");
@@ -38,7 +39,7 @@ fn a_rule_that_visits_facts_one_at_a_time_runs_on_deltas() {
 fn a_rule_that_sees_two_facts_of_a_field_at_once_runs_on_all_of_it() {
     check("each n in it.a |> each m in it.a |> filter n < m", "on the whole of it.a");
     check("each n in it.a |> filter n + 1 in it.a", "on the whole of it.a");
-    check("each n in [m for m in it.a]", "on the whole of it.a");
+    check("each n in sorted([m for m in it.a])", "on the whole of it.a");
     check("each k, row in it.rows |> each n in row.xs |> each m in row.ys", "on the whole of it.rows");
     check("each k, row in it.rows |> each n in row.xs |> filter row.done", "on the whole of it.rows");
     check("each n, row in it.rows |> filter count(row.xs) > 1", "on the whole of it.rows");

@@ -35,7 +35,9 @@ impl Generator {
                 let mut clauses = vec![format!("for {bound} in {value}")];
                 clauses.extend(self.dice.percent(40).then(|| format!("if {bound} {test} {}", self.value(item))));
                 let longer = *item == INT && self.dice.percent(50) && (test == "<=" || !self.recursive);
-                let moving = if longer { format!("({bound} + 1)") } else { bound };
+                // In a rule, a number may not move towards an overflow.
+                let sign = if self.in_rule && test == ">=" { '-' } else { '+' };
+                let moving = if longer { format!("({bound} {sign} 1)") } else { bound };
                 return Walk { clauses, moving: Some((moving, lattice.clone())) };
             }
             Lattice::Flag => (format!("if {value}"), (value.to_owned(), Lattice::Flag)),
@@ -120,7 +122,7 @@ impl Generator {
     }
 
     pub(crate) fn rule(&mut self, watched: StateId, target: StateId) -> String {
-        self.recursive = self.reaches(target, watched);
+        (self.in_rule, self.recursive) = (true, self.reaches(target, watched));
         self.hidden = if self.states[target].counts() { self.fixed.len() } else { 0 };
         let [watched_key, target_key] = [watched, target].map(|state| self.key_type(state));
         let state = self.states[watched].clone();
@@ -139,7 +141,7 @@ impl Generator {
         }));
         let index = format!("[{}]", self.value(&target_key));
         steps.push(self.merge(target, &index, &key, &walk));
-        self.recursive = false;
+        (self.in_rule, self.recursive) = (false, false);
         steps.join("\n  |> ")
     }
 }

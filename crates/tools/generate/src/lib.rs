@@ -50,6 +50,7 @@ struct Generator {
     hidden: usize,
     /// Variables that hold a lattice as it was read, which must be used monotonically.
     growing: Vec<(String, Lattice)>,
+    in_rule: bool,
     /// Inside a recursive rule, which reaches a fixpoint only if it computes no new values.
     recursive: bool,
     /// Whether the request that is being written has a `once` on some path, or counts something after a race.

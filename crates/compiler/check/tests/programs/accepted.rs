@@ -73,6 +73,12 @@ programs! { accept;
           |> merge origin into graph[edge.to].reached
         watch graph[key] as node |> merge count(node.reached) + 1 into high[key]
         go |> reply {}"#
+    rules_whose_errors_do_not_come_with_growth: r#"
+        watch numbers[key] as all |> each period in [1000 / n for n in all] |> merge period into high[key]
+        watch numbers[key] as many |> each n in many |> filter count(many) > 2 and 10 / n > 1 |> merge n into low[key]
+        watch names[key] as seen |> merge 2 * sum([3 for name in seen if name != ""]) + 1 into high[key]
+        watch total[key] as so_far |> merge so_far / 2 + 1 into high[key]
+        go |> reply {}"#
     shortest_paths: r#"
         watch graph[key] as node
           |> each edge in node.edges |> filter edge.cost >= 0 |> each far in node.distance

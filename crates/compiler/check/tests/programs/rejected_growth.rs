@@ -103,6 +103,22 @@ programs! { reject;
     growing_identity_for_a_counter: r#"
         go |> read names[key] as seen |> merge 1 into total[key] by count(seen) |> reply {}"#
 
+    rule_that_fails_on_one_item_of_a_growing_set: r#"
+        watch numbers[key] as all |> merge count([n for n in all if 1000 / n > 1]) into high[key]
+        go |> reply {}"#
+    rule_that_fails_inside_a_function: r#"
+        fn periods(readings: Set<Int>) -> List<Int> = [1000 / reading for reading in readings]
+        watch numbers[key] as all |> each period in periods(all) |> merge period into high[key]
+        go |> reply {}"#
+    rule_that_fails_past_a_threshold: r#"
+        watch numbers[key] as all |> each n in all |> merge n > 0 or (count(all) > 2 and 10 / n > 1) into raised[key]
+        go |> reply {}"#
+    rule_that_overflows_as_a_maximum_rises: r#"
+        watch bid[key] as best |> each it in best |> merge it.version + 1 into high[key]
+        go |> reply {}"#
+    rule_that_overflows_as_a_sum_grows: r#"
+        watch numbers[key] as all |> filter sum([n for n in all if n >= 0]) >= 100 |> merge true into raised[key]
+        go |> reply {}"#
     recursion_that_counts_upwards: r#"
         watch numbers[key] as known |> each it in known |> merge it + 1 into numbers[key]
         go |> reply {}"#

@@ -3,6 +3,7 @@
 //! A random expression is evaluated as a lattice grows fact by fact. Every earlier result must stand to every later
 //! one as the analysis said it would.
 
+mod failures;
 mod fixpoint;
 mod generate;
 

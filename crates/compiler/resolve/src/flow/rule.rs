@@ -5,7 +5,7 @@ use super::step::is_plain;
 use crate::expr::type_of;
 use crate::names::Kind;
 use crate::{Resolved, Resolver};
-use becalm_ir::{Clause, Merge, Rule, StateId, StateKind};
+use becalm_ir::{Clause, Expr, ExprKind, Merge, Rule, StateId, StateKind};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, Name, Op};
 
@@ -22,8 +22,7 @@ impl Resolver {
 
     fn rule(&mut self, item: &ast::Rule) -> Resolved<Rule> {
         if item.steps.len() > MAX_RULE_STEPS {
-            let label = format!("it has over {MAX_RULE_STEPS}");
-            return self.fail(Diagnostic::new("this rule has too many steps", item.state.span, label));
+            return self.fail(too_many_steps(item));
         }
         let state = self.lookup(Kind::State, &item.state).and_then(|state| self.watched(state, &item.state));
         let key =
@@ -33,7 +32,12 @@ impl Resolver {
         let clauses = self.all(before, Self::rule_clause);
         let (mut merge, mut clauses) = (self.rule_merge(last)?, clauses?);
         clauses.append(&mut merge.clauses);
-        merge.clauses = clauses;
+        merge.clauses = clauses.into_iter().flat_map(flatten).collect();
+        if merge.clauses.iter().filter(|it| matches!(it, Clause::Each(..) | Clause::EachEntry(..))).count()
+            > MAX_RULE_STEPS
+        {
+            return self.fail(too_many_steps(item));
+        }
         Ok(Rule { id: 0, state: state?, key: key?, name: name?, merge, span: item.span })
     }
 
@@ -89,6 +93,21 @@ impl Resolver {
             (_, None, None) => Ok(()),
         }
     }
+}
+
+/// Makes the clauses of `each x in [item for …]` steps of the rule, so that a runtime error in one turn drops one fact
+/// and not the whole list.
+fn flatten(clause: Clause) -> Vec<Clause> {
+    match clause {
+        Clause::Each(name, Expr { kind: ExprKind::ListOf(item, clauses), .. }) => {
+            clauses.into_iter().flat_map(flatten).chain([Clause::Let(name, *item)]).collect()
+        }
+        other => vec![other],
+    }
+}
+
+fn too_many_steps(rule: &ast::Rule) -> Diagnostic {
+    Diagnostic::new("this rule has too many steps", rule.state.span, format!("it has over {MAX_RULE_STEPS}"))
 }
 
 fn not_in_a_rule(step: &ast::Step) -> Diagnostic {
