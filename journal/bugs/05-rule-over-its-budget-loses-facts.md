@@ -36,4 +36,5 @@ All of this is reasoned, and not measured. Nothing that is stored or sent has ch
 - A job holds a copy of its input for each rule. Jobs may pass their share of memory by one job and one pass. So a key that alone fills the share, which is an eighth
   of `memory`, keeps other keys' rules waiting until its job ends.
 - A node does nothing else during a round, so one of 1 GiB may cost it an election.
+- Each stalled key keeps its name in memory, outside the node's account. Making one takes a round of 128 MiB.
 - A stall can be a false alarm: the rounds may all have fitted when they ran on deltas, and not fit on the whole key after a restart.

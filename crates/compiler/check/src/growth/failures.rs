@@ -27,12 +27,15 @@ const ANY: Magnitude = 1 << 63;
 /// No collection or text that fits in memory is longer.
 const COUNT: Magnitude = 1 << 40;
 
+/// A function, its arguments, and whether the call is behind a gate.
+type Call = (FunctionId, Vec<(Shape, Magnitude)>, bool);
+
 pub struct Failures<'a> {
     growth: Growth<'a>,
     /// Indexed by `VarId`.
     magnitudes: Vec<Magnitude>,
-    /// The calls that were found harmless, by their arguments and by whether they were behind a gate.
-    calls: HashMap<(FunctionId, Vec<(Shape, Magnitude)>, bool), Magnitude>,
+    /// The calls that were found harmless, with their results.
+    calls: HashMap<Call, Magnitude>,
 }
 
 impl<'a> Failures<'a> {
