@@ -61,7 +61,7 @@ impl Admin {
     }
 
     pub fn listen(setup: &NodeSetup, registry: &Registry) -> anyhow::Result<Admin> {
-        let limits = Limits { connections: Admin::most_connections(), buffered_bytes: 4 << 20 };
+        let limits = Limits { connections: Admin::most_connections(), buffered_bytes: 4 << 20, session_bytes: 0 };
         let server = Server::listen(setup.address(setup.node().admin_port), limits, registry, Source::Admin)?;
         let server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
         Ok(Admin { server, guard: Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone()) })

@@ -30,6 +30,19 @@ thread_local! {
         const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; LARGEST / STEP] };
 }
 
+#[cfg(test)]
+thread_local! {
+    static FREED: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Drops a value, and returns how much memory it had.
+#[cfg(test)]
+pub fn weigh<T>(value: T) -> usize {
+    let before = FREED.get();
+    drop(value);
+    FREED.get() - before
+}
+
 /// Makes the calling thread keep the blocks that it frees. It never gives them back, so it should last as long as the
 /// process does.
 pub fn reuse_freed_blocks() {
@@ -67,6 +80,8 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
         let block = block_for(layout);
+        #[cfg(test)]
+        FREED.set(FREED.get() + block.size());
         let kept = with_stack(block, |stack| {
             stack.room.set(stack.room.get().checked_sub(block.size())?);
             unsafe { address.cast::<*mut u8>().write(stack.top.replace(address)) };

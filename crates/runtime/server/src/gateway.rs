@@ -29,7 +29,7 @@ impl Gateway {
         let Some(address) = setup.node().http else { return Ok(None) };
         let (memory, files) = (setup.for_clients(setup.memory), setup.for_clients(sockets));
         // The limit on buffers is set at each iteration, from the node's account of memory.
-        let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: 0 };
+        let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: 0, session_bytes: memory / 2 };
         let mut server = Server::listen(address, limits, registry, Source::Gateway)?;
         if let Some(https) = &setup.cluster.https {
             server = server.with_tls(https).context("cannot serve clients over TLS, as `[https]` asks")?;
@@ -58,7 +58,7 @@ impl Gateway {
             }
         });
         self.server.take_abandoned().for_each(|id| node.handle(now, Input::HungUp { id }));
-        node.memory().set(Holder::Sockets, self.server.buffered_bytes());
+        node.memory().set(Holder::Sockets, self.server.buffered_bytes() + self.server.session_bytes());
         requests
     }
 

@@ -30,7 +30,7 @@ mod sync_interval;
 use std::process::ExitCode;
 
 use becalm_node::Program;
-use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
@@ -70,8 +70,7 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
 
 fn start_logging() {
     let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
-    // `h2` warns of what clients do, so any of them could fill the log.
-    let heard = Targets::new().with_default(LevelFilter::INFO).with_target("h2", LevelFilter::OFF);
+    let heard = LevelFilter::INFO;
     if std::env::var_os("BECALM_LOG").is_some_and(|format| format == "json") {
         logs.json().flatten_event(true).finish().with(heard).init();
     } else {

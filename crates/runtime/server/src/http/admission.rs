@@ -154,7 +154,7 @@ impl Server {
             requests += 1;
             let response = handler(caller, request);
             if response.is_none() {
-                self.requests.remember(caller.id, Origin { connection_id, slot: None });
+                self.requests.remember(caller.id, Origin { connection_id, stream: None });
             }
             response
         });
@@ -164,6 +164,7 @@ impl Server {
             self.ready.push(connection_id);
         }
         self.review(now, connection_id, outcome);
+        self.admit_session(now, connection_id);
         if is_http2 {
             self.enqueue(turn.since, connection_id);
         } else if is_uploading {
@@ -178,7 +179,7 @@ impl Server {
     /// be kept waiting, and one that has waited is accepted only to be refused.
     fn accept(&mut self, now: Time, expired: bool, registry: &Registry) -> Result<Time, Time> {
         if self.connections.len() >= self.limits.connections && !self.close_an_idle_connection(now) {
-            return Err(self.eviction.next_idle_search);
+            return Err(self.eviction.for_connections.next_search);
         }
         match self.listener.accept() {
             Ok((stream, _)) => {
@@ -210,7 +211,7 @@ impl Server {
         let key = ConnectionKey { id: connection_id, serial: self.accepted };
         let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
         socket.assume_readable();
-        let Ok(socket) = Transport::new(socket, self.tls.as_ref()) else { return };
+        let socket = Transport::new(socket, self.tls.clone());
         self.connections.insert(Connection::new(now, socket, key, late, Parser::new(self.own_name.clone())));
         self.enqueue(arrived, connection_id);
     }

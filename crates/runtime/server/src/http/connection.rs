@@ -4,7 +4,7 @@ use std::io;
 
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
-use super::http2::{Http2, PREFACE_START};
+use super::http2::{self, Http2, PREFACE_START};
 use super::ids::ConnectionKey;
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::transport::Transport;
@@ -78,8 +78,11 @@ pub struct Connection {
     pub is_closing: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
-    /// Since when `held` has been above zero.
-    held_since: Time,
+    /// What the server has counted of [`Connection::session_bytes`].
+    pub charged_for_session: usize,
+    /// The part of `held` that is not a stream's, and since when it has been above zero.
+    buffered: usize,
+    buffered_since: Time,
     answered: bool,
     /// The last read filled its buffer, and yet did not finish the request.
     uploading: bool,
@@ -101,7 +104,9 @@ impl Connection {
             over_limit,
             is_closing: false,
             held: 0,
-            held_since: now,
+            charged_for_session: 0,
+            buffered: 0,
+            buffered_since: now,
             answered: false,
             uploading: false,
             state: State::Idle,
@@ -159,7 +164,7 @@ impl Connection {
 
     /// The requests that the handler has been given, and has yet to answer.
     pub fn unanswered(&self) -> impl Iterator<Item = RequestId> {
-        let streams = self.http2.iter().flat_map(|http2| http2.streams.unanswered());
+        let streams = self.http2.iter().flat_map(|http2| http2.streams().unanswered());
         streams.chain(matches!(self.state, State::Handling(_)).then_some(self.caller.id))
     }
 
@@ -193,15 +198,37 @@ impl Connection {
         }
     }
 
+    /// The start and the size of each thing for which the client keeps memory from being freed.
+    pub fn holdings(&self) -> impl Iterator<Item = (Time, usize)> {
+        // A busy connection of HTTP/2 may always be part of the way through a frame, but not through the same one.
+        let of_frames = |http2: &Http2| http2.blocked_since.unwrap_or(http2.last_progress.max(self.buffered_since));
+        let since = self.http2.as_deref().map_or(self.buffered_since, of_frames);
+        let streams = self.http2.iter().flat_map(|http2| http2.streams().transfers());
+        streams.chain((self.buffered > 0).then_some((since, self.buffered)))
+    }
+
     pub fn holding_since(&self) -> Option<Time> {
-        self.http2.as_ref().map(|http2| http2.holding_since()).or((self.held > 0).then_some(self.held_since))
+        self.holdings().map(|(since, _)| since).min()
+    }
+
+    /// The memory that TLS and HTTP/2 take on this connection even while it does nothing.
+    pub fn session_bytes(&self) -> usize {
+        self.socket.session_bytes() + if self.http2.is_some() { http2::SESSION_BYTES } else { 0 }
+    }
+
+    /// Tells a client that has begun HTTP/2 that there is no room for it, before the connection is closed.
+    pub fn turn_away(&mut self, now: Time) {
+        if let Some(http2) = &mut self.http2 {
+            http2.turn_away();
+            _ = http2.flush(now, &mut self.socket);
+        }
     }
 
     /// Returns since when the client has been silent, or `None` if the connection may not be evicted for a new one.
     pub fn idle_since(&self, now: Time) -> Option<Time> {
         if let Some(http2) = &self.http2 {
-            let may_go = !self.queued && !http2.streams.owes_an_answer();
-            return may_go.then(|| http2.holding_since()).filter(|&since| now > since + IDLE_AFTER);
+            let may_go = !self.queued && !http2.listed && !http2.owes_an_answer();
+            return may_go.then(|| http2.idle_since()).filter(|&since| now > since + IDLE_AFTER);
         }
         let idle = match self.state {
             State::Handling(_) => false,
@@ -213,13 +240,15 @@ impl Connection {
 
     /// Resets the streams whose transfers are overdue, and returns whether there were any.
     pub fn reset_overdue_streams(&mut self, now: Time) -> bool {
-        self.http2.as_mut().is_some_and(|http2| http2.streams.reset_transfers(|since, _| now > since + TRANSFER_LIMIT))
+        self.http2
+            .as_mut()
+            .is_some_and(|http2| http2.streams_mut().reset_transfers(|since, _| now > since + TRANSFER_LIMIT))
     }
 
     pub fn is_overdue(&self, now: Time) -> bool {
         if let Some(http2) = &self.http2 {
             let is_blocked = http2.blocked_since.is_some_and(|since| now > since + TRANSFER_LIMIT);
-            return is_blocked || now > http2.last_request + IDLE_LIMIT && !http2.streams.owes_an_answer();
+            return is_blocked || now > http2.last_request + IDLE_LIMIT && !http2.owes_an_answer();
         }
         let limit = match self.state {
             State::Handling(_) => return false,
@@ -231,9 +260,10 @@ impl Connection {
 
     /// The memory that this connection's buffers take.
     pub fn measure(&mut self, now: Time) -> usize {
-        self.held_since = if self.held > 0 { self.held_since } else { now };
-        let http2 = self.http2.as_ref().map_or(0, |http2| http2.held());
-        self.held = self.input.capacity() + self.parser.held() + self.socket.held() + http2;
+        self.buffered_since = if self.buffered > 0 { self.buffered_since } else { now };
+        let (frames, streams) = self.http2.as_ref().map_or((0, 0), |it| (it.held(), it.streams().table.held()));
+        self.buffered = self.input.capacity() + self.parser.held() + self.socket.held() + frames;
+        self.held = self.buffered + streams;
         self.held
     }
 
@@ -264,7 +294,7 @@ impl Connection {
             }
             // The preface of HTTP/2 is designed to be malformed in HTTP/1.
             Parsed::Malformed(_) if begins_http2 => {
-                self.http2 = Some(Box::new(Http2::new(now, &std::mem::take(&mut self.input))));
+                self.http2 = Some(Box::new(Http2::new(now, std::mem::take(&mut self.input))));
                 self.enter(now, State::Idle);
                 return Ok(());
             }

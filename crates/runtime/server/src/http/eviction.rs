@@ -3,9 +3,11 @@
 //! Behind a balancer, or on loopback, all clients share one address, so a connection is judged only by what it does.
 //!
 //! - Memory is taken from whoever has the largest product of bytes and time held. Size alone would cut one honest
-//!   upload among many small stalled ones, and age alone would cut a slow client that costs next to nothing.
+//!   upload among many small stalled ones, and age alone would cut a slow client that costs next to nothing. Each
+//!   transfer has an age of its own, and a client that only waits for an answer has none, so it is never chosen.
 //! - A connection is evicted from the most numerous [`Activity`], oldest first, as fair queueing drops from the longest
-//!   queue. A flood must be most of the connections to be a flood, so it displaces only its own kind.
+//!   queue. A flood must be most of the connections to be a flood, so it displaces only its own kind. Room for a
+//!   session of TLS or HTTP/2 is made in the same way, among the connections that have one.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 use slab::Slab;
@@ -18,11 +20,17 @@ pub const SEARCH_EVERY: Micros = 10 * MILLISECOND;
 #[derive(Default)]
 pub struct Eviction {
     for_memory: Vec<Candidate>,
-    for_connections: Vec<Candidate>,
     /// When `for_memory` is out of date.
     next_memory_search: Time,
-    /// Before this, a search for idle connections is not repeated.
-    pub next_idle_search: Time,
+    pub for_connections: IdleSearch,
+    pub for_sessions: IdleSearch,
+}
+
+#[derive(Default)]
+pub struct IdleSearch {
+    found: Vec<Candidate>,
+    /// Before this, the search is not repeated.
+    pub next_search: Time,
 }
 
 /// A connection that was among the worst at the last search. It is spared if it has moved on `since`.
@@ -38,38 +46,50 @@ impl Eviction {
     pub fn candidate_for_memory(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
         let remembered = take_worst(&mut self.for_memory, connections, Connection::holding_since);
         remembered.filter(|_| now < self.next_memory_search).or_else(|| {
-            let blame = |(connection_id, connection): (usize, &Connection)| {
+            let judge = |(connection_id, connection): (usize, &Connection)| {
                 let since = connection.holding_since()?;
-                let time = now.since(since) + MILLISECOND;
-                Some(Candidate { blame: time.saturating_mul(connection.held as u64), connection_id, since })
+                let blames = connection.holdings().map(|(since, bytes)| blame(now, since, bytes));
+                Some(Candidate { blame: blames.fold(0, u64::saturating_add), connection_id, since })
             };
-            self.for_memory = shortlist(connections.iter().filter_map(blame).collect());
+            self.for_memory = shortlist(connections.iter().filter_map(judge).collect());
             self.next_memory_search = now + SEARCH_EVERY;
             take_worst(&mut self.for_memory, connections, Connection::holding_since)
         })
     }
 
-    /// The id of the connection to close for a newcomer, if any is idle.
-    pub fn idle_candidate(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
-        let idle_since = |connection: &Connection| connection.idle_since(now);
-        take_worst(&mut self.for_connections, connections, idle_since).or_else(|| {
-            if now < self.next_idle_search {
-                return None;
-            }
-            self.for_connections = shortlist(rank_idle(now, connections));
-            self.next_idle_search = now + SEARCH_EVERY;
-            take_worst(&mut self.for_connections, connections, idle_since)
-        })
-    }
-
     /// Who was the worst in one shortage says nothing of the next.
     pub fn forget(&mut self) {
-        (self.for_memory, self.for_connections) = (Vec::new(), Vec::new());
+        (self.for_memory, self.for_connections.found, self.for_sessions.found) = Default::default();
     }
 }
 
+impl IdleSearch {
+    /// The id of the connection to close for a newcomer, if any of those that `may_go` is idle.
+    pub fn candidate(
+        &mut self,
+        now: Time,
+        connections: &Slab<Connection>,
+        may_go: impl Fn(&Connection) -> bool,
+    ) -> Option<usize> {
+        let idle_since = |connection: &Connection| connection.idle_since(now).filter(|_| may_go(connection));
+        take_worst(&mut self.found, connections, idle_since).or_else(|| {
+            if now < self.next_search {
+                return None;
+            }
+            self.found = shortlist(rank_idle(now, connections.iter().filter(|(_, connection)| may_go(connection))));
+            self.next_search = now + SEARCH_EVERY;
+            take_worst(&mut self.found, connections, idle_since)
+        })
+    }
+}
+
+/// The blame for having held so many bytes `since`.
+pub fn blame(now: Time, since: Time, bytes: usize) -> u64 {
+    (now.since(since) + MILLISECOND).saturating_mul(bytes as u64)
+}
+
 /// Each is blamed for how many of its activity would be left when its turn came.
-fn rank_idle(now: Time, connections: &Slab<Connection>) -> Vec<Candidate> {
+fn rank_idle<'a>(now: Time, connections: impl Iterator<Item = (usize, &'a Connection)>) -> Vec<Candidate> {
     let (mut crowds, mut idle) = ([0; Activity::COUNT], Vec::new());
     for (connection_id, connection) in connections {
         let activity = connection.activity() as usize;

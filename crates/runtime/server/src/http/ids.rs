@@ -7,6 +7,8 @@ use std::collections::HashMap;
 
 use becalm_node::RequestId;
 
+use super::http2::StreamId;
+
 /// Names a connection in a queue, where it may be closed while it waits.
 #[derive(Clone, Copy, PartialEq)]
 pub struct ConnectionKey {
@@ -20,8 +22,8 @@ pub struct ConnectionKey {
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub connection_id: usize,
-    /// The stream's slot, over HTTP/2.
-    pub slot: Option<usize>,
+    /// `None` over HTTP/1.1.
+    pub stream: Option<StreamId>,
 }
 
 /// Numbers the requests, and remembers the origin of each that the handler will answer later.

@@ -9,6 +9,7 @@ use becalm_node::{RequestId, Time};
 
 use super::admission::{WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
+use super::http2::StreamId;
 use super::ids::{ConnectionKey, Origin};
 use super::{Caller, Handler, Response, Server};
 
@@ -19,8 +20,7 @@ pub const REFUSALS_PER_ITERATION: usize = 4 * WORK_PER_ITERATION;
 /// The requests that one read has completed. They share an entry of the queue, since they came together.
 pub struct Batch {
     connection: ConnectionKey,
-    /// The slots of their streams.
-    requests: std::vec::IntoIter<usize>,
+    requests: std::vec::IntoIter<StreamId>,
     /// How far back their connection stood when they came.
     pub rank: usize,
 }
@@ -102,12 +102,12 @@ impl Server {
         let Some(connection_id) = self.connection_of(batch.connection) else { return 0 };
         let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] else { return 0 };
         let (late, waited) = (expired || *over_limit, now.since(since));
-        let serve = |&slot: &usize| {
+        let serve = |&stream: &StreamId| {
             let caller = Caller { id: self.requests.new_id(), late, waited };
-            http2.streams.serve(now, slot, caller, since, &mut |caller, request| {
+            http2.streams_mut().serve(now, stream, caller, &mut |caller, request| {
                 let response = handler(caller, request);
                 if response.is_none() {
-                    self.requests.remember(caller.id, Origin { connection_id, slot: Some(slot) });
+                    self.requests.remember(caller.id, Origin { connection_id, stream: Some(stream) });
                 }
                 response
             })
@@ -124,12 +124,12 @@ impl Server {
         &mut self,
         now: Time,
         connection_id: usize,
-        slot: usize,
+        stream: StreamId,
         id: RequestId,
         response: &Response,
     ) {
         if let Some(Connection { http2: Some(http2), .. }) = self.connections.get_mut(connection_id) {
-            http2.streams.respond(now, slot, id, response);
+            http2.streams_mut().respond(now, stream, id, response);
             self.flush_later(connection_id);
         }
     }
@@ -138,7 +138,7 @@ impl Server {
     /// worst streams.
     pub(super) fn evict(&mut self, now: Time, connection_id: usize) {
         let connection = &mut self.connections[connection_id];
-        if connection.http2.as_mut().is_some_and(|http2| http2.streams.shed(now)) {
+        if connection.http2.as_mut().is_some_and(|http2| http2.streams_mut().shed(now)) {
             self.buffered_bytes = self.buffered_bytes - connection.held + connection.measure(now);
             self.flush_later(connection_id);
         } else {

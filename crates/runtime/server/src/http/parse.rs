@@ -205,7 +205,7 @@ fn origin_form(target: &str) -> Result<&str, Malformed> {
 }
 
 /// Parses a number that is digits alone, with no sign and no spaces.
-fn number(digits: &[u8], radix: u32) -> Option<u64> {
+pub(super) fn number(digits: &[u8], radix: u32) -> Option<u64> {
     let digit = |n: u64, &b: &u8| n.checked_mul(radix.into())?.checked_add(char::from(b).to_digit(radix)?.into());
     digits.iter().try_fold(0, digit).filter(|_| !digits.is_empty())
 }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use http::{HeaderValue, StatusCode, header};
+use http::StatusCode;
 
 use super::parse::ResponseMode;
 
@@ -47,20 +47,17 @@ impl<'a> Response<'a> {
     }
 
     /// The status and the headers, for HTTP/2. That is not offered on the admin port, which alone sets `header`.
-    pub(super) fn head(&self) -> http::Response<()> {
-        let mut head = http::Response::new(());
-        *head.status_mut() = self.status_code();
-        let headers = head.headers_mut();
-        if self.has_body() {
-            headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(self.content_type));
-            headers.insert(header::CONTENT_LENGTH, self.body.len().into());
-        }
-        match self.status {
-            503 => headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1")),
-            401 => headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+    /// The numbers among them are written in `digits`.
+    pub(super) fn fields<'d>(&self, digits: &'d mut [itoa::Buffer; 2]) -> impl Iterator<Item = (&'d str, &'d str)> {
+        let [status, length] = digits;
+        let of_body = [("content-type", self.content_type), ("content-length", length.format(self.body.len()))];
+        let advice = match self.status {
+            503 => Some(("retry-after", "1")),
+            401 => Some(("www-authenticate", "Bearer")),
             _ => None,
         };
-        head
+        let status = [(":status", status.format(self.status_code().as_u16()))];
+        status.into_iter().chain(of_body.into_iter().filter(|_| self.has_body())).chain(advice)
     }
 
     fn status_code(&self) -> StatusCode {

@@ -3,6 +3,9 @@
 mod admission;
 mod client;
 mod http2;
+mod interop;
+mod memory;
+mod neighbours;
 mod tls;
 
 use std::io::{ErrorKind, Read, Write};
@@ -118,7 +121,7 @@ struct Rig {
 
 impl Rig {
     fn new(connections: usize, buffered_bytes: usize) -> Rig {
-        let (poll, limits) = (Poll::new().unwrap(), Limits { connections, buffered_bytes });
+        let (poll, limits) = (Poll::new().unwrap(), Limits { connections, buffered_bytes, session_bytes: 16 << 20 });
         let server = Server::listen(([127, 0, 0, 1], 0).into(), limits, poll.registry(), Source::Gateway).unwrap();
         Rig { server, poll, now: Time::MIN, later: Vec::new(), handled: Vec::new() }
     }

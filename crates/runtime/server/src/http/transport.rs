@@ -1,6 +1,6 @@
 //! A client's socket, with TLS on it if the server has a certificate.
 
-use std::io::{self, BufRead, ErrorKind, Write};
+use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::{IpAddr, Shutdown};
 use std::sync::Arc;
 
@@ -10,27 +10,42 @@ use mio::net::TcpStream;
 use rustls::{ServerConfig, ServerConnection};
 
 use super::Response;
-use super::connection::SHORT_READ;
 use super::parse::ResponseMode;
 use crate::net::{self, Socket};
 
 /// The first byte of a TLS handshake, with which no HTTP request begins.
 const HANDSHAKE_RECORD: u8 = 22;
+/// A record's header ends with the length of what follows.
+const RECORD_HEADER: usize = 5;
+/// The most that a session takes between records: its keys or its handshake's state, and 4 KiB to read into.
+const SESSION_BYTES: usize = 12 << 10;
 
 pub struct Transport {
     socket: Socket,
+    /// The certificate on offer, until the client's first byte shows whether it wants TLS.
+    offer: Option<Arc<ServerConfig>>,
     /// `None` in clear text.
     tls: Option<Box<Tls>>,
 }
 
 struct Tls {
     session: ServerConnection,
-    has_begun: bool,
     /// What has been decrypted, and did not fit in the reader's buffer.
     unread: Vec<u8>,
-    /// At most this much has been received of a record or a handshake that is unfinished, and which rustls keeps.
+    /// What has been received since the handshake ended or a record last gave anything, all of which rustls may keep.
     unfinished: usize,
+    record: Record,
 }
+
+/// How far the current record has come, which rustls does not tell.
+#[derive(Default)]
+struct Record {
+    header: [u8; RECORD_HEADER],
+    received: usize,
+}
+
+/// A reader that has nothing yet.
+struct Nothing;
 
 /// Reads the certificate and its key, and prepares to offer both versions of HTTP.
 pub fn configure(https: &Https) -> anyhow::Result<Arc<ServerConfig>> {
@@ -48,24 +63,21 @@ pub fn configure(https: &Https) -> anyhow::Result<Arc<ServerConfig>> {
 }
 
 impl Transport {
-    pub fn new(socket: Socket, config: Option<&Arc<ServerConfig>>) -> io::Result<Transport> {
-        let session = config.cloned().map(ServerConnection::new).transpose().map_err(io::Error::other)?;
-        let tls = session.map(|mut session| {
-            session.set_buffer_limit(None);
-            Box::new(Tls { session, has_begun: false, unread: Vec::new(), unfinished: 0 })
-        });
-        Ok(Transport { socket, tls })
+    pub fn new(socket: Socket, offer: Option<Arc<ServerConfig>>) -> Transport {
+        Transport { socket, offer, tls: None }
     }
 
     /// Reads once, and returns what that gave, which may be nothing. The end of the stream is an error.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let Some(tls) = &mut self.tls else { return self.socket.read(buffer) };
-        if tls.unread.is_empty() {
-            let length = self.socket.read(buffer)?.len();
-            if !tls.has_begun && length > 0 && buffer[0] != HANDSHAKE_RECORD {
-                return self.fall_back_to_clear_text().map(|()| &buffer[..length]);
-            }
-            tls.has_begun |= length > 0;
+        let has_unread = self.tls.as_ref().is_some_and(|tls| !tls.unread.is_empty());
+        let length = if has_unread { 0 } else { self.socket.read(buffer)?.len() };
+        match self.offer.take_if(|_| length > 0) {
+            Some(config) if buffer[0] == HANDSHAKE_RECORD => self.tls = Some(Box::new(Tls::new(config)?)),
+            Some(_) => self.allow_clear_text()?,
+            None => {}
+        }
+        let Some(tls) = &mut self.tls else { return Ok(&buffer[..length]) };
+        if length > 0 {
             let outcome = tls.decrypt(&buffer[..length]);
             // If that failed, this tells the client why.
             tls.send(&mut self.socket).and(outcome)?;
@@ -110,7 +122,7 @@ impl Transport {
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.session.is_handshaking())
+        self.offer.is_some() || self.tls.as_ref().is_some_and(|tls| tls.session.is_handshaking())
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -130,10 +142,14 @@ impl Transport {
         self.socket.held() + self.tls.as_ref().map_or(0, |tls| tls.unread.capacity() + tls.unfinished)
     }
 
+    /// The memory that TLS takes apart from that.
+    pub fn session_bytes(&self) -> usize {
+        if self.tls.is_some() { SESSION_BYTES } else { 0 }
+    }
+
     /// Serves a client on this machine without TLS, since nobody is on the path, and the certificate is unlikely to
     /// name the address that such a client uses. Any other client is told what it did wrong.
-    fn fall_back_to_clear_text(&mut self) -> io::Result<()> {
-        self.tls = None;
+    fn allow_clear_text(&mut self) -> io::Result<()> {
         if is_on_this_machine(self.stream().peer_addr()?.ip(), self.stream().local_addr()?.ip()) {
             return Ok(());
         }
@@ -145,8 +161,29 @@ impl Transport {
 }
 
 impl Tls {
+    fn new(config: Arc<ServerConfig>) -> io::Result<Tls> {
+        let mut session = ServerConnection::new(config).map_err(io::Error::other)?;
+        session.set_buffer_limit(None);
+        Ok(Tls { session, unread: Vec::new(), unfinished: 0, record: Record::default() })
+    }
+
+    /// Gives rustls one record at a time, so as to know how much it is left holding.
     fn decrypt(&mut self, mut wire: &[u8]) -> io::Result<()> {
-        let received = wire.len();
+        while !wire.is_empty() {
+            let (piece, was_handshaking, before) =
+                (self.record.take(&mut wire), self.session.is_handshaking(), self.unread.len());
+            self.feed(piece)?;
+            let has_finished = self.unread.len() > before || was_handshaking && !self.session.is_handshaking();
+            self.unfinished = if has_finished { 0 } else { self.unfinished + piece.len() };
+            if has_finished {
+                // Only a read makes rustls give back the room that a long record took.
+                _ = self.session.read_tls(&mut Nothing);
+            }
+        }
+        Ok(())
+    }
+
+    fn feed(&mut self, mut wire: &[u8]) -> io::Result<()> {
         while !wire.is_empty() {
             if self.session.read_tls(&mut wire)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -159,13 +196,6 @@ impl Tls {
                 reader.consume(length);
             }
         }
-        // A record that has just ended leaves only what came after it. A short read is counted as nothing, or every
-        // client would seem to hold memory for as long as it stays connected.
-        self.unfinished = match self.unread.is_empty() {
-            true => self.unfinished + received,
-            false if received < SHORT_READ => 0,
-            false => received,
-        };
         Ok(())
     }
 
@@ -176,6 +206,25 @@ impl Tls {
             self.session.write_tls(&mut wire)?;
         }
         socket.write(&wire)
+    }
+}
+
+impl Record {
+    /// Takes the bytes at the front of `wire` that belong to this record, and moves on to the next if that ends it.
+    fn take<'a>(&mut self, wire: &mut &'a [u8]) -> &'a [u8] {
+        self.header.iter_mut().skip(self.received).zip(*wire).for_each(|(byte, &received)| *byte = received);
+        // While the header is incomplete this is wrong, but is still more than `wire` has.
+        let missing = RECORD_HEADER + usize::from(u16::from_be_bytes([self.header[3], self.header[4]])) - self.received;
+        let (piece, rest) = wire.split_at(missing.min(wire.len()));
+        self.received = if piece.len() == missing { 0 } else { self.received + piece.len() };
+        *wire = rest;
+        piece
+    }
+}
+
+impl Read for Nothing {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
     }
 }
 

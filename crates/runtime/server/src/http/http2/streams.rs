@@ -1,35 +1,33 @@
-//! The streams of one connection: their slots, their memory and their time limits.
+//! What happens to each stream of a connection: its request comes, its response goes, or it is reset.
+//!
+//! A frame for a stream that has ended is dropped, since it may have crossed our reset. So nothing need be remembered of
+//! such streams, and nothing here can end the connection.
 
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Wake, Waker};
+use becalm_node::{RequestId, Time};
 
-use becalm_node::{MILLISECOND, RequestId, Time};
-use slab::Slab;
-
-use super::stream::{Progress, Stage, Stream, Unsent};
+use super::frame::{DATA, DEFAULT_WINDOW, END_STREAM, ErrorCode, MAX_31_BITS, MAX_PAYLOAD, Output, StreamId};
+use super::request::{Fields, Incoming};
+use super::table::{Stage, Stream, Table};
+use crate::http::eviction::blame;
 use crate::http::{Caller, Handler, Response};
 
-/// What a stream takes here and in `h2`, apart from its request and its response. Neither gives that back before the
-/// connection ends.
-const BYTES_PER_SLOT: usize = 1 << 10;
+/// The most open streams. A balancer has only a few connections, and workflows can keep thousands of requests waiting.
+pub const MAX_STREAMS: usize = 4096;
+/// The most that is written of bodies to one connection in one iteration. The rest stays with its streams.
+const MAX_OUTPUT: usize = 256 << 10;
 
-#[derive(Default)]
 pub struct Streams {
-    open: Slab<Stream>,
-    /// For each slot, the waker with which `h2` puts it in `woken` when its stream gets data or is reset.
-    wakers: Vec<Waker>,
-    woken: Arc<Mutex<Vec<usize>>>,
-    unsent: Vec<Unsent>,
-    /// The memory that the requests in `open` and the responses in `unsent` take.
-    bytes: usize,
-    queued: usize,
+    pub table: Table,
+    pub output: Output,
+    /// How many bytes of bodies the client has room for, over all streams.
+    pub window: i64,
 }
 
 /// What a connection's turn has brought.
 #[derive(Default)]
 pub struct News {
-    /// The slots of the requests that are now complete, and must be queued.
-    pub requests: Vec<usize>,
+    /// The streams whose requests are now complete, and must be queued.
+    pub requests: Vec<StreamId>,
     /// The requests that the handler has, and whose streams were reset.
     pub abandoned: Vec<RequestId>,
     /// How many complete requests were reset, those that were still queued included.
@@ -38,141 +36,169 @@ pub struct News {
     pub work: usize,
 }
 
-struct SlotWaker {
-    slot: usize,
-    woken: Arc<Mutex<Vec<usize>>>,
-}
-
-impl Wake for SlotWaker {
-    fn wake(self: Arc<Self>) {
-        self.woken.lock().expect("only one thread has it").push(self.slot);
-    }
-}
-
 impl Streams {
-    /// Adds a stream whose head reached the machine at `arrived`.
-    pub fn insert(&mut self, arrived: Time, stream: Stream, news: &mut News) {
-        self.bytes += stream.held();
-        let slot = self.open.insert(stream);
-        if slot == self.wakers.len() {
-            self.wakers.push(Arc::new(SlotWaker { slot, woken: self.woken.clone() }).into());
+    pub fn new() -> Streams {
+        let mut table = Table::default();
+        table.set_initial_window(DEFAULT_WINDOW);
+        Streams { table, output: Output::default(), window: DEFAULT_WINDOW.into() }
+    }
+
+    /// Begins a stream whose head reached the machine at `arrived`.
+    pub fn open(&mut self, arrived: Time, id: StreamId, head: Fields) {
+        match head.into_head() {
+            None => self.output.reset(id, ErrorCode::Protocol),
+            Some(_) if self.table.len() >= MAX_STREAMS => self.output.reset(id, ErrorCode::RefusedStream),
+            Some(request) => {
+                if request.expects_continue {
+                    self.output.headers(id, 0, [(":status", "100")]);
+                }
+                self.table.put(id, Stream { since: arrived, stage: Stage::Receiving(Box::new(request)), credit: 0 });
+            }
         }
-        self.poll(arrived, slot, news);
     }
 
-    /// Looks at the streams to which something has happened since the last time.
-    pub fn poll_woken(&mut self, arrived: Time, news: &mut News) {
-        let woken = std::mem::take(&mut *self.woken.lock().expect("only one thread has it"));
-        woken.into_iter().for_each(|slot| self.poll(arrived, slot, news));
-    }
-
-    /// Gives the handler a request that has been queued `since`, unless its stream has been reset meanwhile.
-    pub fn serve(&mut self, now: Time, slot: usize, caller: Caller, since: Time, handler: &mut Handler) -> bool {
-        // By now the slot may hold a later stream, which has its own place in the queue.
-        let stream = self.open.get_mut(slot);
-        let Some(stream) = stream.filter(|it| matches!(it.stage, Stage::Queued) && it.since == since) else {
-            return false;
+    /// Adds to a stream's request. If `add` returns false, what came is malformed.
+    pub fn receive(&mut self, id: StreamId, news: &mut News, add: impl FnOnce(&mut Incoming, &mut Output) -> bool) {
+        let Some(mut stream) = self.table.take(id) else { return };
+        let error = match &mut stream.stage {
+            Stage::Receiving(request) => (!add(request, &mut self.output)).then_some(ErrorCode::Protocol),
+            _ => Some(ErrorCode::StreamClosed),
         };
-        (self.bytes, self.queued) = (self.bytes - stream.held(), self.queued - 1);
-        let response = stream.hand_over(caller.id, |request| handler(caller, request));
-        self.bytes += stream.held();
-        response.iter().for_each(|response| self.respond(now, slot, caller.id, response));
+        self.keep_unless(error, id, stream, news);
+    }
+
+    /// Ends a stream's request, whose last frame reached the machine at `arrived`.
+    pub fn complete(&mut self, arrived: Time, id: StreamId, news: &mut News) {
+        let Some(Stream { stage: Stage::Receiving(request), credit, .. }) = self.table.take(id) else { return };
+        if let Some(refusal) = request.refusal {
+            self.send(arrived, id, credit, &refusal.response(), request.wants_head_only());
+        } else if !request.has_right_length() {
+            self.output.reset(id, ErrorCode::Protocol);
+        } else {
+            self.table.put(id, Stream { since: arrived, stage: Stage::Queued(request), credit });
+            news.requests.push(id);
+        }
+    }
+
+    pub fn widen_window(&mut self, id: StreamId, increment: u32, news: &mut News) {
+        let Some(mut stream) = self.table.take(id) else { return };
+        stream.credit += i64::from(increment);
+        let overflow = (self.table.window_of(&stream) > MAX_31_BITS.into()).then_some(ErrorCode::FlowControl);
+        self.keep_unless(overflow.or((increment == 0).then_some(ErrorCode::Protocol)), id, stream, news);
+    }
+
+    /// Forgets a stream that the client has reset.
+    pub fn cancel(&mut self, id: StreamId, news: &mut News) {
+        self.table.take(id).into_iter().for_each(|stream| news.note_reset(&stream));
+    }
+
+    /// Gives the handler a queued request, unless its stream has been reset meanwhile. Returns whether it did.
+    pub fn serve(&mut self, now: Time, id: StreamId, caller: Caller, handler: &mut Handler) -> bool {
+        let queued = self.table.take_if(id, |stage| matches!(stage, Stage::Queued(_)));
+        let Some(Stream { stage: Stage::Queued(request), credit, .. }) = queued else { return false };
+        let head_only = request.wants_head_only();
+        match handler(caller, request.as_request()) {
+            Some(response) => self.send(now, id, credit, &response, head_only),
+            None => {
+                self.table.put(id, Stream { since: now, stage: Stage::Handling { id: caller.id, head_only }, credit })
+            }
+        }
         true
     }
 
-    pub fn respond(&mut self, now: Time, slot: usize, id: RequestId, response: &Response) {
-        let is_awaited = |stream: &Stream| matches!(stream.stage, Stage::Handling(awaited) if awaited == id);
-        if self.open.get(slot).is_some_and(is_awaited)
-            && let Some(unsent) = self.remove(slot).respond(now, response)
-        {
-            self.bytes += unsent.held();
-            self.unsent.push(unsent);
+    /// Answers a request, if this stream is waiting for that one's answer.
+    pub fn respond(&mut self, now: Time, id: StreamId, request: RequestId, response: &Response) {
+        let waiting = self.table.take_if(id, |stage| matches!(*stage, Stage::Handling { id, .. } if id == request));
+        if let Some(Stream { stage: Stage::Handling { head_only, .. }, credit, .. }) = waiting {
+            self.send(now, id, credit, response, head_only);
         }
     }
 
-    /// Lets go of the responses that `h2` has finished with.
-    pub fn forget_sent(&mut self) {
-        self.bytes -= self.unsent.extract_if(.., |it| it.is_gone()).map(|it| it.held()).sum::<usize>();
+    /// Whether [`Streams::send_bodies`] would write anything.
+    pub fn can_send(&self) -> bool {
+        self.window > 0 && self.output.bytes.len() < MAX_OUTPUT && self.table.first_sendable().is_some()
+    }
+
+    /// Writes as much of the waiting bodies as there is room for, the earliest request's first.
+    pub fn send_bodies(&mut self) {
+        while self.can_send()
+            && let Some(id) = self.table.first_sendable()
+            && let Some(Stream { since, stage: Stage::Sending { body, sent }, mut credit }) = self.table.take(id)
+        {
+            let sent = sent + self.write_body(id, &mut credit, &body[sent..]);
+            if sent < body.len() {
+                self.table.put(id, Stream { since, stage: Stage::Sending { body, sent }, credit });
+            }
+        }
+    }
+
+    /// The start and the size of each request that the handler does not have yet, and of each unsent response.
+    pub fn transfers(&self) -> impl Iterator<Item = (Time, usize)> {
+        self.table.iter().map(|(_, stream)| (stream.since, stream.held())).filter(|&(_, bytes)| bytes > 0)
     }
 
     /// Resets the transfers that `is_doomed` picks by their start and their size, and returns whether there were any.
     pub fn reset_transfers(&mut self, is_doomed: impl Fn(Time, usize) -> bool) -> bool {
-        let doomed = self.incoming().filter(|(_, stream)| is_doomed(stream.since, stream.held()));
-        let slots: Vec<_> = doomed.map(|(slot, _)| slot).collect();
-        slots.iter().for_each(|&slot| self.remove(slot).refuse());
-        let responses = self.unsent.len();
-        for mut unsent in self.unsent.extract_if(.., |it| is_doomed(it.since, it.held())) {
-            unsent.cancel();
-            self.bytes -= unsent.held();
+        let doomed =
+            self.table.iter().filter(|(_, stream)| stream.held() > 0 && is_doomed(stream.since, stream.held()));
+        let ids = Vec::from_iter(doomed.map(|(id, _)| id));
+        for &id in &ids {
+            let was_served = matches!(self.table.take(id), Some(Stream { stage: Stage::Sending { .. }, .. }));
+            self.output.reset(id, if was_served { ErrorCode::Cancel } else { ErrorCode::RefusedStream });
         }
-        !slots.is_empty() || self.unsent.len() < responses
+        !ids.is_empty()
     }
 
     /// Resets the transfers that have held the most memory for the longest, by the rule that `eviction` applies to
     /// connections. Behind a balancer, each stream is another client's. Returns whether there were any.
     pub fn shed(&mut self, now: Time) -> bool {
-        let blame = |since, bytes| (now.since(since) + MILLISECOND) * (BYTES_PER_SLOT + bytes) as u64;
-        let worst = self.transfers().map(|(since, bytes)| blame(since, bytes)).max().unwrap_or(0);
-        self.reset_transfers(|since, bytes| blame(since, bytes) > worst / 2)
-    }
-
-    /// The start and the size of each request that the handler does not have yet, and of each unsent response.
-    pub fn transfers(&self) -> impl Iterator<Item = (Time, usize)> {
-        let requests = self.incoming().map(|(_, stream)| (stream.since, stream.held()));
-        requests.chain(self.unsent.iter().map(|unsent| (unsent.since, unsent.held())))
-    }
-
-    /// How many of the streams wait in the server's queue.
-    pub fn queued(&self) -> usize {
-        self.queued
-    }
-
-    /// Whether any complete request has yet to be answered.
-    pub fn owes_an_answer(&self) -> bool {
-        self.open.iter().any(|(_, stream)| matches!(stream.stage, Stage::Queued | Stage::Handling(_)))
+        let worst = self.transfers().map(|(since, bytes)| blame(now, since, bytes)).max().unwrap_or(0);
+        self.reset_transfers(|since, bytes| blame(now, since, bytes) > worst / 2)
     }
 
     /// The requests that the handler has been given, and has yet to answer.
     pub fn unanswered(&self) -> impl Iterator<Item = RequestId> {
-        self.open.iter().filter_map(|(_, stream)| if let Stage::Handling(id) = stream.stage { Some(id) } else { None })
+        self.table.iter().filter_map(|(_, it)| if let Stage::Handling { id, .. } = it.stage { Some(id) } else { None })
     }
 
-    pub fn held(&self) -> usize {
-        self.bytes + self.wakers.len().max(self.unsent.capacity()) * BYTES_PER_SLOT
+    /// Puts a stream back in the table, or resets it if it has met an error.
+    fn keep_unless(&mut self, error: Option<ErrorCode>, id: StreamId, stream: Stream, news: &mut News) {
+        let Some(code) = error else { return self.table.put(id, stream) };
+        self.output.reset(id, code);
+        news.note_reset(&stream);
     }
 
-    fn poll(&mut self, arrived: Time, slot: usize, news: &mut News) {
-        let Some(stream) = self.open.get_mut(slot) else { return };
-        self.bytes -= stream.held();
-        let progress = stream.poll(&mut Context::from_waker(&self.wakers[slot]));
-        self.bytes += stream.held();
-        match (progress, &stream.stage) {
-            (Progress::None, _) => {}
-            (Progress::Complete, _) => {
-                (stream.stage, stream.since) = (Stage::Queued, arrived);
-                news.requests.push(slot);
-                self.queued += 1;
-            }
-            (Progress::Reset, &Stage::Handling(id)) => {
-                self.remove(slot);
-                news.abandoned.push(id);
-                news.cancelled += 1;
-            }
-            (Progress::Reset, stage) => {
-                news.cancelled += usize::from(matches!(stage, Stage::Queued));
-                self.remove(slot);
-            }
+    /// Writes a response, and keeps whatever of its body there is no room for.
+    fn send(&mut self, now: Time, id: StreamId, mut credit: i64, response: &Response, head_only: bool) {
+        let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
+        let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
+        self.output.headers(id, flags, response.fields(&mut digits));
+        let rest = &body[self.write_body(id, &mut credit, body)..];
+        if !rest.is_empty() {
+            self.table.put(id, Stream { since: now, stage: Stage::Sending { body: rest.into(), sent: 0 }, credit });
         }
     }
 
-    fn incoming(&self) -> impl Iterator<Item = (usize, &Stream)> {
-        self.open.iter().filter(|(_, stream)| matches!(stream.stage, Stage::Receiving(_) | Stage::Queued))
+    /// Writes what there is room for of the rest of a body, and returns how much that was.
+    fn write_body(&mut self, id: StreamId, credit: &mut i64, rest: &[u8]) -> usize {
+        let window = self.window.min(self.table.initial_window() + *credit).max(0) as usize;
+        let length = rest.len().min(window).min(MAX_OUTPUT.saturating_sub(self.output.bytes.len()));
+        let mut left = rest.len();
+        for piece in rest[..length].chunks(MAX_PAYLOAD) {
+            left -= piece.len();
+            self.output.frame(DATA, if left == 0 { END_STREAM } else { 0 }, id, piece);
+        }
+        self.window -= length as i64;
+        *credit -= length as i64;
+        length
     }
+}
 
-    fn remove(&mut self, slot: usize) -> Stream {
-        let stream = self.open.remove(slot);
-        self.bytes -= stream.held();
-        self.queued -= usize::from(matches!(stream.stage, Stage::Queued));
-        stream
+impl News {
+    fn note_reset(&mut self, stream: &Stream) {
+        self.cancelled += usize::from(matches!(stream.stage, Stage::Queued(_) | Stage::Handling { .. }));
+        if let Stage::Handling { id, .. } = stream.stage {
+            self.abandoned.push(id);
+        }
     }
 }

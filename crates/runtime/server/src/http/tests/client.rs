@@ -123,10 +123,14 @@ impl Client {
     /// Opens a stream with a request's head, and returns its id.
     pub fn open(&mut self, method: &str, path: &str, headers: &[(&str, &str)], flags: u8) -> u32 {
         let pseudo = [(":method", method), (":scheme", "http"), (":authority", "localhost"), (":path", path)];
-        let stream = self.next_stream;
+        self.open_with(&[encode(&pseudo), encode(headers)].concat(), flags)
+    }
+
+    /// Opens a stream with a block of headers as it is given, and returns its id.
+    pub fn open_with(&mut self, block: &[u8], flags: u8) -> u32 {
         self.next_stream += 2;
-        self.frame(HEADERS, flags, stream, &[encode(&pseudo), encode(headers)].concat());
-        stream
+        self.frame(HEADERS, flags, self.next_stream - 2, block);
+        self.next_stream - 2
     }
 
     pub fn get(&mut self, path: &str) -> u32 {
@@ -171,6 +175,12 @@ impl Client {
     pub fn answer(&mut self, rig: &mut Rig, stream: u32) -> String {
         self.until(rig, |client, _| client.answers.contains_key(&stream) || client.is_closed);
         self.answers.remove(&stream).expect("the connection is open")
+    }
+
+    /// Returns once the server has read all that was sent. This needs no window.
+    pub fn catch_up(&mut self, rig: &mut Rig) {
+        let stream = self.open("HEAD", "/", &[], END_HEADERS | END);
+        self.answer(rig, stream);
     }
 
     /// Returns once the server has read all that was sent, and shows that the connection still works.

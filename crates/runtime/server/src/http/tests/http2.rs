@@ -1,6 +1,6 @@
 //! HTTP/2 on real sockets: honest clients, a balancer whose clients give up, and floods.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::flow_control::{LONGEST_WAIT, STANDING};
 
@@ -10,11 +10,11 @@ use crate::http::admission::WORK_PER_ITERATION;
 
 const MEMORY: usize = 16 << 20;
 
-fn rig() -> Rig {
+pub fn rig() -> Rig {
     Rig { now: Time(100 * SECOND), ..Rig::new(100, MEMORY) }
 }
 
-fn connected(rig: &mut Rig) -> Client {
+pub fn connected(rig: &mut Rig) -> Client {
     let mut client = Client::new(rig);
     client.assert_served(rig);
     rig.handled.clear();
@@ -22,13 +22,13 @@ fn connected(rig: &mut Rig) -> Client {
 }
 
 /// Opens streams that the handler does not answer, and returns their ids.
-fn waiting(rig: &mut Rig, client: &mut Client, count: usize) -> Vec<u32> {
+pub fn waiting(rig: &mut Rig, client: &mut Client, count: usize) -> Vec<u32> {
     let (streams, before) = (Vec::from_iter((0..count).map(|_| client.get("/later"))), rig.later.len());
     client.until(rig, |_, rig| rig.later.len() == before + count);
     streams
 }
 
-fn respond(rig: &mut Rig, id: RequestId, body: &str) {
+pub fn respond(rig: &mut Rig, id: RequestId, body: &str) {
     rig.server.respond(rig.now, id, &Response::json(200, body.as_bytes()));
 }
 
@@ -91,9 +91,10 @@ fn odd_requests_are_treated_as_over_http1() {
     client.assert_served(&mut rig);
     assert_eq!((rig.handled.len(), client.answers.len(), client.resets.contains_key(&short)), (1, 2, true));
 
-    let refusal = Response::readiness(false).head();
-    let headers = ["content-type", "retry-after"].map(|name| refusal.headers()[name].to_str().unwrap());
-    assert_eq!((refusal.status().as_u16(), headers), (503, ["application/problem+json", "1"]));
+    let mut digits = [itoa::Buffer::new(); 2];
+    let refusal = BTreeMap::from_iter(Response::readiness(false).fields(&mut digits));
+    let fields = [":status", "content-type", "retry-after"].map(|name| refusal[name]);
+    assert_eq!(fields, ["503", "application/problem+json", "1"]);
 }
 
 #[test]
@@ -142,7 +143,7 @@ fn a_broken_connection_hangs_up_all_its_streams() {
     assert_eq!(client.goodbyes.len(), 1);
 }
 
-/// By default, `h2` would close the connection after 20 such resets, and after 1,024 malformed requests.
+/// Many servers close the connection after a few such resets, or malformed requests.
 #[test]
 fn those_who_gave_up_or_erred_behind_a_balancer_cost_the_others_nothing() {
     let mut rig = rig();

@@ -1,0 +1,231 @@
+//! What each frame from a client means, and how a connection begins and ends (RFC 9113, sections 3 to 6).
+//!
+//! An error that is returned here ends the connection. None of them can be caused by a client behind a balancer, since
+//! it is the balancer that makes the frames.
+
+use becalm_node::Time;
+
+use super::frame::*;
+use super::hpack::Decoder;
+use super::request::Fields;
+use super::streams::{MAX_STREAMS, News, Streams};
+use crate::http::parse::MAX_HEAD;
+
+const HEADER_TABLE_SIZE: u16 = 1;
+const ENABLE_PUSH: u16 = 2;
+const MAX_CONCURRENT_STREAMS: u16 = 3;
+const INITIAL_WINDOW_SIZE: u16 = 4;
+const MAX_FRAME_SIZE: u16 = 5;
+const MAX_HEADER_LIST_SIZE: u16 = 6;
+
+/// A block of headers may go on for this many frames after its first, which is far more than is ever accepted.
+const MAX_CONTINUATIONS: usize = 8;
+/// The payload of the ping that follows the first GOAWAY.
+const FAREWELL: [u8; 8] = *b"farewell";
+
+pub struct Protocol {
+    pub streams: Streams,
+    /// The size of all the headers that have been decoded, for the caller to charge for and reset.
+    pub decoded: usize,
+    decoder: Decoder,
+    /// The block of headers that the next frame must continue.
+    unfinished: Option<Block>,
+    last_stream: StreamId,
+    /// The bytes of the connection's window that the client has spent, and has not been given back.
+    spent_window: u32,
+    phase: Phase,
+}
+
+struct Block {
+    stream: StreamId,
+    ends_stream: bool,
+    bytes: Vec<u8>,
+    continuations: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Open,
+    /// The client has been told to go away, but may have opened streams before it heard.
+    Warned,
+    /// No more streams begin, and the connection ends with the last of those that have.
+    Closing,
+    Failed,
+}
+
+impl Protocol {
+    pub fn new() -> Protocol {
+        let mut streams = Streams::new();
+        let setting = |(id, value): (u16, usize)| [&id.to_be_bytes()[..], &(value as u32).to_be_bytes()].concat();
+        let settings = [(MAX_CONCURRENT_STREAMS, MAX_STREAMS), (MAX_HEADER_LIST_SIZE, MAX_HEAD)].map(setting);
+        streams.output.frame(SETTINGS, 0, 0, &settings.concat());
+        // The window is refilled as it is spent, so a wide one costs no memory.
+        streams.output.frame(WINDOW_UPDATE, 0, 0, &((MAX_STREAMS as u32) << 10).to_be_bytes());
+        let (decoder, phase) = (Decoder::new(), Phase::Open);
+        Protocol { streams, decoded: 0, decoder, unfinished: None, last_stream: 0, spent_window: 0, phase }
+    }
+
+    /// Acts on a frame that reached the machine at `arrived`.
+    pub fn handle(&mut self, arrived: Time, frame: &Frame, news: &mut News) -> Result<(), ErrorCode> {
+        if let Some(block) = self.unfinished.take() {
+            return self.continue_block(arrived, block, frame, news);
+        }
+        match (frame.kind, frame.stream) {
+            (DATA, 1..) => self.data(arrived, frame, news)?,
+            (HEADERS, stream) if stream % 2 == 1 => {
+                let (ends_stream, bytes) = (frame.has(END_STREAM), frame.content()?);
+                match frame.has(END_HEADERS) {
+                    true => self.headers(arrived, stream, ends_stream, bytes, news)?,
+                    false => {
+                        self.unfinished = Some(Block { stream, ends_stream, bytes: bytes.into(), continuations: 0 })
+                    }
+                }
+            }
+            (RST_STREAM, stream @ 1..) => frame.exactly::<4>().map(|_| self.streams.cancel(stream, news))?,
+            (SETTINGS, 0) => self.settings(frame)?,
+            (PING, 0) => self.ping(frame.has(ACK), frame.exactly()?),
+            (GOAWAY, 0) => self.close(),
+            (WINDOW_UPDATE, stream) => self.window_update(stream, u32::from_be_bytes(frame.exactly()?), news)?,
+            (DATA | HEADERS | RST_STREAM | SETTINGS | PUSH_PROMISE | PING | GOAWAY | CONTINUATION, _) => {
+                return Err(ErrorCode::Protocol);
+            }
+            // Priorities are ignored, as are frames of kinds that came after this server.
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Asks the client to open no more streams. Its answer to the ping shows that it has heard.
+    pub fn go_away(&mut self) {
+        if self.phase == Phase::Open {
+            self.streams.output.go_away(MAX_31_BITS, ErrorCode::NoError);
+            self.streams.output.frame(PING, 0, 0, &FAREWELL);
+            self.phase = Phase::Warned;
+        }
+    }
+
+    pub fn fail(&mut self, code: ErrorCode) {
+        self.streams.output.go_away(self.last_stream, code);
+        self.phase = Phase::Failed;
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.phase == Phase::Failed || self.phase == Phase::Closing && self.streams.table.len() == 0
+    }
+
+    pub fn is_within_block(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    /// The memory that an unfinished block and the unwritten frames take.
+    pub fn held(&self) -> usize {
+        self.unfinished.as_ref().map_or(0, |block| block.bytes.capacity()) + self.streams.output.bytes.capacity()
+    }
+
+    fn close(&mut self) {
+        if matches!(self.phase, Phase::Open | Phase::Warned) {
+            self.streams.output.go_away(self.last_stream, ErrorCode::NoError);
+            self.phase = Phase::Closing;
+        }
+    }
+
+    fn continue_block(
+        &mut self,
+        arrived: Time,
+        mut block: Block,
+        frame: &Frame,
+        news: &mut News,
+    ) -> Result<(), ErrorCode> {
+        if (frame.kind, frame.stream) != (CONTINUATION, block.stream) {
+            return Err(ErrorCode::Protocol);
+        }
+        block.bytes.extend_from_slice(frame.payload);
+        block.continuations += 1;
+        if frame.has(END_HEADERS) {
+            return self.headers(arrived, block.stream, block.ends_stream, &block.bytes, news);
+        }
+        if block.continuations == MAX_CONTINUATIONS {
+            return Err(ErrorCode::EnhanceYourCalm);
+        }
+        self.unfinished = Some(block);
+        Ok(())
+    }
+
+    /// Acts on a whole block, which is a request's head if its stream is new, and otherwise its trailers.
+    fn headers(
+        &mut self,
+        arrived: Time,
+        stream: StreamId,
+        ends_stream: bool,
+        block: &[u8],
+        news: &mut News,
+    ) -> Result<(), ErrorCode> {
+        let mut fields = Fields::default();
+        self.decoded +=
+            self.decoder.decode(block, |name, value| fields.add(name, value)).ok_or(ErrorCode::Compression)?;
+        if stream <= self.last_stream {
+            self.streams.receive(stream, news, |request, _| ends_stream && request.add_trailers(fields));
+        } else if self.phase != Phase::Closing {
+            self.last_stream = stream;
+            self.streams.open(arrived, stream, fields);
+        }
+        if ends_stream {
+            self.streams.complete(arrived, stream, news);
+        }
+        Ok(())
+    }
+
+    fn data(&mut self, arrived: Time, frame: &Frame, news: &mut News) -> Result<(), ErrorCode> {
+        let content = frame.content()?;
+        self.streams.output.refill_window(0, &mut self.spent_window, frame.payload.len());
+        self.streams.receive(frame.stream, news, |request, output| {
+            request.add_to_body(content);
+            if !frame.has(END_STREAM) {
+                output.refill_window(frame.stream, &mut request.spent_window, frame.payload.len());
+            }
+            true
+        });
+        if frame.has(END_STREAM) {
+            self.streams.complete(arrived, frame.stream, news);
+        }
+        Ok(())
+    }
+
+    fn settings(&mut self, frame: &Frame) -> Result<(), ErrorCode> {
+        if frame.has(ACK) {
+            return frame.exactly::<0>().map(drop);
+        }
+        let (settings, []) = frame.payload.as_chunks::<6>() else { return Err(ErrorCode::FrameSize) };
+        let mut initial_window = None;
+        for &[a, b, ref value @ ..] in settings {
+            match (u16::from_be_bytes([a, b]), u32::from_be_bytes(*value)) {
+                (HEADER_TABLE_SIZE, _) => self.streams.output.owes_table_size = true,
+                (INITIAL_WINDOW_SIZE, size @ ..=MAX_31_BITS) => initial_window = Some(size),
+                (INITIAL_WINDOW_SIZE, _) => return Err(ErrorCode::FlowControl),
+                (ENABLE_PUSH, 2..) | (MAX_FRAME_SIZE, ..0x4000 | 0x100_0000..) => return Err(ErrorCode::Protocol),
+                _ => {}
+            }
+        }
+        // This visits every stream, so it is done once however often the frame repeats the setting.
+        initial_window.into_iter().for_each(|size| self.streams.table.set_initial_window(size));
+        self.streams.output.frame(SETTINGS, ACK, 0, &[]);
+        Ok(())
+    }
+
+    fn ping(&mut self, is_answer: bool, payload: [u8; 8]) {
+        if !is_answer {
+            self.streams.output.frame(PING, ACK, 0, &payload);
+        } else if payload == FAREWELL && self.phase == Phase::Warned {
+            self.close();
+        }
+    }
+
+    fn window_update(&mut self, stream: StreamId, increment: u32, news: &mut News) -> Result<(), ErrorCode> {
+        match (stream, increment & MAX_31_BITS) {
+            (0, 0) => return Err(ErrorCode::Protocol),
+            (0, increment) => self.streams.window += i64::from(increment),
+            (_, increment) => self.streams.widen_window(stream, increment, news),
+        }
+        if self.streams.window > MAX_31_BITS.into() { Err(ErrorCode::FlowControl) } else { Ok(()) }
+    }
+}

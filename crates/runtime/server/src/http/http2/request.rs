@@ -1,0 +1,168 @@
+//! A request on its way in: from fields and pieces of a body to what the handler is given (RFC 9113, section 8).
+//!
+//! What HTTP/1.1 would answer with 400 or 431 gets the same here. What only HTTP/2 forbids has its stream reset. Neither
+//! touches the connection, since a balancer passes on much that its clients send without looking at it.
+
+use becalm_node::{MAX_BODY, Request};
+
+use super::hpack::FIELD_OVERHEAD;
+use crate::http::Response;
+use crate::http::parse::{MAX_HEAD, number};
+
+/// These belong to one hop of HTTP/1.1, and mean nothing in HTTP/2.
+const HOP_BY_HOP: [&[u8]; 5] = [b"connection", b"keep-alive", b"proxy-connection", b"transfer-encoding", b"upgrade"];
+
+#[derive(Default)]
+pub struct Incoming {
+    method: String,
+    target: String,
+    authorization: Option<Vec<u8>>,
+    /// This is dropped once it is too large. The rest is then read and dropped too, as it is over HTTP/1.1.
+    body: Vec<u8>,
+    received: u64,
+    content_length: Option<u64>,
+    pub expects_continue: bool,
+    /// Why the request will be refused once it is complete. Some clients do not listen before then.
+    pub refusal: Option<Refusal>,
+    /// The bytes of the stream's window that the client has spent, and has not been given back.
+    pub spent_window: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Refusal {
+    Invalid(&'static str),
+    TooLarge,
+}
+
+/// Reads one block of fields: a request's head, or its trailers.
+#[derive(Default)]
+pub struct Fields {
+    request: Incoming,
+    size: usize,
+    /// Whether there has been a `:method`, a `:path`, a `:scheme` and an `:authority`.
+    pseudo: [bool; 4],
+    has_ordinary: bool,
+    has_host: bool,
+    is_malformed: bool,
+}
+
+impl Fields {
+    pub fn add(&mut self, name: &[u8], value: &[u8]) {
+        self.size += name.len() + value.len() + FIELD_OVERHEAD;
+        if self.size > MAX_HEAD {
+            self.request.refusal = Some(Refusal::TooLarge);
+        } else if let Err(detail) =
+            if name.starts_with(b":") { self.pseudo(name, value) } else { self.ordinary(name, value) }
+        {
+            self.request.refusal = Some(Refusal::Invalid(detail));
+        }
+    }
+
+    /// The request that these fields begin, or `None` if it is malformed.
+    pub fn into_head(self) -> Option<Incoming> {
+        let is_whole = self.pseudo[..3] == [true; 3] || self.request.refusal == Some(Refusal::TooLarge);
+        (is_whole && !self.is_malformed).then_some(self.request)
+    }
+
+    fn pseudo(&mut self, name: &[u8], value: &[u8]) -> Result<(), &'static str> {
+        let known = [&b":method"[..], b":path", b":scheme", b":authority"].iter().position(|&known| known == name);
+        self.is_malformed |= self.has_ordinary || known.is_none_or(|it| std::mem::replace(&mut self.pseudo[it], true));
+        let text = || str::from_utf8(value).ok();
+        match name {
+            b":method" => {
+                self.request.method = text().filter(|_| is_token(value)).ok_or("The method is invalid.")?.into()
+            }
+            b":path" => {
+                let is_path = (value.starts_with(b"/") || value == b"*") && is_visible(value) && !value.contains(&b'#');
+                self.request.target =
+                    text().filter(|_| is_path).ok_or("The target must be a path, and have no fragment.")?.into()
+            }
+            _ if !is_visible(value) => return Err("The scheme or the authority is invalid."),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn ordinary(&mut self, name: &[u8], value: &[u8]) -> Result<(), &'static str> {
+        self.has_ordinary = true;
+        self.is_malformed |= HOP_BY_HOP.contains(&name) || has_any(name, |byte| byte.is_ascii_uppercase());
+        if !is_token(name) || has_any(value, |byte| byte.is_ascii_control() & (byte != b'\t')) {
+            return Err("A header has a character that is not allowed.");
+        }
+        let (request, value) = (&mut self.request, value.trim_ascii());
+        // A proxy might heed the first of two, and we the last.
+        let only_once = "Host and Authorization may each be given only once.";
+        match name {
+            b"authorization" if request.authorization.replace(value.to_vec()).is_some() => return Err(only_once),
+            b"host" if std::mem::replace(&mut self.has_host, true) => return Err(only_once),
+            b"content-length" => {
+                let length = number(value, 10).ok_or("Content-Length is not a number.")?;
+                self.is_malformed |= request.content_length.replace(length).is_some_and(|earlier| earlier != length);
+            }
+            b"expect" => request.expects_continue = value.eq_ignore_ascii_case(b"100-continue"),
+            b"te" => self.is_malformed |= !value.eq_ignore_ascii_case(b"trailers"),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Incoming {
+    pub fn add_to_body(&mut self, bytes: &[u8]) {
+        self.received += bytes.len() as u64;
+        match self.received <= MAX_BODY as u64 {
+            true => self.body.extend_from_slice(bytes),
+            false => self.body = Vec::new(),
+        }
+    }
+
+    /// Checks the trailers, which are otherwise ignored. Returns whether they are well formed.
+    pub fn add_trailers(&mut self, trailers: Fields) -> bool {
+        self.refusal = self.refusal.or(trailers.request.refusal);
+        !trailers.is_malformed && trailers.pseudo == [false; 4]
+    }
+
+    /// Whether the body is as long as the head said.
+    pub fn has_right_length(&self) -> bool {
+        self.content_length.is_none_or(|length| length == self.received)
+    }
+
+    pub fn wants_head_only(&self) -> bool {
+        self.method == "HEAD"
+    }
+
+    pub fn as_request(&self) -> Request<'_> {
+        let body = Some(&self.body[..]).filter(|_| self.received <= MAX_BODY as u64);
+        Request { method: &self.method, target: &self.target, authorization: self.authorization.as_deref(), body }
+    }
+
+    /// The memory that the request takes.
+    pub fn held(&self) -> usize {
+        let authorization = self.authorization.as_ref().map_or(0, Vec::capacity);
+        size_of::<Incoming>() + self.method.capacity() + self.target.capacity() + authorization + self.body.capacity()
+    }
+}
+
+impl Refusal {
+    pub fn response(self) -> Response<'static> {
+        match self {
+            Refusal::Invalid(detail) => Response::problem(400, "invalid", detail),
+            Refusal::TooLarge => Response::problem(431, "too_large", "The request's head is over 16 KiB."),
+        }
+    }
+}
+
+fn is_token(bytes: &[u8]) -> bool {
+    let is_separator =
+        |byte| matches!(byte, b'"' | b'(' | b')' | b',' | b'/' | b':'..=b'@' | b'['..=b']' | b'{' | b'}');
+    !bytes.is_empty() && !has_any(bytes, |byte| !byte.is_ascii_graphic() | is_separator(byte))
+}
+
+fn is_visible(bytes: &[u8]) -> bool {
+    !has_any(bytes, |byte| byte.is_ascii_control() | (byte == b' '))
+}
+
+/// The loop has no early exit, so that the compiler can vectorize it.
+fn has_any(bytes: &[u8], is_wanted: impl Fn(u8) -> bool) -> bool {
+    bytes.iter().fold(false, |found, &byte| found | is_wanted(byte))
+}

@@ -1,0 +1,129 @@
+//! The streams of one connection, and the memory that they take. Nothing of a stream is kept once it has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::{RequestId, Time};
+
+use super::frame::StreamId;
+use super::request::Incoming;
+
+/// What a stream takes in the table, whose nodes may be half empty.
+const BYTES_PER_STREAM: usize = 3 * size_of::<Stream>();
+
+pub struct Stream {
+    /// When the stream's stage began. For one that is queued, that is when the end of its request reached the machine.
+    pub since: Time,
+    pub stage: Stage,
+    /// The client's window for this stream, less the size at which the settings have every window begin.
+    pub credit: i64,
+}
+
+pub enum Stage {
+    Receiving(Box<Incoming>),
+    /// The request is complete, and waits in the server's queue.
+    Queued(Box<Incoming>),
+    /// The handler has the request.
+    Handling {
+        id: RequestId,
+        head_only: bool,
+    },
+    /// The response's body waits for the client to make room for it, from `sent` on.
+    Sending {
+        body: Box<[u8]>,
+        sent: usize,
+    },
+}
+
+/// A stream is changed by taking it out and putting it back, so that the totals are kept in these two places only.
+#[derive(Default)]
+pub struct Table {
+    open: BTreeMap<StreamId, Stream>,
+    /// The streams that have something to send, and room for it in their own windows.
+    sendable: BTreeSet<StreamId>,
+    /// The client's setting for the size at which each stream's window begins.
+    initial_window: i64,
+    held: usize,
+    queued: usize,
+    handling: usize,
+}
+
+impl Stream {
+    /// The memory that the stream takes. While the handler has the request, it is the handler that counts it.
+    pub fn held(&self) -> usize {
+        match &self.stage {
+            Stage::Receiving(request) | Stage::Queued(request) => BYTES_PER_STREAM + request.held(),
+            Stage::Handling { .. } => 0,
+            Stage::Sending { body, .. } => BYTES_PER_STREAM + body.len(),
+        }
+    }
+}
+
+impl Table {
+    pub fn put(&mut self, id: StreamId, stream: Stream) {
+        self.held += stream.held();
+        match stream.stage {
+            Stage::Queued(_) => self.queued += 1,
+            Stage::Handling { .. } => self.handling += 1,
+            Stage::Sending { .. } if self.window_of(&stream) > 0 => _ = self.sendable.insert(id),
+            _ => {}
+        }
+        assert!(self.open.insert(id, stream).is_none(), "a stream is in the table once");
+    }
+
+    pub fn take(&mut self, id: StreamId) -> Option<Stream> {
+        let stream = self.open.remove(&id)?;
+        self.held -= stream.held();
+        match stream.stage {
+            Stage::Queued(_) => self.queued -= 1,
+            Stage::Handling { .. } => self.handling -= 1,
+            Stage::Sending { .. } => _ = self.sendable.remove(&id),
+            Stage::Receiving(_) => {}
+        }
+        Some(stream)
+    }
+
+    pub fn take_if(&mut self, id: StreamId, is_wanted: impl FnOnce(&Stage) -> bool) -> Option<Stream> {
+        is_wanted(&self.open.get(&id)?.stage).then(|| self.take(id))?
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
+        self.open.iter().map(|(&id, stream)| (id, stream))
+    }
+
+    pub fn initial_window(&self) -> i64 {
+        self.initial_window
+    }
+
+    pub fn window_of(&self, stream: &Stream) -> i64 {
+        self.initial_window + stream.credit
+    }
+
+    /// Changes the size at which windows begin, which moves the window of every open stream too.
+    pub fn set_initial_window(&mut self, size: u32) {
+        self.initial_window = size.into();
+        let can_send = |stream: &Stream| matches!(stream.stage, Stage::Sending { .. }) && self.window_of(stream) > 0;
+        self.sendable = self.iter().filter(|(_, stream)| can_send(stream)).map(|(id, _)| id).collect();
+    }
+
+    pub fn first_sendable(&self) -> Option<StreamId> {
+        self.sendable.first().copied()
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn held(&self) -> usize {
+        self.held
+    }
+
+    /// How many of the streams wait in the server's queue.
+    pub fn queued(&self) -> usize {
+        self.queued
+    }
+
+    /// Whether any complete request has yet to be answered.
+    pub fn owes_an_answer(&self) -> bool {
+        self.queued + self.handling > 0
+    }
+}
