@@ -2,6 +2,8 @@
 
 mod budget;
 mod ids;
+mod largest_carts;
 mod requests;
+mod rules;
 mod settings;
 mod twins;
