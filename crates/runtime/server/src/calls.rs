@@ -1,33 +1,30 @@
 //! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own. The node decides how
 //! many there may be.
 
+mod connection;
+
 use std::collections::HashMap;
 use std::error::Error;
 use std::io;
 use std::net::IpAddr;
-use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use becalm_node::flow_control::BYTES_PER_PLACE;
 use becalm_node::{Call, CallId};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::Uri;
 use hyper::body::{Bytes, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use socket2::SockRef;
-use tokio::net::TcpStream;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tower_service::Service;
 
 use crate::mailbox::{Mailbox, Report};
 use crate::{net, os};
+use connection::{Abrupt, Upload};
 
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
@@ -112,7 +109,8 @@ impl CallsState {
         if let Some(token) = call.bearer {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
-        let request = request.body(Full::from(call.body.0))?;
+        let mut request = request.body(Full::from(call.body.0))?;
+        let _upload = Upload::of(&mut request);
         let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
         let response = if is_local { &self.local } else { &self.remote }.request(request).await?;
         Ok((response.status().as_u16(), self.receive(response.into_body()).await?))
@@ -198,30 +196,6 @@ fn client(from: Option<IpAddr>) -> Client {
     builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_LIMIT).build(connector)
 }
 
-/// Makes connections that end with a reset. Otherwise each call that timed out would keep its port for another minute,
-/// and once half of the ports are taken, Linux needs milliseconds to find the next.
-#[derive(Clone)]
-struct Abrupt(HttpConnector);
-
-impl Service<Uri> for Abrupt {
-    type Response = TokioIo<TcpStream>;
-    type Error = Failure;
-    type Future = Pin<Box<dyn Future<Output = Result<Self::Response, Failure>> + Send>>;
-
-    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Failure>> {
-        self.0.poll_ready(context).map_err(Failure::from)
-    }
-
-    fn call(&mut self, uri: Uri) -> Self::Future {
-        let connecting = self.0.call(uri);
-        Box::pin(async move {
-            let stream = connecting.await?;
-            SockRef::from(stream.inner()).set_linger(Some(Duration::ZERO))?;
-            Ok(stream)
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
@@ -290,6 +264,19 @@ mod tests {
         assert_eq!(reports.recv(), Ok(Report::Called(2, Some((307, Vec::new())))));
         thief.set_nonblocking(true).unwrap();
         assert!(thief.accept().is_err());
+    }
+
+    #[test]
+    fn an_abandoned_call_lets_go_of_a_body_that_the_service_is_not_reading() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
+        calls.start(7, "key".into(), Call { body: vec![0; 64 << 20].into(), ..call }).unwrap();
+        let (mut service, _) = listener.accept().unwrap();
+        service.read_exact(&mut [0; 4]).unwrap();
+        calls.abandon(7);
+        assert_eq!(reports.recv(), Ok(Report::Called(7, None)));
+        let is_reset = || service.take_error().unwrap().is_some();
+        assert!((0..1000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_reset()));
     }
 
     #[test]
