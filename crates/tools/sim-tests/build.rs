@@ -69,7 +69,7 @@ const MISCOMPILED: [(&str, &str, Mistake); 5] = [
         "poll",
         Mistake::Emitted(
             "BALLOTS.merge(&cx, step::VOTE_MERGE_BALLOTS, writes).await",
-            "drop(BALLOTS.merge(&cx, step::VOTE_MERGE_BALLOTS, writes))",
+            "{ drop(BALLOTS.merge(&cx, step::VOTE_MERGE_BALLOTS, writes)); Merged::Done }",
         ),
     ),
 ];

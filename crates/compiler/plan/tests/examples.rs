@@ -21,7 +21,8 @@ fn examples_keep_their_plans() {
 
 #[test]
 fn monotone_examples_are_not_coordinated() {
-    for (name, races) in [("poll", vec!["close ballots[poll]"]), ("reach", vec![])] {
+    let of_poll = vec!["limit 5000 on ballots", "limit 5000 on pledged", "close ballots[poll]"];
+    for (name, races) in [("poll", of_poll), ("reach", vec![])] {
         let plan = plan_of(&example(name));
         assert!(plan.coordination.is_empty());
         assert_eq!(plan.races.iter().map(|race| &race.operator).collect::<Vec<_>>(), races);
