@@ -47,6 +47,7 @@ bugs! {
     RuleBacklogNotDurable,
     ProductRuleLacksATerm,
     JoinedFactsNotSaved,
+    LargeRunIsDropped,
     CheckpointLacksBufferedFacts,
     NoAntiEntropy,
     MergeSkipsAKey,

@@ -4,5 +4,6 @@ mod budget;
 mod ids;
 mod largest_carts;
 mod requests;
+mod rules;
 mod settings;
 mod twins;
