@@ -5,6 +5,7 @@ use super::{Group, Membership, Saved};
 use crate::bytes::{decode, encode};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
+use crate::sim_hooks::covered;
 use crate::storage::{Disk, GroupRecord, Record};
 use crate::wire::{RaftEntry, RaftHardState, SnapshotMeta};
 
@@ -17,12 +18,16 @@ impl Group {
     /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
     /// added as they begin their new incarnations, and get the state as a snapshot.
     pub fn found(env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle, index: u8, mut saved: Saved) -> Group {
-        let term = saved.log.hard_state.term.max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
+        let former_term = saved.former.as_ref().map_or(0, |former| former.log.hard_state.term);
+        let term = saved.log.hard_state.term.max(former_term).max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let mut log = |saved: &mut Saved, record: GroupRecord| {
             disk.log(&Record::Group(index, record.clone()));
             saved.replay(disk, record);
         };
-        if saved.log.end().1 == 0 {
+        if saved.former.is_some() {
+            covered("group founded from a former log");
+            log(&mut saved, GroupRecord::Restore);
+        } else if saved.log.end().1 == 0 {
             let resident = encode(&saved.resident).into();
             log(
                 &mut saved,
@@ -54,6 +59,6 @@ impl Group {
 
     /// Stops Raft, and gives what it had made durable or applied.
     pub fn into_saved(mut self) -> Saved {
-        Saved { log: std::mem::take(self.raft.mut_store()), resident: self.resident }
+        Saved { log: std::mem::take(self.raft.mut_store()), resident: self.resident, former: self.former }
     }
 }

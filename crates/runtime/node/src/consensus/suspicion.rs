@@ -56,7 +56,7 @@ impl Group {
             return;
         }
         self.suspicion = Suspicion::None;
-        if self.raft.raft.leader_id == leader && self.raft.raft.promotable() && !self.has_unsynced_snapshot() {
+        if self.raft.raft.leader_id == leader && self.raft.raft.promotable() && !self.must_sync_before_standing() {
             covered("stood for election on a hint");
             self.suspicion = Suspicion::Standing { until: env.now + 2 * TICK };
             _ = self.raft.campaign();

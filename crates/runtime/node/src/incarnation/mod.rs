@@ -11,6 +11,7 @@
 //!
 //! `journal/starting.md` has the rules in full.
 
+mod founding;
 mod heartbeat;
 mod probation;
 
@@ -49,6 +50,8 @@ pub struct Lifecycle {
     /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
     heartbeat_at: Time,
+    /// The nonce under which this replica asks its peers to stop, while it is about to found the shard.
+    intent: Option<u64>,
     pub is_draining: bool,
 }
 
@@ -88,6 +91,7 @@ impl Lifecycle {
             witnesses: Witnesses::new(env, boot.0),
             heard: Default::default(),
             heartbeat_at: env.now,
+            intent: None,
             is_draining: false,
         };
         // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with
@@ -169,9 +173,7 @@ impl Lifecycle {
         let known = self.known_to(header, is_peer);
         let has_ended = !self.is_waiting() && self.is_contradicted(disk, known, &header.last_seen);
         if has_ended {
-            // The end is logged, because the observer may not be there after a restart.
-            self.identity.stage = Stage::Ended;
-            self.save(disk);
+            self.end_incarnation(disk);
         }
         if has_ended || self.offer().is_some_and(|offer| offer <= known) {
             self.offer_after(env, known);
@@ -179,11 +181,17 @@ impl Lifecycle {
         has_ended
     }
 
+    /// The end is logged, because whoever called for it may not be there after a restart.
+    fn end_incarnation(&mut self, disk: &mut Disk) {
+        self.identity.stage = Stage::Ended;
+        self.save(disk);
+    }
+
     fn offer_after(&mut self, env: &mut Env, incarnation: Incarnation) {
         let offer = Incarnation::new(self.epoch_after(env, incarnation), env.random(), self.replica_index);
         (self.startup_state, self.heartbeat_at) = (StartupState::Waiting { offer }, env.now);
         self.heard.iter_mut().for_each(Heard::forget_echo);
-        self.witnesses = Witnesses::default();
+        (self.witnesses, self.intent) = (Witnesses::default(), None);
     }
 
     /// Chooses the epoch of a new incarnation. The clock only makes it likely to be later than those of incarnations
@@ -205,28 +213,10 @@ impl Lifecycle {
         self.publish(env, disk);
     }
 
-    /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded,
-    /// and each group in which one of them has a later log is delegated to it.
-    pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
-        let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
-        if self.is_waiting() {
-            self.begin(env, disk);
-        }
-        self.identity.delegated = if planted(Bug::FounderDoesNotDelegate) { Default::default() } else { delegated };
-        for &(replica_index, _) in &self.peers {
-            let latest =
-                self.identity.incarnations[replica_index].max(self.heard[replica_index].offer().unwrap_or_default());
-            self.identity.incarnations[replica_index] =
-                Incarnation::vacant(self.epoch_after(env, latest), replica_index);
-        }
-        (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
-        self.publish(env, disk);
-    }
-
     fn publish(&mut self, env: &mut Env, disk: &mut Disk) {
         env.outbox.clear();
         self.become_trusted(env, disk);
-        (self.begins_at, self.is_anchored) = (disk.position(), true);
+        (self.begins_at, self.is_anchored, self.intent) = (disk.position(), true, None);
     }
 
     /// Records the later incarnations of peers that a peer's header names.

@@ -56,8 +56,8 @@ pub enum Stage {
 /// more.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum GroupRecord<'a> {
-    /// A new incarnation is a new member, which has promised nothing. Stored keys stay until a snapshot overwrites
-    /// them.
+    /// A new incarnation is a new member, which has promised nothing. Its former log and the stored keys stay until
+    /// a snapshot replaces them.
     Reset,
     HardState(RaftHardState),
     Entry(#[serde(borrow)] RaftEntry<'a>),
@@ -66,4 +66,6 @@ pub enum GroupRecord<'a> {
     Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
     /// Deletes every stored key with one of these hashes. The snapshot's keys for them follow.
     Erase(Hashes),
+    /// Goes back to the former log, from which the group is about to be founded.
+    Restore,
 }

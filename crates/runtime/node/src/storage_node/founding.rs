@@ -1,29 +1,57 @@
 //! How a replica's Raft members begin a new incarnation: empty, or as the founders of their groups.
 //!
 //! The operator names one replica, but each group is founded from the log that is furthest on, so that nothing is lost
-//! which any replica still has. The founder *delegates* a group to the peer that has that log. It keeps its own copy
-//! until the peer's group speaks, in case the peer is lost first.
+//! which any replica still has. The founder *delegates* a group to the peer that has that log. Every replica keeps its
+//! former log of a group until it has the new group's snapshot, in case those that were to give it are lost first.
 
-use super::{Member, StorageNode};
+use super::{Member, StorageNode, progress_of};
 use crate::Term;
 use crate::caller::Caller;
 use crate::consensus::{Group, Saved};
 use crate::crdt::CatchUp;
 use crate::env::Env;
+use crate::incarnation::GroupProgress;
 use crate::sim_hooks::covered;
 use crate::storage::{GroupRecord, Record};
-use crate::wire::{LogEnd, PerGroup};
+use crate::wire::{Header, Heartbeat, LogEnd, PerGroup};
 
 impl StorageNode {
-    pub fn found(&mut self, env: &mut Env, caller: &mut Caller, after_term: Term) {
-        let progress = self.group_progress();
-        if !self.lifecycle.needs_founding(env.now, &progress) {
+    /// Handles the operator's command. The shard is founded once every peer has stopped.
+    pub fn intend_to_found(&mut self, env: &mut Env, after_term: Term) {
+        if self.lifecycle.needs_founding(env.now, &self.group_progress()) {
+            self.lifecycle.handle_term(&mut self.disk, after_term);
+            self.lifecycle.intend_to_found(env);
+        }
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        env: &mut Env,
+        caller: &mut Caller,
+        peer: usize,
+        header: &Header,
+        heartbeat: &Heartbeat,
+    ) {
+        if !self.lifecycle.handle_heartbeat(env, &mut self.disk, peer, header, *heartbeat) {
             return;
         }
+        let progress = self.group_progress();
+        self.lifecycle.review_intent(env.now, || progress_of(&self.members));
+        if self.lifecycle.stop_if_asked(env, &mut self.disk, peer, &progress) {
+            covered("stopped for a founding");
+            env.notice("stops, because an operator has told a peer to found the shard");
+            self.fall_silent(env, caller);
+        } else if self.lifecycle.may_found() {
+            self.found(env, caller, &progress);
+        } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
+            self.begin_new_incarnation(env, delegated);
+        }
+    }
+
+    fn found(&mut self, env: &mut Env, caller: &mut Caller, progress: &GroupProgress) {
         covered("shard founded");
         env.notice("founds its shard, from its own data alone");
-        self.lifecycle.handle_term(&mut self.disk, after_term);
-        self.lifecycle.found(env, &mut self.disk, &progress);
+        self.lifecycle.found(env, &mut self.disk, progress);
         self.catch_up = None;
         self.replica.frozen.mute_all();
         let delegated = self.lifecycle.identity.delegated;
@@ -39,7 +67,7 @@ impl StorageNode {
     }
 
     /// Begins the incarnation that this replica has offered, and founds the groups that are delegated to it.
-    pub(super) fn begin_new_incarnation(&mut self, env: &mut Env, delegated: PerGroup<Option<LogEnd>>) {
+    fn begin_new_incarnation(&mut self, env: &mut Env, delegated: PerGroup<Option<LogEnd>>) {
         if delegated.iter().any(Option::is_some) {
             covered("group founded by a delegate");
         }
@@ -47,20 +75,23 @@ impl StorageNode {
         self.catch_up = Some(CatchUp::default());
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
-            None => this.empty_member(env, index),
+            None => this.empty_member(env, index, saved),
         });
     }
 
-    /// Drops the copy that this founder kept of a group, now that its delegate has founded it.
+    /// Makes this founder a new member of a group, now that its delegate has founded it.
     pub(super) fn join_delegated_group(&mut self, env: &Env, index: u8) {
         self.lifecycle.identity.delegated[usize::from(index)] = None;
         self.lifecycle.save(&mut self.disk);
-        self.members[usize::from(index)] = Member::new(self.empty_member(env, index));
+        let saved = self.members.remove(index.into()).group.into_saved();
+        let member = Member::new(self.empty_member(env, index, saved));
+        self.members.insert(index.into(), member);
     }
 
-    fn empty_member(&mut self, env: &Env, index: u8) -> Group {
+    fn empty_member(&mut self, env: &Env, index: u8, mut saved: Saved) -> Group {
         self.disk.log(&Record::Group(index, GroupRecord::Reset));
-        Group::start(env, &self.lifecycle, index, Saved::default())
+        saved.replay(&mut self.disk, GroupRecord::Reset);
+        Group::start(env, &self.lifecycle, index, saved)
     }
 
     fn restart_members(&mut self, env: &mut Env, start: impl Fn(&mut StorageNode, &mut Env, u8, Saved) -> Group) {

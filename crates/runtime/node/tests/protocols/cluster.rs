@@ -150,6 +150,22 @@ impl Cluster {
     /// Does what `becalm init` and `becalm force-recover` do, once this replica says that its shard needs that.
     pub fn found(&mut self, node: NodeId) {
         self.run_until(|cluster| cluster.status(node).needs_founding);
+        let before = self.notices.len();
+        let has_founded =
+            |it: &Cluster| it.notices[before..].iter().any(|it| it.0 == node && it.1.starts_with("founds"));
+        for _ in 0..100 {
+            self.ask_to_found(node);
+            let again_at = self.now + 100 * MILLISECOND;
+            self.run_until(|cluster| has_founded(cluster) || cluster.now >= again_at);
+            if has_founded(self) {
+                return;
+            }
+        }
+        panic!("node {node} does not found its shard");
+    }
+
+    /// Gives the command once, and does not wait for what comes of it.
+    pub fn ask_to_found(&mut self, node: NodeId) {
         let after_term = self.nodes.keys().map(|&node| self.status(node).highest_term).max().unwrap();
         self.input(node, Input::Found { after_term });
     }

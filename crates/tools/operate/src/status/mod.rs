@@ -3,7 +3,7 @@
 mod clocks;
 mod problems;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};

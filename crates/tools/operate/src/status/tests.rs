@@ -2,7 +2,7 @@
 
 use super::*;
 
-const THREE_NODES: &str = r#"
+pub const THREE_NODES: &str = r#"
     name = "test"
     version = 1
     trust_network = true

@@ -1,7 +1,10 @@
 //! Founds shards: new ones for `becalm init`, and those that have lost a majority for `becalm force-recover`.
 //!
-//! Both send one command to one replica, which the others then join. A kill can undo that command before it is synced,
-//! so both look at the cluster over and over, and send it again for as long as it is needed.
+//! Both send one command to one replica, which stops the others and is then joined by them. A kill or a cut link can undo
+//! that command, so both look at the cluster over and over, and send it again for as long as it is needed.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -92,37 +95,67 @@ impl<'a> Init<'a> {
     }
 }
 
-/// Makes a stalled shard go on from what the replica `id` has, which must be the one that has the most.
+/// Makes a stalled shard go on from what its replicas have. `id` must be the one that `status` names.
 pub fn force_recovery(admin: &Admin, id: NodeId, timeout: Duration) -> Result<()> {
-    let (name, mut has_told) = (&admin.cluster.nodes[id as usize].name, false);
+    let mut recovery = Recovery { named: id, had_data: None };
     repeat(timeout, || {
         let survey = Survey::take(admin);
-        let shard = survey.answers[id as usize].as_ref().map_or(&[][..], |status| &status.shard);
+        Ok(match recovery.next_step(&survey)? {
+            Step::Done => None,
+            Step::Await(awaited) => Some(awaited),
+            Step::Tell(founder) => Some(survey.found(admin, founder, false)),
+        })
+    })
+}
+
+struct Recovery {
+    /// The replica that the operator named.
+    named: NodeId,
+    /// The replicas that had data when the command was first sent. The operator has not accepted the loss of these.
+    had_data: Option<Vec<NodeId>>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Step {
+    Tell(NodeId),
+    Await(String),
+    Done,
+}
+
+impl Recovery {
+    fn next_step(&mut self, survey: &Survey) -> Result<Step> {
+        let (name, has_told) = (survey.names(&[self.named]), self.had_data.is_some());
+        let shard = survey.answers[self.named as usize].as_ref().map_or(&[][..], |status| &status.shard);
         // Its peers stop waiting only once the founder has synced the command, so a kill can no longer undo that.
         if has_told && !shard.is_empty() && shard.iter().all(|&id| survey.says(id, |it| !it.data_missing)) {
-            return Ok(None);
+            return Ok(Step::Done);
         }
-        match Stall::of(shard, &survey.answers) {
-            None if has_told => return Ok(Some(format!("every replica of the shard of `{name}` to run and join it"))),
-            None => bail!(
+        let Some(Stall { founder, is_blank }) = Stall::of(shard, &survey.answers) else {
+            ensure!(
+                has_told,
                 "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \
                  majority of them may have its data"
-            ),
-            Some(Stall { is_blank: true, .. }) => {
-                bail!("the shard of `{name}` has nothing to recover. `becalm init` starts it empty")
-            }
-            Some(Stall { founder, .. }) => ensure!(
-                founder == id,
-                "recover from `{}`, which has at least as much as `{name}`",
-                survey.names(&[founder])
-            ),
-        }
+            );
+            return Ok(Step::Await(format!("every replica of the shard of `{name}` to run and join it")));
+        };
+        ensure!(!is_blank, "the shard of `{name}` has nothing to recover. `becalm init` starts it empty");
+        // Once the replicas have stopped, another of them may turn out to have the most.
+        ensure!(
+            has_told || founder == self.named,
+            "recover from `{}`, which has at least as much as `{name}`",
+            survey.names(&[founder])
+        );
         if let Some(absence) = survey.absence() {
-            return Ok(Some(absence));
+            return Ok(Step::Await(absence));
         }
-        has_told = true;
-        Ok(Some(survey.found(admin, id, false)))
-    })
+        let has_data = |id: &NodeId| survey.says(*id, |it| it.digest != 0 || it.log_ends.iter().any(|end| end.1 > 0));
+        let had_data = self.had_data.get_or_insert_with(|| shard.iter().copied().filter(has_data).collect());
+        if let Some(&lost) = had_data.iter().find(|id| !has_data(id)) {
+            let lost = survey.names(&[lost]);
+            bail!("`{lost}` has lost its data meanwhile. Mount its volume, or run this again to accept that loss too");
+        }
+        Ok(Step::Tell(founder))
+    }
 }
 
 /// Calls `step` until it no longer names something that it waits for.

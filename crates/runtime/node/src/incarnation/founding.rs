@@ -1,0 +1,120 @@
+//! When a shard needs an operator to found it, and how its replicas are stopped before that.
+//!
+//! Each Raft group goes on from the log that is furthest on, and replicas that run may commit more while the logs are
+//! being compared. So the operator's command only gives the founder an *intent*. It asks its peers to end their
+//! incarnations, and founds the shard once each has said that it did, and where its logs then ended. A replica that has
+//! stopped is one that waits like any other, so nothing has to be undone if the founder gives up or dies.
+
+use std::cmp::Reverse;
+
+use super::heartbeat::has_logs;
+use super::{GroupProgress, Lifecycle};
+use crate::env::Env;
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::{Disk, Stage};
+use crate::wire::LogEnd;
+use crate::{Incarnation, Time};
+
+impl Lifecycle {
+    /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is the one
+    /// whose log of the first Raft group is furthest on, as in an election.
+    pub fn needs_founding(&self, now: Time, groups: &GroupProgress) -> bool {
+        let has_data = self.own() != Incarnation::NONE;
+        let rank = (groups.log_ends[0], self.is_serving(), has_data, Reverse(self.replica_index));
+        let ranks_lower = |&(replica_index, _): &(usize, _)| {
+            let heard = &self.heard[replica_index];
+            let has_data = heard.incarnations[replica_index] != Incarnation::NONE;
+            (heard.heartbeat.log_ends[0], heard.serving, has_data, Reverse(replica_index)) < rank
+        };
+        self.is_stalled(now, groups) && self.peers.iter().all(ranks_lower)
+    }
+
+    /// Whether every replica is there, and one of them waits for a majority that is not caught up.
+    fn is_stalled(&self, now: Time, groups: &GroupProgress) -> bool {
+        let is_invited = |replica_index: usize| {
+            self.is_serving()
+                && self.identity.incarnations[replica_index].is_vacant()
+                && has_logs(&self.heard[replica_index].heartbeat.log_ends, self.delegated_to(replica_index))
+        };
+        let is_stuck = |replica_index: usize| self.heard[replica_index].offer.is_some() && !is_invited(replica_index);
+        !self.is_on_probation()
+            && self.peers.iter().all(|&(replica_index, _)| self.knows_this_replica(now, replica_index))
+            && (self.is_waiting() || self.peers.iter().any(|&(replica_index, _)| is_stuck(replica_index)))
+            && !self.sees_a_majority_caught_up(now, groups)
+    }
+
+    fn sees_a_majority_caught_up(&self, now: Time, groups: &GroupProgress) -> bool {
+        self.is_majority(self.peers_caught_up(now) + usize::from(self.is_caught_up(groups)))
+    }
+
+    /// Begins to ask the peers to stop. A repeated command keeps the nonce, so that slow peers can still echo it.
+    pub fn intend_to_found(&mut self, env: &mut Env) {
+        self.intent.get_or_insert(env.random());
+        self.heartbeat_at = env.now;
+    }
+
+    /// Drops the intent to found the shard, if that is no longer what the operator saw.
+    pub fn review_intent(&mut self, now: Time, groups: impl FnOnce() -> GroupProgress) {
+        if self.intent.is_some() && !self.is_stalled(now, &groups()) {
+            self.intent = None;
+        }
+    }
+
+    /// Whether this replica intends to found the shard, and every peer has stopped for that.
+    pub fn may_found(&self) -> bool {
+        let has_stopped = |&(replica_index, _): &(usize, _)| {
+            let heard = &self.heard[replica_index];
+            heard.offer.is_some() && heard.heartbeat.stopped_for == self.intent
+        };
+        self.intent.is_some() && self.peers.iter().all(has_stopped)
+    }
+
+    /// Obeys a peer whose last heartbeat asks this replica to stop. Returns true if that ends its incarnation.
+    ///
+    /// A late request is one for another incarnation, or comes to a shard that has since recovered by itself. A replica
+    /// that obeys drops its own intent, so no two can found the shard from the same logs.
+    pub fn stop_if_asked(&mut self, env: &mut Env, disk: &mut Disk, peer: usize, groups: &GroupProgress) -> bool {
+        let asked = self.heard[peer].heartbeat.asks_to_stop;
+        if asked.is_none() || !self.knows_this_replica(env.now, peer) || self.sees_a_majority_caught_up(env.now, groups)
+        {
+            return false;
+        }
+        (self.heard[peer].obeyed, self.intent, self.heartbeat_at) = (asked, None, env.now);
+        let was_running = !self.is_waiting();
+        if was_running {
+            self.end_incarnation(disk);
+            self.offer_after(env, Incarnation::NONE);
+        }
+        was_running
+    }
+
+    /// Whether a peer is about to found the shard from what this replica has now.
+    pub(super) fn is_asked_to_stop(&self, now: Time) -> bool {
+        let asks = |peer: usize| !self.is_silent(now, peer) && self.heard[peer].heartbeat.asks_to_stop.is_some();
+        self.peers.iter().any(|peer| asks(peer.0))
+    }
+
+    /// Makes this replica the only one of its shard that counts. The others' incarnations and offers are superseded,
+    /// and each group in which one of them has a later log is delegated to it.
+    pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
+        let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
+        if self.is_waiting() {
+            self.begin(env, disk);
+        }
+        self.identity.delegated = if planted(Bug::FounderDoesNotDelegate) { Default::default() } else { delegated };
+        for &(replica_index, _) in &self.peers {
+            let latest =
+                self.identity.incarnations[replica_index].max(self.heard[replica_index].offer.unwrap_or_default());
+            self.identity.incarnations[replica_index] =
+                Incarnation::vacant(self.epoch_after(env, latest), replica_index);
+        }
+        (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
+        self.publish(env, disk);
+    }
+
+    /// The peer whose log of a group is furthest on, and where that ends.
+    fn furthest_log(&self, group: usize) -> Option<(u8, LogEnd)> {
+        let logs = self.peers.iter().map(|peer| (peer.0 as u8, self.heard[peer.0].heartbeat.log_ends[group]));
+        logs.max_by_key(|&(replica_index, end)| (end, Reverse(replica_index)))
+    }
+}

@@ -1,0 +1,37 @@
+//! What the commands decide, for answers that are made up.
+
+use super::*;
+use crate::status::tests::THREE_NODES;
+
+fn waiting() -> Status {
+    Status { data_missing: true, shard: vec![0, 1, 2], ..Status::default() }
+}
+
+fn with_data() -> Status {
+    Status { digest: 1, ..waiting() }
+}
+
+fn founder(status: Status) -> Status {
+    Status { needs_founding: true, ..status }
+}
+
+fn next_step(recovery: &mut Recovery, statuses: [Status; 3]) -> Result<Step> {
+    recovery.next_step(&Survey { cluster: &Cluster::parse(THREE_NODES).unwrap(), answers: statuses.map(Ok).into() })
+}
+
+#[test]
+fn a_forced_recovery_follows_a_change_of_founder_once_it_has_begun() {
+    let recovery = &mut Recovery { named: 0, had_data: None };
+    let second = || [with_data(), founder(with_data()), waiting()];
+    assert!(next_step(recovery, second()).unwrap_err().to_string().contains("recover from `store-2`"));
+    assert_eq!(next_step(recovery, [founder(with_data()), with_data(), waiting()]).unwrap(), Step::Tell(0));
+    assert_eq!(next_step(recovery, second()).unwrap(), Step::Tell(1));
+}
+
+#[test]
+fn a_forced_recovery_does_not_accept_the_loss_of_a_disk_that_was_there_when_it_began() {
+    let recovery = &mut Recovery { named: 0, had_data: None };
+    assert_eq!(next_step(recovery, [founder(with_data()), with_data(), waiting()]).unwrap(), Step::Tell(0));
+    let refusal = next_step(recovery, [founder(with_data()), waiting(), waiting()]).unwrap_err();
+    assert!(refusal.to_string().contains("`store-2` has lost its data meanwhile"), "{refusal}");
+}
