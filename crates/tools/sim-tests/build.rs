@@ -24,6 +24,10 @@ const PROGRAMS: [(&str, &str); 13] = [
     ("shop", "shop.calm"),
 ];
 
+/// Copies of examples that have been edited since seeds were pinned on them.
+const PINNED: [(&str, &str); 3] =
+    [("pinned_chat", "pinned/chat.calm"), ("pinned_ledger", "pinned/ledger.calm"), ("pinned_poll", "pinned/poll.calm")];
+
 /// The shop's second versions, which between them have every kind of edit that the fingerprint accepts.
 const SHOP_EDITS: [&[(&str, &str)]; 3] = [
     // Expressions after the `once`: other branches, another amount, another key and another reply.
@@ -76,9 +80,10 @@ const MISCOMPILED: [(&str, &str, Mistake); 5] = [
 
 fn main() {
     let mut code = String::new();
-    let correct = PROGRAMS.map(|(name, _)| (name, name, Mistake::None));
-    for (module, name, mistake) in correct.into_iter().chain(MISCOMPILED) {
-        let path = PROGRAMS.iter().find(|program| program.0 == name).expect("it is listed").1;
+    let listed = || PROGRAMS.into_iter().chain(PINNED);
+    let correct = listed().map(|(name, _)| (name, name, Mistake::None));
+    for (module, name, mistake) in correct.chain(MISCOMPILED) {
+        let path = listed().find(|program| program.0 == name).expect("it is listed").1;
         println!("cargo::rerun-if-changed={path}");
         let text = &fs::read_to_string(path).expect("the program can be read");
         let mut under_test = emit(&mut code, module, name, text, &mistake);

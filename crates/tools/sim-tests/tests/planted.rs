@@ -16,7 +16,7 @@ const FLOW_CONTROL: [(Bug, Make, u64, &str); 7] = [
     (Bug::OldestFirst, programs::quillmart, 6, "a surge leaves most of the capacity"),
     (Bug::NoDebts, programs::quillmart, 1, "bystanders are answered promptly"),
     (Bug::WaitersNotWoken, programs::quillmart, 3, "those that wait for a seal are woken"),
-    (Bug::WaitersPolled, programs::poll, 2, "resends are few"),
+    (Bug::WaitersPolled, programs::pinned_poll, 2, "resends are few"),
     (Bug::NoEviction, programs::quillmart, 0, "memory is bounded"),
 ];
 
