@@ -5,11 +5,12 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 5] = [
+const PROGRAMS: [(&str, &str); 6] = [
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
     ("limited", "programs/limited.calm"),
     ("echo", "programs/echo.calm"),
+    ("wide", "programs/wide.calm"),
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
 ];
 

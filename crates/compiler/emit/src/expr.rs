@@ -139,7 +139,8 @@ impl<'a> Emitter<'a> {
             value if *field == value.to_string() => value,
             value => quote!(#field: #value),
         });
-        quote!(#name { #(#fields),* })
+        let literal = quote!(#name { #(#fields),* });
+        self.types.held(ty, literal)
     }
 
     /// Spells out the type, which Rust may have no way to infer.

@@ -16,7 +16,7 @@ const FROM_DATA: &str = "Answer Bounded Closing Decoder Encoder FactPath Fault F
 const FROM_NODE: &str = "Bytes Cx Derived Facts Flow Part Program Reply Role Schedule Schema Setting Settings \
     StepId Table TableKind Verdict";
 /// What emitted code takes from Rust's prelude, or declares whatever the program.
-const ALSO_USED: &str = "Clone Debug Default Eq Err From None Ok Option Ord PartialEq PartialOrd Result Some Vec \
+const ALSO_USED: &str = "Box Clone Debug Default Eq Err From None Ok Option Ord PartialEq PartialOrd Result Some Vec \
     PROGRAM ROUTE ROUTES SCHEMA compare cx is_in kept long_turn main response sent settings turn";
 
 /// Brings in every name that emitted code uses unqualified.

@@ -111,7 +111,8 @@ impl<'a> Emitter<'a> {
             Lattice::Record(fields) => {
                 let Named { name, members } = self.types.named(&lattice.value_type());
                 let (indices, readers) = ((0..fields.len()).map(number), fields.iter().map(|it| self.reader(&it.1)));
-                quote!(#name { #(#members: facts.field(#indices, #readers)),* })
+                let literal = quote!(#name { #(#members: facts.field(#indices, #readers)),* });
+                self.types.held(&lattice.value_type(), literal)
             }
         };
         quote!(|facts| #value)

@@ -2,6 +2,9 @@
 //!
 //! Records are structural, so there is one struct for each list of fields, declared when it is first met. It has the
 //! author's name if there is one, and otherwise is called after its first fields.
+//!
+//! In Rust a `None` takes the room of a `Some`, though it counts for far less in the budget. So a wide record is held in a
+//! `Box`, which keeps what any value takes up within a few times its size.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +15,9 @@ use quote::quote;
 use crate::names::{Case, Namespace};
 use crate::print::{Printer, int, number, option};
 
+/// The most bytes that a record takes in place, outside a `Box`.
+const WIDEST: usize = 128;
+
 pub struct Types<'a> {
     program: &'a Program,
     /// All names that are declared in a module, since every role's module sees all of the shared one.
@@ -19,6 +25,8 @@ pub struct Types<'a> {
     enums: Vec<Named>,
     /// The generated record types, keyed by their erased type.
     records: BTreeMap<Type, Named>,
+    /// The most bytes that each record's fields, or each enum, take in place. It is keyed by their erased type.
+    widths: BTreeMap<Type, usize>,
     /// The shapes that are declared as constants.
     shapes: BTreeMap<Type, (Ident, TokenStream)>,
 }
@@ -42,7 +50,8 @@ impl<'a> Types<'a> {
             members: Namespace::default().claim_each(definition.variants.iter().map(|(name, _)| name), Case::Camel),
         };
         let enums = program.enums.iter().map(named).collect();
-        let mut types = Types { program, names, enums, records: BTreeMap::new(), shapes: BTreeMap::new() };
+        let mut types =
+            Types { program, names, enums, records: BTreeMap::new(), widths: BTreeMap::new(), shapes: BTreeMap::new() };
         // The author's types have the first pick of names.
         let payloads = program.enums.iter().flat_map(|it| &it.variants).filter_map(|(_, payload)| payload.as_ref());
         program.aliases.iter().map(|(_, ty)| ty).chain(payloads).for_each(|ty| drop(types.rust(ty)));
@@ -64,9 +73,49 @@ impl<'a> Types<'a> {
             Type::Map(key, value) => generic(quote!(Map), &[key, value]),
             Type::Record(_) | Type::Enum(_) => {
                 let name = self.named(ty).name;
-                quote!(#name)
+                if self.is_boxed(ty) { quote!(Box<#name>) } else { quote!(#name) }
             }
         }
+    }
+
+    /// A value of a record type, from the literal of its struct.
+    pub fn held(&mut self, ty: &Type, literal: TokenStream) -> TokenStream {
+        if self.is_boxed(ty) { quote!(Box::new(#literal)) } else { literal }
+    }
+
+    fn is_boxed(&mut self, ty: &Type) -> bool {
+        matches!(ty, Type::Record(_)) && self.width_of_members(ty) > WIDEST
+    }
+
+    /// The most bytes that a value of this type takes in place.
+    fn width(&mut self, ty: &Type) -> usize {
+        const WORD: usize = 8;
+        match ty {
+            Type::Bool | Type::Int(_) | Type::List(_) | Type::Set(_) | Type::Map(..) => WORD,
+            Type::Text(_) | Type::Secret => 6 * WORD,
+            Type::Option(item) => WORD + self.width(item),
+            Type::Record(_) if self.is_boxed(ty) => WORD,
+            Type::Record(_) => self.width_of_members(ty),
+            Type::Enum(_) => WORD + self.width_of_members(ty),
+        }
+    }
+
+    /// The width of all of a record's fields, or of an enum's widest payload.
+    fn width_of_members(&mut self, ty: &Type) -> usize {
+        let (erased, program) = (ty.erased(), self.program);
+        if let Some(&width) = self.widths.get(&erased) {
+            return width;
+        }
+        let width = match &erased {
+            Type::Record(fields) => fields.iter().map(|(_, ty)| self.width(ty)).sum(),
+            Type::Enum(id) => {
+                let payloads = program.enums[*id].variants.iter().filter_map(|(_, payload)| payload.as_ref());
+                payloads.map(|ty| self.width(ty)).max().unwrap_or(0)
+            }
+            _ => unreachable!("{ty:?} has no members"),
+        };
+        self.widths.insert(erased, width);
+        width
     }
 
     /// `ty` is a record or an enum.

@@ -200,6 +200,25 @@ impl<T: Value> Value for Option<T> {
     }
 }
 
+/// How emitted code holds a wide record.
+impl<T: Value> Value for Box<T> {
+    fn size(&self) -> usize {
+        T::size(self)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        T::encode(self, out);
+    }
+
+    fn decode(input: &mut Decoder) -> Box<T> {
+        Box::new(input.take())
+    }
+
+    fn write_json(&self, out: &mut Vec<u8>) {
+        T::write_json(self, out);
+    }
+}
+
 /// An entry of a map.
 impl<K: Value, V: Value> Value for (K, V) {
     fn size(&self) -> usize {

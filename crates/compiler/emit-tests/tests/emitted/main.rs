@@ -7,3 +7,4 @@ mod requests;
 mod rules;
 mod settings;
 mod twins;
+mod wide;
