@@ -48,6 +48,7 @@ bugs! {
     ProductRuleLacksATerm,
     JoinedFactsNotSaved,
     LargeRunIsDropped,
+    SpilledKeyForgotten,
     CheckpointLacksBufferedFacts,
     NoAntiEntropy,
     MergeSkipsAKey,

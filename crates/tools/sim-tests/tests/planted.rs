@@ -35,6 +35,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // This shows only when ids are used again, which has a test of its own.
             Bug::NewcomerInheritsRpc => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
+            Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,

@@ -10,8 +10,8 @@
 //! remembered and reported until the rule has run on all of it within the budget.
 //!
 //! The backlog and the jobs are charged to the node's account of memory, and each has half of what that allows the
-//! rules. Jobs wait for room. A backlog that is over its half has new writes refused, and if it still grows it forgets
-//! *what* has changed, and keeps only the keys.
+//! rules. Jobs wait for room. A backlog that is over its half forgets *what* has changed in the keys that it has, and
+//! spills other keys to the store. So rules never have a write refused, however far behind they are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -20,6 +20,7 @@ use hashbrown::hash_map::Entry;
 use super::delta::{Delta, ENTRY_BYTES};
 use super::large::LargeValues;
 use super::rule_run::{Effort, Run, write_bytes};
+use super::spilled::SpilledKeys;
 use crate::caller::{Caller, Owner, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::Holder;
@@ -31,12 +32,19 @@ use crate::{Bytes, Derived, Facts, FactsRef, Rule, RuleInput, Time};
 /// The place of a rule among those of its role.
 type RuleIndex = usize;
 
+/// Says that a key which has changed cannot be listed, and must be spilled.
+pub(super) struct NoRoom;
+
 pub struct RuleEvaluator {
     rules: Vec<(&'static Rule, Vec<RuleInput>)>,
     /// The keys whose rules have yet to be run or saved, each with the facts that no job has taken up yet.
     listed: HashMap<Bytes, Unseen>,
     /// The listed keys that have no job.
     queue: VecDeque<Bytes>,
+    max_listed: usize,
+    spilled: SpilledKeys,
+    /// How many more jobs may begin before spilled keys have a turn, though the backlog is long.
+    jobs_before_unspilling: usize,
     /// The jobs that are between two passes.
     paused: VecDeque<Job>,
     /// No job goes on before this, so that one with many costly rounds cannot take most of the node's time.
@@ -77,11 +85,15 @@ struct Pass {
 }
 
 impl RuleEvaluator {
-    pub(super) fn recover(env: &Env, disk: &Disk, rules: &'static [Rule]) -> RuleEvaluator {
+    pub(super) fn recover(env: &Env, disk: &mut Disk, rules: &'static [Rule]) -> RuleEvaluator {
+        let (listed, spilled): (Vec<Bytes>, usize) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
         let mut evaluator = RuleEvaluator {
             rules: rules.iter().map(|rule| (rule, (rule.inputs)())).collect(),
             listed: env.new_map(),
             queue: VecDeque::new(),
+            max_listed: env.config.tuning.max_listed_keys,
+            spilled: SpilledKeys::recover(disk.keys, spilled),
+            jobs_before_unspilling: 0,
             paused: VecDeque::new(),
             resume_at: env.now,
             in_flight: env.new_map(),
@@ -93,14 +105,17 @@ impl RuleEvaluator {
             pass_bytes: 0,
             allowance: env.memory.allowance(Holder::Rules),
         };
-        for key in disk.meta::<Vec<Bytes>>(Meta::RuleBacklog).unwrap_or_default() {
-            evaluator.changed(&key, None, FactsRef::default(), true);
+        for key in listed {
+            if evaluator.changed(&key, None, FactsRef::default(), true).is_err() {
+                evaluator.spill(disk, &key);
+            }
         }
         evaluator
     }
 
     pub(super) fn checkpoint(&self) -> (Bytes, Bytes) {
-        Meta::RuleBacklog.entry(&self.listed.keys().chain(self.only_stalled_keys()).collect::<Vec<_>>())
+        let listed = Vec::from_iter(self.listed.keys().chain(self.only_stalled_keys()));
+        Meta::RuleBacklog.entry(&(listed, self.spilled.count()))
     }
 
     fn only_stalled_keys(&self) -> BTreeSet<&Bytes> {
@@ -109,14 +124,29 @@ impl RuleEvaluator {
 
     /// Notes that a key has taken `incoming`. `before` has at least the facts that the key had on their paths, and is
     /// `None` if it had no facts at all.
-    pub(super) fn changed(&mut self, key: &[u8], before: Option<FactsRef>, incoming: FactsRef, recovering: bool) {
+    pub(super) fn changed(
+        &mut self,
+        key: &[u8],
+        before: Option<FactsRef>,
+        incoming: FactsRef,
+        recovering: bool,
+    ) -> Result<(), NoRoom> {
         if self.rules.is_empty() || recovering && planted(Bug::RuleBacklogNotDurable) {
-            return;
+            return Ok(());
         }
         if !split(Space::Lattice, key).is_some_and(|(table, _)| self.rules.iter().any(|it| it.0.table == table)) {
-            return;
+            return Ok(());
         }
-        let has_room = self.bytes() <= self.allowance || !self.is_overloaded();
+        let has_room = self.backlog_bytes <= self.allowance / 2;
+        if (!has_room || self.listed.len() >= self.max_listed) && !self.listed.contains_key(&Bytes::from(key)) {
+            return Err(NoRoom);
+        }
+        self.list(key, before.filter(|_| has_room), incoming);
+        Ok(())
+    }
+
+    /// Lists a key. Without `before`, its rules will run on its whole value.
+    fn list(&mut self, key: &[u8], before: Option<FactsRef>, incoming: FactsRef) {
         let unseen = self.listed.entry(key.into()).or_insert_with(|| {
             self.queue.push_back(key.into());
             self.backlog_bytes += listing_bytes(key);
@@ -124,16 +154,43 @@ impl RuleEvaluator {
         });
         self.backlog_bytes -= unseen.bytes();
         match (&mut *unseen, before) {
-            (Unseen::Delta(delta), Some(before)) if has_room => delta.record(before, incoming),
+            (Unseen::Delta(delta), Some(before)) => delta.record(before, incoming),
             (unseen, _) => *unseen = Unseen::WholeValue,
         }
         self.backlog_bytes += unseen.bytes();
+    }
+
+    /// Marks a key in the store. Its rules may run on later deltas meanwhile, and will run on its whole value in the end.
+    pub(super) fn spill(&mut self, disk: &mut Disk, key: &[u8]) {
+        if !planted(Bug::SpilledKeyForgotten) {
+            self.spilled.insert(&mut disk.cache, key);
+        }
+    }
+
+    /// Spilled keys fill only half of the backlog's room, so that new changes keep their deltas and do not spill in turn.
+    /// While new changes keep it fuller than that, spilled keys get up to half of the jobs.
+    fn can_unspill(&self) -> bool {
+        let quarters = if self.jobs_before_unspilling == 0 { 3 } else { 1 };
+        self.spilled.count() > 0
+            && self.backlog_bytes <= self.allowance / 4 * quarters
+            && self.listed.len() <= self.max_listed / 2 * quarters
+    }
+
+    fn unspill(&mut self, env: &Env, disk: &mut Disk) {
+        // A listed key takes up to some twenty times the bytes of its mark.
+        let budget = env.config.tuning.chunk_bytes.min(self.allowance / 8) / 20;
+        let keys = self.spilled.take(disk.keys, &mut disk.cache, budget);
+        keys.iter().for_each(|key| self.list(key, None, FactsRef::default()));
+        self.jobs_before_unspilling = 1 + 2 * keys.len();
     }
 
     /// Does about a chunk's worth of work, counted in the bytes that it reads and writes, and leaves the rest for the
     /// next iteration. A long job has one pass in each iteration, so that it and the other keys never starve each other.
     pub(super) fn flush(&mut self, env: &mut Env, disk: &mut Disk, large: &LargeValues, caller: &mut Caller) {
         self.allowance = env.memory.allowance(Holder::Rules);
+        if self.can_unspill() {
+            self.unspill(env, disk);
+        }
         if self.can_resume() && env.now >= self.resume_at {
             let job = self.paused.pop_front().expect("a job is paused");
             self.begin_pass(env, caller, job);
@@ -164,6 +221,7 @@ impl RuleEvaluator {
     /// Takes up the changes of the next key in the queue.
     fn begin_job(&mut self, disk: &mut Disk, large: &LargeValues) -> Job {
         let key = self.queue.pop_front().expect("a key is queued");
+        self.jobs_before_unspilling = self.jobs_before_unspilling.saturating_sub(1);
         let unseen = self.listed.insert(key.clone(), Unseen::Delta(Delta::default())).expect("it was queued");
         self.backlog_bytes -= unseen.bytes();
         let (table, _) = split(Space::Lattice, &key).expect("only lattice keys are listed");
@@ -273,14 +331,14 @@ impl RuleEvaluator {
     }
 
     pub fn next_timer(&self, now: Time) -> Option<Time> {
-        if !self.ready.is_empty() || self.can_begin() {
+        if !self.ready.is_empty() || self.can_begin() || self.can_unspill() {
             return Some(now);
         }
         self.can_resume().then_some(self.resume_at.max(now))
     }
 
     pub fn backlog(&self) -> usize {
-        self.listed.len() + self.only_stalled_keys().len()
+        self.listed.len() + self.spilled.count() + self.only_stalled_keys().len()
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -289,10 +347,6 @@ impl RuleEvaluator {
 
     pub fn bytes(&self) -> usize {
         self.backlog_bytes + self.run_bytes + self.pass_bytes
-    }
-
-    pub fn is_overloaded(&self) -> bool {
-        self.backlog_bytes > self.allowance / 2
     }
 }
 

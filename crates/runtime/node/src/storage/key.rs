@@ -18,6 +18,8 @@ pub enum Space {
     Lattice,
     /// The state of the Raft groups.
     Group,
+    /// A mark for each lattice key whose rules have yet to run, and that there was no memory to list.
+    RuleBacklog,
 }
 
 pub type Key = SmallVec<[u8; 96]>;
@@ -109,6 +111,13 @@ fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
     key.extend_from_slice(&hash.to_be_bytes());
     key.extend_from_slice(&table.to_be_bytes());
     key.extend_from_slice(name);
+    key
+}
+
+/// The key of another space that has the same hash, table and name.
+pub fn in_space(space: Space, key: &[u8]) -> Key {
+    let mut key = Key::from_slice(key);
+    key[0] = space as u8;
     key
 }
 

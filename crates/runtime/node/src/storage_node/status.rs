@@ -15,9 +15,7 @@ impl StorageNode {
             serving: self.lifecycle.is_serving(),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
-            overloaded: self.disk.is_overloaded()
-                || self.lifecycle.most_are_low_on_space(&self.disk)
-                || self.replica.evaluator.is_overloaded(),
+            overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
             offer: self.lifecycle.offer(),
             progress: self.lifecycle.progress(&self.disk),
             clock: env.clocks.state(env.now),

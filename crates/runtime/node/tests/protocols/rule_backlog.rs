@@ -1,4 +1,4 @@
-//! Rules that cannot keep up stay within their memory, and never take a whole iteration to catch up.
+//! Rules that cannot keep up stay within their memory, have no write refused, and never take a whole iteration to catch up.
 
 use becalm_node::{SECOND, Tuning};
 
@@ -73,14 +73,60 @@ fn an_iteration_runs_rules_for_only_a_chunk_of_work() {
     assert!((1..=6).contains(&posts_seen()));
 }
 
+fn assert_within_memory(cluster: &Cluster) {
+    let held = SETS.map(|node| cluster.figure(node, "rule_bytes") as usize);
+    assert!(held.iter().all(|&held| held < BUDGET * 5 / 4), "{held:?} bytes");
+}
+
 #[test]
-fn a_backlog_of_a_few_large_changes_has_new_writes_refused() {
+fn a_backlog_of_a_few_large_changes_stays_within_memory_and_refuses_nothing() {
     let mut cluster = stalled(small);
     assert_eq!(cluster.ask("add k a1,b"), "Done");
-    let add = |n| cluster.ask(&format!("add k {}", elements(&format!("b{n}-"), 100))) == "Done";
-    let taken = (0..100).map(add).take_while(|&done| done).count();
-    assert!((20..50).contains(&taken), "{taken} were taken");
-    assert_eq!(facts_after_healing(&mut cluster, "a1"), 1 + 100 * taken);
+    for n in 0..100 {
+        assert_eq!(cluster.ask(&format!("add k {}", elements(&format!("b{n}-"), 100))), "Done");
+        let held = cluster.figure(SETS[0], "rule_bytes") as usize;
+        assert!(held < BUDGET * 3 / 4, "{held} bytes");
+    }
+    assert_eq!(facts_after_healing(&mut cluster, "a1"), 1 + 100 * 100);
+}
+
+/// Listing them all would take nearly twice the budget.
+const KEYS: usize = 10_000;
+
+/// A stalled cluster with a post under each of many keys.
+fn with_many_keys(tune: fn(&mut Tuning)) -> Cluster {
+    let mut cluster = stalled(tune);
+    for n in 0..KEYS {
+        assert_eq!(cluster.ask(&format!("add k{n} a1,b{n}")), "Done", "write {n}");
+    }
+    assert_within_memory(&cluster);
+    assert_eq!(SETS.map(|node| cluster.figure(node, "rule_backlog") as usize), [KEYS; 3]);
+    cluster
+}
+
+#[test]
+fn a_backlog_of_many_keys_is_kept_in_the_store_and_refuses_nothing() {
+    let mut cluster = with_many_keys(small);
+    // The last key is spilled already, and is counted once.
+    assert_eq!(cluster.ask(&format!("add k{} bmore", KEYS - 1)), "Done");
+    assert_eq!(cluster.figure(SETS[0], "rule_backlog") as usize, KEYS);
+    assert_eq!(facts_after_healing(&mut cluster, "a1"), KEYS + 1);
+}
+
+#[test]
+fn spilled_keys_survive_restarts_while_they_wait_and_while_they_are_taken_up() {
+    let mut cluster = with_many_keys(|tuning| {
+        small(tuning);
+        tuning.log_bytes = 20_000;
+    });
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    assert_within_memory(&cluster);
+    cluster.cut_links.clear();
+    for left in [KEYS / 2, KEYS / 4] {
+        cluster.run_until(|cluster| (cluster.figure(SETS[0], "rule_backlog") as usize) < left);
+        SETS.into_iter().for_each(|node| cluster.start(node));
+    }
+    assert_eq!(facts_after_healing(&mut cluster, "a1"), KEYS);
 }
 
 #[test]

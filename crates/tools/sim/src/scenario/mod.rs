@@ -265,6 +265,7 @@ fn tuning(random: &mut Random) -> Tuning {
     let is_tight = (drawn.cache_bytes, drawn.log_bytes, drawn.chunk_bytes) == (600, 200, 16);
     let flow_bytes = if is_tight { 10_000 } else { drawn.flow_bytes };
     let max_calls = if drawn.bucket_bits == 2 { 2 } else { usual.max_calls };
+    let max_listed_keys = if drawn.retained_bytes == 0 { 1 } else { usual.max_listed_keys };
     let work_per_iteration =
         if drawn.log_bytes == 3000 && drawn.bucket_bits < 5 { 1 } else { usual.work_per_iteration };
     // A window shrinks to its least while its node is told of long delays.
@@ -273,6 +274,7 @@ fn tuning(random: &mut Random) -> Tuning {
         credits,
         large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5),
         flow_bytes,
+        max_listed_keys,
         max_calls,
         work_per_iteration,
         suspend_after,

@@ -1,0 +1,48 @@
+//! The part of the rules' backlog that there is no memory for: a mark in the store for each key.
+//!
+//! Marks are not logged. They are checkpointed together with the keys' values and the rest of the backlog, and replaying
+//! the log notes each later change again.
+
+use crate::Bytes;
+use crate::sim_hooks::covered;
+use crate::storage::Cache;
+use crate::storage::key::{Keys, Space, in_space};
+
+/// One look for marks covers at most this fraction of the buckets, since it also passes over all that is cached there,
+/// and over the marks that have been deleted.
+const LOOKS_IN_A_LAP: u32 = 1024;
+
+pub struct SpilledKeys {
+    count: usize,
+    /// Where the next look begins. Looks go round the hashes, so every key has its turn.
+    next_hash: u64,
+}
+
+impl SpilledKeys {
+    pub fn recover(keys: Keys, count: usize) -> SpilledKeys {
+        SpilledKeys { count, next_hash: keys.start_of(0) }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn insert(&mut self, cache: &mut Cache, key: &[u8]) {
+        let mark = in_space(Space::RuleBacklog, key);
+        if cache.get_uncached(&mark).is_empty() {
+            covered("rule backlog spilled");
+            cache.put(&mark, &[1]);
+            self.count += 1;
+        }
+    }
+
+    /// Removes and returns the next keys, of about `budget` bytes in all. There may be none in this look.
+    pub fn take(&mut self, keys: Keys, cache: &mut Cache, budget: usize) -> Vec<Bytes> {
+        let last_bucket = keys.bucket_of_hash(self.next_hash as u32) + keys.buckets().div_ceil(LOOKS_IN_A_LAP);
+        let (marks, end) = cache.scan_rule_backlog(self.next_hash..keys.start_of(last_bucket), budget);
+        self.next_hash = if end < keys.start_of(keys.buckets()) { end } else { keys.start_of(0) };
+        self.count -= marks.len();
+        marks.iter().for_each(|(mark, _)| cache.put(mark, &[]));
+        marks.iter().map(|(mark, _)| in_space(Space::Lattice, mark)[..].into()).collect()
+    }
+}
