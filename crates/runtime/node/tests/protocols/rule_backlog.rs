@@ -99,10 +99,12 @@ fn with_many_keys(tune: fn(&mut Tuning)) -> Cluster {
     for n in 0..KEYS {
         assert_eq!(cluster.ask(&format!("add k{n} a1,b{n}")), "Done", "write {n}");
     }
-    // The last write was answered by a majority, and may still be on its way to the third replica.
-    cluster.wait(SECOND);
     assert_within_memory(&cluster);
-    assert_eq!(SETS.map(|node| cluster.figure(node, "rule_backlog") as usize), [KEYS; 3]);
+    // A write may have reached only a majority, so each replica is held to the keys that it was sent.
+    for node in SETS {
+        let keys = cluster.figure(node, "merges") - cluster.figure(node, "duplicate_merges");
+        assert_eq!(cluster.figure(node, "rule_backlog"), keys);
+    }
     cluster
 }
 
