@@ -1,7 +1,7 @@
 //! A log and its anchor, written, damaged in any way, and recovered; and so on for several incarnations.
 //!
 //! What comes back is an unbroken run of what was written, all of it if nothing was damaged. What once failed to come
-//! back never does. An anchor that is found is one that was written.
+//! back never does. An anchor that is found is one that was written. Only a damaged log may be refused.
 
 #![no_main]
 
@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use becalm_node::{Anchor, Incarnation, Position};
-use becalm_server::fuzz::{AnchorFile, Log};
+use becalm_server::fuzz::{AnchorFile, Log, Mark, is_damage};
 use libfuzzer_sys::fuzz_target;
 
 const SEGMENT_BYTES: u64 = 200;
@@ -23,7 +23,8 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
     let scratch = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     let (folder, anchor_path) = (scratch.path().join("log"), scratch.path().join("anchor"));
     let (mut written, mut anchored) = (Vec::<Vec<u8>>::new(), Vec::new());
-    let (mut checkpoint, mut durable) = (Position(0), Position(0));
+    let (mut checkpoint, mut durable) = (Mark::origin(7), Position(0));
+    let mut is_damaged = false;
     for ((writes, damages), incarnation) in incarnations.into_iter().take(5).chain([Default::default()]).zip(0..) {
         // A missing anchor is made blank, as by `becalm prepare`.
         fs::File::options().create(true).append(true).open(&anchor_path).unwrap();
@@ -32,10 +33,14 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
             assert!(anchored.contains(&found.anchor));
             found.patch.apply(&folder).unwrap();
         }
-        let mut log = Log::recover(&folder, checkpoint, SEGMENT_BYTES).unwrap();
+        let mut log = match Log::recover(&folder, checkpoint, SEGMENT_BYTES) {
+            Ok(log) => log,
+            Err(error) => return assert!(is_damaged && is_damage(&error), "a sound log was refused: {error}"),
+        };
+        is_damaged = false;
         assert!(log.last() >= durable, "an undamaged log lost a committed batch");
-        let recovered: Vec<_> = log.replay(checkpoint).map(Result::unwrap).collect();
-        assert_eq!(recovered, written[checkpoint.0 as usize..log.last().0 as usize]);
+        let recovered: Vec<_> = log.replay(checkpoint.position).map(Result::unwrap).collect();
+        assert_eq!(recovered, written[checkpoint.position.0 as usize..log.last().0 as usize]);
         written.truncate(log.last().0 as usize);
         durable = log.last();
 
@@ -49,8 +54,8 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
                 durable = anchor.position;
             }
             if commit && release {
-                checkpoint = anchor.position;
-                log.release(checkpoint).unwrap();
+                checkpoint = log.mark(anchor.position);
+                log.release(checkpoint.position).unwrap();
             }
         }
         for damage in damages.into_iter().take(4) {
@@ -58,7 +63,7 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
             files.sort();
             files.extend(anchor_path.exists().then(|| anchor_path.clone()));
             inflict(&files, damage);
-            durable = checkpoint;
+            (durable, is_damaged) = (checkpoint.position, true);
         }
     }
 });

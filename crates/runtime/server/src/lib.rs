@@ -39,7 +39,7 @@ use crate::setup::NodeSetup;
 
 #[cfg(feature = "fuzz")]
 pub mod fuzz {
-    pub use crate::disk::{anchor::AnchorFile, log::Log};
+    pub use crate::disk::{anchor::AnchorFile, chain::Mark, errors::is_damage, log::Log};
     pub use crate::http::parse::{Parsed, Parser};
     pub use crate::peers::frame;
 }

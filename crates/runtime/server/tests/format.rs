@@ -17,7 +17,7 @@ const CRATES: [&str; 3] = ["data", "node", "server"];
 const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
 
 /// What is encoded by hand: a file, and names in it.
-const BY_HAND: [(&str, &[&str]); 20] = [
+const BY_HAND: [(&str, &[&str]); 21] = [
     ("data/src/collections.rs", &["encode"]),
     ("data/src/encoding.rs", &["encode"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
@@ -33,7 +33,8 @@ const BY_HAND: [(&str, &[&str]); 20] = [
     ("node/src/crdt/stored_value.rs", &["split"]),
     ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened"]),
     ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
-    ("server/src/disk/log.rs", &["record", "checksum"]),
+    ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
+    ("server/src/disk/segment.rs", &["path", "record", "checksum"]),
     ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
     ("server/src/peers/frame.rs", &["put"]),
     ("server/src/peers/handshake.rs", &["new", "receive"]),

@@ -14,11 +14,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents};
-use super::log::{Log, Patch, Segment};
+use super::log::Log;
+use super::segment::{Patch, Segment};
 
 const COPY_BYTES: usize = 128 << 10;
-/// The length of a copy's header, which is a checksum and then seven numbers.
-const HEADER: usize = 8 * 8;
+/// The length of a copy's header, which is a checksum and then eight numbers.
+const HEADER: usize = 9 * 8;
 
 pub struct AnchorFile {
     file: BlockFile,
@@ -30,23 +31,42 @@ pub struct AnchorFile {
 pub struct Found {
     writes: u64,
     pub anchor: Anchor,
-    /// The copy of the log's last write, which must be applied before the log is recovered.
+    /// The copy of the log's last write, which must be applied before the log is recovered. Even when it is empty,
+    /// it names the segment that holds the anchor's position.
     pub patch: Patch,
 }
 
+impl Found {
+    /// The anchor to hold a recovered log to. A log that reaches the anchor's position in another segment has other
+    /// batches than the anchor speaks of, so it is made to fall short.
+    pub fn anchor_for(&self, log: &Log, checkpoint: Position) -> Anchor {
+        let position = self.anchor.position;
+        let differs = (checkpoint..=log.last()).contains(&position) && log.mark(position).segment != self.patch.segment;
+        Anchor { position: if differs { log.last() + 1 } else { position }, ..self.anchor }
+    }
+}
+
 impl AnchorFile {
-    /// Opens a file that must exist. It holds no anchor if it is blank, damaged or another node's.
+    /// Opens a file that must exist. It holds no anchor if it is blank, damaged or another node's, and is then
+    /// left as it is until the first commit.
     pub fn open(path: &Path, owner: u64) -> io::Result<(AnchorFile, Option<Found>)> {
         let mut bytes = fs::read(path)?;
         bytes.truncate(2 * COPY_BYTES);
         let found = bytes.chunks(COPY_BYTES).filter_map(|copy| decode(copy, owner)).max_by_key(|found| found.writes);
-        // Writing it all back leaves no holes, whose filling would need a sync of this file's own.
-        let mut file = BlockFile::open(path)?;
+        let writes = found.as_ref().map_or(0, |found| found.writes);
+        let mut anchors = AnchorFile { file: BlockFile::open(path)?, owner, writes };
         make_private(path)?;
-        file.write(0, &[if found.is_some() { &bytes } else { &[] }], 2 * COPY_BYTES as u64)?;
-        file.sync()?;
+        if found.is_some() {
+            anchors.fill(&bytes)?;
+        }
         sync_parents(path)?;
-        Ok((AnchorFile { file, owner, writes: found.as_ref().map_or(0, |found| found.writes) }, found))
+        Ok((anchors, found))
+    }
+
+    /// Writes the whole file, which leaves no holes. Filling one would need a sync of this file's own.
+    fn fill(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write(0, &[bytes], 2 * COPY_BYTES as u64)?;
+        self.file.sync()
     }
 
     /// Makes durable what has been appended to `log`, and with it `anchor`. That takes one sync if the log's sync also
@@ -60,12 +80,15 @@ impl AnchorFile {
             log.file().sync()
         } else {
             log.file().sync()?;
-            self.write(anchor, &Patch::default())?;
+            self.write(anchor, &Patch { segment: patch.segment, ..Patch::default() })?;
             self.file.sync()
         }
     }
 
     pub(super) fn write(&mut self, anchor: Anchor, Patch { segment, offset, bytes }: &Patch) -> io::Result<()> {
+        if self.writes == 0 {
+            self.fill(&[])?;
+        }
         let writes = self.writes + 1;
         let numbers = [
             writes,
@@ -73,6 +96,7 @@ impl AnchorFile {
             anchor.position.0,
             segment.first.0,
             segment.salt,
+            segment.previous,
             *offset,
             bytes.len() as u64,
         ];
@@ -89,10 +113,10 @@ impl AnchorFile {
 fn decode(copy: &[u8], owner: u64) -> Option<Found> {
     let (header, rest) = copy.split_at_checked(HEADER)?;
     let (expected, numbers) = header.as_chunks::<8>().0.split_first()?;
-    let [writes, incarnation, position, first, salt, offset, length] =
-        <[_; 7]>::try_from(numbers).ok()?.map(u64::from_le_bytes);
+    let [writes, incarnation, position, first, salt, previous, offset, length] =
+        <[_; 8]>::try_from(numbers).ok()?.map(u64::from_le_bytes);
     let bytes = rest.get(..length as usize)?;
-    let patch = Patch { segment: Segment { first: Position(first), salt }, offset, bytes: bytes.into() };
+    let patch = Patch { segment: Segment { first: Position(first), salt, previous }, offset, bytes: bytes.into() };
     let intact = checksum(owner, numbers.as_flattened(), bytes) == *expected;
     intact.then_some(Found {
         writes,
@@ -108,13 +132,14 @@ fn checksum(owner: u64, numbers: &[u8], bytes: &[u8]) -> [u8; 8] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::chain::Mark;
 
     #[test]
     fn the_anchor_is_found_after_a_commit_that_only_just_fits_its_half_of_the_file_or_does_not() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("anchor"), "").unwrap();
         let open = || AnchorFile::open(&folder.path().join("anchor"), 1).unwrap();
-        let mut log = Log::recover(&folder.path().join("log"), Position(0), 64 << 20).unwrap();
+        let mut log = Log::recover(&folder.path().join("log"), Mark::origin(1), 64 << 20).unwrap();
         // The first commit begins the segment. The log adds a few bytes to each batch, so the rest start well short.
         for (size, position) in [1].into_iter().chain(COPY_BYTES - HEADER - 32..=COPY_BYTES).zip(1..) {
             log.append(Position(position), &vec![1; size]).unwrap();

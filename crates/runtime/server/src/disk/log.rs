@@ -1,27 +1,24 @@
-//! The log: batches in a series of segment files, each named `FIRST_POSITION-SALT.log`.
+//! The log: batches in a chain of segment files.
 //!
-//! A record is a length, a checksum and a batch. Syncing a file that has grown also costs a write of its metadata, so
-//! segments are filled with zeros ahead of the records, and are used again once the store covers them. What they held
-//! before cannot come back, because each checksum is seeded with the record's position and the segment's salt, and one
-//! rename changes both. Each run of the node starts a new segment, so a name only ever has one history.
+//! Syncing a file that has grown also costs a write of its metadata, so segments are filled with zeros ahead of the
+//! records, and are used again once the store covers them. Each run of the node starts a new segment, so a name only
+//! ever has one history. A segment is begun only once the one before it is synced to its end.
 //!
 //! A call that fails because the disk is full changes nothing in memory, and may be made again.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use becalm_node::Position;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::{BLOCK, BlockFile};
+use super::chain::{Chain, Mark};
 use super::errors::{damage, failed_sync};
-use super::files::{create_folder, read_durably, sync, unless_missing};
-use crate::os;
+use super::files::{create_folder, sync};
+use super::segment::{HEADER, Patch, Segment};
 
-const HEADER: usize = 12;
 /// A segment is filled ahead by as much as it already holds, within these bounds, so a small log stays small.
 const LEAST_FILL: u64 = 64 << 10;
 const MOST_FILL: u64 = 1 << 20;
@@ -37,6 +34,8 @@ pub struct Log {
     offset: u64,
     size: u64,
     last: Position,
+    /// The checkpoint that the log was recovered from. Its segment may be gone.
+    checkpoint: Mark,
     /// The store covers every batch up to this position, so the log need not keep them.
     released: Position,
     /// The bytes that precede `offset` in its block. Writes are of whole blocks, so the next one repeats these.
@@ -44,64 +43,33 @@ pub struct Log {
     unwritten: Vec<u8>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Segment {
-    pub first: Position,
-    pub salt: u64,
-}
-
-/// One write to the log.
-#[derive(Default)]
-pub struct Patch {
-    pub segment: Segment,
-    pub offset: u64,
-    pub bytes: Vec<u8>,
-}
-
 impl Log {
-    /// Keeps the unbroken run of batches that follows `checkpoint`, makes it durable, and destroys all beyond it.
-    pub fn recover(folder: &Path, checkpoint: Position, segment_bytes: u64) -> io::Result<Log> {
+    /// Keeps the [`Chain`] of batches that follows `checkpoint`, makes it durable, and destroys all beyond it. If it
+    /// finds damage, it changes nothing.
+    pub fn recover(folder: &Path, checkpoint: Mark, segment_bytes: u64) -> io::Result<Log> {
         create_folder(folder)?;
-        let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
-        let mut found: Vec<_> = names.iter().filter_map(|name| Segment::parse(name.to_str()?)).collect();
-        found.sort();
-
-        // How many segments to keep, the last position in them, and where it ends.
-        let (mut kept, mut last, mut offset) = (0, checkpoint, 0);
-        if let Some(start) = found.iter().rposition(|segment| segment.first <= checkpoint + 1) {
-            for (index, segment) in found.iter().enumerate().skip(start) {
-                if index > start && segment.first != last + 1 {
-                    break;
-                }
-                let (records, end) = segment.survey(folder)?;
-                if records == 0 || segment.first + records <= checkpoint {
-                    break;
-                }
-                (kept, last, offset) = (index + 1, Position(segment.first.0 + records - 1), end);
-            }
-        }
-        for segment in found.drain(kept..).rev() {
-            fs::remove_file(segment.path(folder))?;
-        }
-        if let Some(segment) = found.last() {
-            let file = segment.open(folder)?;
+        let Chain { kept, empty, end, end_offset } = Chain::follow(folder, checkpoint)?;
+        empty.iter().try_for_each(|segment| fs::remove_file(segment.path(folder)))?;
+        if let Some(offset) = end_offset {
+            let file = end.segment.open(folder)?;
             file.set_len(offset)?;
             file.sync_all().map_err(failed_sync)?;
         }
         // The old ones must be gone before one with the same position appears.
         sync(folder)?;
-        let next = Segment { first: last + 1, salt: os::random() };
+        let next = end.segment.successor(end.position);
         let file = BlockFile::open(&next.path(folder))?;
         sync(folder)?;
         Ok(Log {
             folder: folder.into(),
             segment_bytes,
-            segments: found.into_iter().chain([next]).collect(),
+            segments: kept.into_iter().chain([next]).collect(),
             file,
             offset: 0,
             size: 0,
-            last,
-            released: checkpoint,
+            last: end.position,
+            checkpoint,
+            released: checkpoint.position,
             block: Vec::new(),
             unwritten: Vec::new(),
         })
@@ -113,6 +81,15 @@ impl Log {
 
     pub fn last(&self) -> Position {
         self.last
+    }
+
+    /// Says which segment holds a position, which must be neither beyond the log nor before the latest checkpoint.
+    pub fn mark(&self, position: Position) -> Mark {
+        assert!((self.released..=self.last).contains(&position), "only a position in the log has a segment");
+        if position == self.checkpoint.position {
+            return self.checkpoint;
+        }
+        Mark { position, segment: self.segments[self.segments.partition_point(|it| it.first <= position) - 1] }
     }
 
     /// The batches after `checkpoint`, with one segment in memory at a time.
@@ -180,7 +157,7 @@ impl Log {
     }
 
     fn roll(&mut self) -> io::Result<()> {
-        let next = Segment { first: self.last + 1, salt: os::random() };
+        let next = self.segments[self.segments.len() - 1].successor(self.last);
         let (path, spare) = (next.path(&self.folder), (self.spare() > 0).then(|| self.segments[0].path(&self.folder)));
         let file = BlockFile::open(spare.as_ref().unwrap_or(&path))?;
         let size = file.size()?;
@@ -192,52 +169,5 @@ impl Log {
         self.block.clear();
         self.segments.push_back(next);
         sync(&self.folder)
-    }
-}
-
-impl Patch {
-    /// Does the write again, if its segment is in `folder`. It counts only if the records before it are there too.
-    pub fn apply(&self, folder: &Path) -> io::Result<()> {
-        let file = unless_missing(self.segment.open(folder))?;
-        file.map_or(Ok(()), |file| file.write_all_at(&self.bytes, self.offset))
-    }
-}
-
-impl Segment {
-    fn parse(name: &str) -> Option<Segment> {
-        let (first, salt) = name.strip_suffix(".log")?.split_once('-')?;
-        Some(Segment { first: Position(first.parse().ok()?), salt: u64::from_str_radix(salt, 16).ok()? })
-    }
-
-    fn path(&self, folder: &Path) -> PathBuf {
-        folder.join(format!("{:020}-{:016x}.log", self.first, self.salt))
-    }
-
-    fn open(&self, folder: &Path) -> io::Result<File> {
-        File::options().write(true).open(self.path(folder))
-    }
-
-    /// Syncs the segment, and returns how many good records it starts with, and where they end.
-    fn survey(&self, folder: &Path) -> io::Result<(u64, u64)> {
-        let bytes = read_durably(&self.path(folder))?;
-        Ok(self.records(&bytes).fold((0, 0), |(count, end), batch| (count + 1, end + (HEADER + batch.len()) as u64)))
-    }
-
-    fn records(self, mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-        (self.first.0..).map(Position).map_while(move |position| {
-            let batch = self.record(bytes, position)?;
-            bytes = &bytes[HEADER + batch.len()..];
-            Some(batch)
-        })
-    }
-
-    fn record<'a>(&self, bytes: &'a [u8], position: Position) -> Option<&'a [u8]> {
-        let ([a, b, c, d, checksum @ ..], rest) = bytes.split_first_chunk::<HEADER>()?;
-        let batch = rest.get(..u32::from_le_bytes([*a, *b, *c, *d]) as usize)?;
-        (self.checksum(position, batch) == *checksum).then_some(batch)
-    }
-
-    fn checksum(&self, position: Position, batch: &[u8]) -> [u8; 8] {
-        xxh3_64_with_seed(batch, self.salt.wrapping_add(position.0)).to_le_bytes()
     }
 }

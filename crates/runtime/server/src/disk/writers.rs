@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use becalm_node::{Anchor, Checkpoint, Position};
 
 use super::anchor::AnchorFile;
+use super::chain::{MARK_KEY, Mark};
 use super::log::Log;
 use super::{DiskEvent, DiskState};
 
@@ -16,8 +17,12 @@ const LONGEST_CHECKPOINT: Duration = Duration::from_secs(3);
 
 pub enum LogJob {
     Append(Vec<(Anchor, Vec<u8>)>),
+    /// A checkpoint passes through the log's thread, which knows the segment that it belongs to.
+    Checkpoint(Box<dyn Changes>),
     Release(Position),
 }
+
+type MarkedChanges = (Mark, Box<dyn Changes>);
 
 /// What the store needs of a [`Checkpoint`], which only a node can make.
 pub trait Changes: Send + 'static {
@@ -42,7 +47,13 @@ impl Changes for Checkpoint {
 
 impl DiskState {
     /// Group commit: all the batches that arrived during the previous sync share the next one.
-    pub fn write_log(&self, mut log: Log, mut anchors: AnchorFile, jobs: &Receiver<LogJob>) -> io::Result<()> {
+    pub fn write_log(
+        &self,
+        mut log: Log,
+        mut anchors: AnchorFile,
+        jobs: &Receiver<LogJob>,
+        checkpoints: &Sender<MarkedChanges>,
+    ) -> io::Result<()> {
         while let Ok(first) = jobs.recv() {
             let mut latest = None;
             for job in std::iter::once(first).chain(jobs.try_iter()) {
@@ -53,6 +64,7 @@ impl DiskState {
                             latest = Some(anchor);
                         }
                     }
+                    LogJob::Checkpoint(changes) => _ = checkpoints.send((log.mark(changes.position()), changes)),
                     LogJob::Release(position) => self.retry_while_full(|| log.release(position))?,
                 }
             }
@@ -64,15 +76,17 @@ impl DiskState {
         Ok(())
     }
 
-    pub fn write_checkpoints(&self, checkpoints: Receiver<Box<dyn Changes>>, wake: &SyncSender<()>) -> io::Result<()> {
+    pub fn write_checkpoints(&self, checkpoints: Receiver<MarkedChanges>, wake: &SyncSender<()>) -> io::Result<()> {
         let mut last = Instant::now();
-        for checkpoint in checkpoints {
+        for (mark, checkpoint) in checkpoints {
             let span = (std::mem::replace(&mut last, Instant::now()).elapsed() / 3).min(LONGEST_CHECKPOINT);
             let rate = (checkpoint.bytes() as f64 / span.as_secs_f64()) as u64;
             while self.tree.compaction_is_behind() {
                 std::thread::sleep(Duration::from_millis(20));
             }
-            self.retry_while_full(|| self.tree.put(checkpoint.position(), checkpoint.entries(), rate))?;
+            let encoded = mark.encode(self.options.identity.digest());
+            let entries = || checkpoint.entries().chain([(MARK_KEY, &encoded[..])]);
+            self.retry_while_full(|| self.tree.put(mark.position, entries(), rate))?;
             self.metrics.checkpoints.fetch_add(1, Relaxed);
             self.post(DiskEvent::Checkpointed(self.tree.position()));
             // If the channel is full, compaction is due anyway.

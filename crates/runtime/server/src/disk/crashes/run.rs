@@ -1,19 +1,17 @@
 //! One run of the real disk code, from its start to its end, with a stand-in for the node and a record of every step.
 
 use std::collections::{HashMap, VecDeque};
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_cluster::Storage;
 use becalm_node::{Input, Recovered, Store};
 
 use super::super::errors::is_full;
-use super::super::folder::Identity;
-use super::super::tests::scratch;
+use super::super::tests::{options, scratch};
 use super::super::{Disk, DiskEvent, Options};
 use super::contract::Contract;
 use super::kernel::{Kernel, Kind, Mount, TRAPPED};
@@ -183,20 +181,6 @@ pub fn start(options: &Options, mailbox: &Mailbox, has_started: bool) -> anyhow:
         anyhow::ensure!(is_full(&error), error);
     }
     Disk::start(options, mailbox)
-}
-
-/// The tests' options. They leave almost no block cache, so that every read of the store reaches its files.
-pub fn options(root: &Path) -> Options {
-    Options {
-        storage: Storage { data: root.join("data"), anchor: root.join("anchors/anchor") },
-        identity: Identity { cluster_identity: Default::default(), node: "a".into(), id: 0 },
-        memory: 4000,
-        nodes_on_disk: 3,
-        segment_bytes: 6000,
-        look_every: Duration::from_millis(2),
-        scrub_every: TIMEOUT,
-        end: |ending| resume_unwind(Box::new(ending)),
-    }
 }
 
 impl Run {

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use becalm_node::{Position, Status};
 
 use super::super::Disk;
-use super::super::tests::{scratch, snapshot};
+use super::super::tests::{options, scratch, snapshot};
 use super::kernel::{Kind, Mount};
-use super::run::{CrashPoint, Fault, Node, Scenario, Site, TIMEOUT, options, start};
+use super::run::{CrashPoint, Fault, Node, Scenario, Site, TIMEOUT, start};
 use super::{full_grown, go_on_from, in_parallel, power_cuts, scenario};
 use crate::mailbox::{Mailbox, Report};
 use crate::os::Ending;
@@ -31,7 +31,7 @@ fn metric(node: &Node, name: &str) -> u64 {
 fn tables(crash_point: &CrashPoint) -> Vec<String> {
     let paths = crash_point.volume.list().into_iter().map(|(path, ..)| path.display().to_string());
     let mut tables: Vec<_> = paths.filter(|path| path.starts_with("data/store/tables/")).collect();
-    tables.sort();
+    tables.sort_by_key(|path| (path.len(), path.clone()));
     tables
 }
 

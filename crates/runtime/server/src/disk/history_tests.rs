@@ -1,0 +1,216 @@
+//! Tests of data folders that are mixed from several histories or several nodes. Each file in them is sound.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use becalm_node::{Anchor, Incarnation, Position};
+use tempfile::TempDir;
+
+use super::tests::{options, scratch, snapshot};
+use super::writers::Changes;
+use super::{Disk, DiskEvent, Options};
+use crate::mailbox::{Mailbox, Report};
+
+/// A node's data folder and anchor.
+struct Machine(TempDir, Options);
+
+/// A node that is running, and writes everything in one incarnation.
+struct Running {
+    disk: Disk,
+    reports: Receiver<Report>,
+    last: Position,
+    anchor: Option<Anchor>,
+}
+
+struct Checkpoint(Position);
+
+impl Machine {
+    fn new(node: &str) -> Machine {
+        let folder = scratch();
+        let mut options = options(folder.path());
+        options.identity.node = node.into();
+        options.storage.prepare().unwrap();
+        Machine(folder, options)
+    }
+
+    fn path(&self, path: &str) -> PathBuf {
+        self.0.path().join(path)
+    }
+
+    fn run<T>(&self, work: impl FnOnce(&mut Running) -> T) -> T {
+        let poll = mio::Poll::new().unwrap();
+        let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
+        let (disk, recovered) = Disk::start(&self.1, &mailbox).unwrap();
+        let (last, shared) = (recovered.checkpoint + recovered.batches.count() as u64, Arc::downgrade(&disk.shared));
+        let outcome = work(&mut Running { disk, reports, last, anchor: recovered.anchor });
+        drop(recovered.store);
+        while shared.strong_count() > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        outcome
+    }
+
+    /// Whether a node would take the data for all that it had.
+    fn is_trusted(&self) -> bool {
+        self.run(|node| node.anchor.is_some_and(|anchor| anchor.position <= node.last))
+    }
+
+    fn logs(&self) -> Vec<PathBuf> {
+        snapshot(&self.path("data/log")).into_keys().collect()
+    }
+
+    /// Starts the node, which must set every file of its log aside.
+    fn assert_sets_aside(&self) {
+        let logs = self.logs().len();
+        assert!(!self.is_trusted(), "the data is trusted");
+        assert_eq!(fs::read_dir(self.path("data/damaged/1/log")).expect("nothing was set aside").count(), logs);
+    }
+}
+
+impl Running {
+    fn commit(&mut self, batches: u64, size: usize) -> &mut Running {
+        for _ in 0..batches {
+            self.last += 1;
+            self.disk.append(vec![(Anchor { incarnation: Incarnation(1), position: self.last }, vec![7; size])]);
+            self.wait_for(DiskEvent::Synced(self.last));
+        }
+        self
+    }
+
+    fn checkpoint(&mut self) -> &mut Running {
+        self.disk.checkpoint(Checkpoint(self.last));
+        self.wait_for(DiskEvent::Checkpointed(self.last));
+        self
+    }
+
+    fn wait_for(&self, event: DiskEvent) {
+        let report = Report::Disk(event);
+        while self.reports.recv_timeout(Duration::from_secs(30)).unwrap() != report {}
+    }
+}
+
+impl Changes for Checkpoint {
+    fn position(&self) -> Position {
+        self.0
+    }
+
+    fn bytes(&self) -> usize {
+        0
+    }
+
+    fn entries(&self) -> Box<dyn Iterator<Item = (&[u8], &[u8])> + '_> {
+        Box::new([(&b"key"[..], &b"value"[..])].into_iter())
+    }
+}
+
+/// Copies as `cp -a` does, which leaves the files that only `to` has.
+fn copy(from: &Path, to: &Path) {
+    for (path, bytes) in snapshot(from) {
+        let path = to.join(path.strip_prefix(from).unwrap());
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
+}
+
+fn replace(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).unwrap();
+    copy(from, to);
+}
+
+#[test]
+fn a_backup_of_an_earlier_disk_that_is_copied_over_a_folder_is_set_aside() {
+    let (earlier, present) = (Machine::new("a"), Machine::new("a"));
+    earlier.run(|node| _ = node.commit(5, 10).checkpoint());
+    for batches in [3, 10] {
+        present.run(|node| _ = node.commit(batches, 10));
+    }
+    copy(&earlier.path("data"), &present.path("data"));
+    present.assert_sets_aside();
+}
+
+#[test]
+fn a_peers_store_is_set_aside_even_if_it_is_ahead_of_the_log() {
+    let (peer, own) = (Machine::new("b"), Machine::new("a"));
+    peer.run(|node| _ = node.commit(20, 2000).checkpoint());
+    own.run(|node| _ = node.commit(3, 10));
+    replace(&peer.path("data/store"), &own.path("data/store"));
+    own.assert_sets_aside();
+}
+
+/// A backup of a running node can hold writes that a power cut then undoes, and whose positions are used again.
+#[test]
+fn writes_that_were_undone_do_not_pass_for_those_that_took_their_positions() {
+    let (machine, before, backup) = (Machine::new("a"), scratch(), scratch());
+    machine.run(|node| {
+        node.commit(3, 10);
+        copy(machine.0.path(), before.path());
+        node.commit(5, 10);
+        copy(&machine.path("data"), backup.path());
+    });
+    replace(before.path(), machine.0.path());
+    machine.run(|node| _ = node.commit(2, 20));
+
+    copy(backup.path(), &machine.path("data"));
+    assert_eq!(machine.run(|node| node.last), Position(5), "the later run's writes count");
+    assert!(machine.is_trusted());
+    replace(backup.path(), &machine.path("data"));
+    assert!(!machine.is_trusted() && !machine.path("data/damaged").exists());
+}
+
+#[test]
+fn harm_to_an_older_log_file_sets_the_later_ones_aside() {
+    let harms: [fn(&Path); 2] = [|log| fs::remove_file(log).unwrap(), |log| fs::write(log, [0; 100]).unwrap()];
+    for (harm, victim) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {
+        let machine = Machine::new("a");
+        machine.run(|node| _ = node.commit(1, 2000).checkpoint().commit(8, 2000));
+        harm(&machine.logs()[victim]);
+        machine.assert_sets_aside();
+    }
+}
+
+#[test]
+fn a_log_that_lacks_only_what_the_checkpoint_covers_is_trusted() {
+    for later in [0, 2] {
+        let machine = Machine::new("a");
+        machine.run(|node| _ = node.commit(3, 2000).checkpoint().commit(later, 10));
+        fs::remove_file(&machine.logs()[0]).unwrap();
+        for _ in 0..2 {
+            assert!(machine.is_trusted());
+            machine.run(|node| _ = node.commit(1, 10));
+        }
+    }
+}
+
+#[test]
+fn anchors_that_were_swapped_can_be_swapped_back() {
+    let machines = ["a", "b"].map(Machine::new);
+    machines.iter().for_each(|machine| machine.run(|node| _ = node.commit(3, 10)));
+    for is_swapped in [true, false] {
+        let [one, other] = machines.each_ref().map(|machine| fs::read(&machine.1.storage.anchor).unwrap());
+        fs::write(&machines[0].1.storage.anchor, other).unwrap();
+        fs::write(&machines[1].1.storage.anchor, one).unwrap();
+        assert_eq!(machines.each_ref().map(Machine::is_trusted), [!is_swapped; 2]);
+    }
+}
+
+/// Otherwise its owner would find the older of its two copies, and take that for its anchor.
+#[test]
+fn the_first_write_to_anothers_anchor_erases_all_of_it() {
+    let [owner, other] = ["a", "b"].map(Machine::new);
+    owner.run(|node| _ = node.commit(3, 10));
+    fs::copy(&owner.1.storage.anchor, &other.1.storage.anchor).unwrap();
+    other.run(|node| _ = node.commit(1, 10));
+    fs::copy(&other.1.storage.anchor, &owner.1.storage.anchor).unwrap();
+    assert_eq!(owner.run(|node| node.anchor), None);
+}
+
+#[test]
+fn a_table_of_another_store_is_set_aside_at_the_start() {
+    let [other, own] = ["a", "a"].map(Machine::new);
+    [&other, &own].iter().for_each(|machine| machine.run(|node| _ = node.commit(3, 10).checkpoint()));
+    let [from, to] = [&other, &own].map(|machine| snapshot(&machine.path("data/store/tables")).pop_first().unwrap().0);
+    fs::copy(from, to).unwrap();
+    own.assert_sets_aside();
+}
