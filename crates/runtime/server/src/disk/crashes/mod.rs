@@ -8,6 +8,7 @@
 mod contract;
 mod kernel;
 mod run;
+mod tables;
 mod trap;
 mod trouble;
 mod volume;

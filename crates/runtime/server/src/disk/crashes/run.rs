@@ -47,6 +47,8 @@ pub enum Fault {
     Once(Site, i32),
     /// This many system calls find the disk full, from the one at this site onwards.
     Full(Site, usize),
+    /// Every read of this file fails.
+    Unreadable(PathBuf),
 }
 
 #[derive(Clone)]
@@ -73,6 +75,9 @@ pub struct World {
     pub kernel: Kernel,
     pub contract: Contract,
     pub fault: Option<Fault>,
+    /// While this is set and no fault has struck, a read in the middle of a compaction is left unanswered, in `held`.
+    pub holds_compaction: bool,
+    pub held: Option<Call>,
     run: Run,
     story: String,
     reports: Receiver<Report>,
@@ -103,6 +108,8 @@ impl Scenario {
             kernel: Kernel::new(from.volume.clone(), &root, self.mount),
             contract: from.contract.clone(),
             fault: self.fault.clone(),
+            holds_compaction: false,
+            held: None,
             run: Run { crash_points: Vec::new(), sites: Vec::new(), struck: None, ending: None, has_failed: false },
             story: story.clone(),
             reports,
@@ -113,14 +120,21 @@ impl Scenario {
         let outcome = std::thread::scope(|scope| {
             let node = std::thread::Builder::new().name("node".into()).spawn_scoped(scope, || {
                 sender.send(Trap::set(TRAPPED)).unwrap();
-                self.run(&root, &mailbox, &world, work);
+                let outcome = catch_unwind(AssertUnwindSafe(|| self.run(&root, &mailbox, &world, work)));
+                // Any trapped call then lets a compaction that is still held go on.
+                lock(&world).holds_compaction = false;
+                _ = Path::new("/").exists();
+                outcome
             });
             let trap = trap.recv_timeout(TIMEOUT).expect("the trap is set");
-            while let Some(mut call) = trap.next() {
-                let result = lock(&world).answer(&mut call);
-                trap.answer(&call, result);
+            while let Some(call) = trap.next() {
+                let mut world = lock(&world);
+                for mut call in world.due(call) {
+                    let result = world.answer(&mut call);
+                    trap.answer(&call, result);
+                }
             }
-            node.unwrap().join()
+            node.unwrap().join().and_then(|outcome| outcome)
         });
         let mut world = world.into_inner().unwrap_or_else(|poisoned| poisoned.into_inner());
         let ending = outcome.err().map(|panic| *panic.downcast().unwrap_or_else(|_| panic!("that was in:{story}")));
@@ -194,6 +208,20 @@ impl Run {
 }
 
 impl World {
+    /// The calls to answer now that `call` has come.
+    fn due(&mut self, call: Call) -> Vec<Call> {
+        if !self.holds_compaction || self.run.struck.is_some() {
+            return self.held.take().into_iter().chain([call]).collect();
+        }
+        let is_compaction = self.threads.get(&call.thread).is_some_and(|(name, _)| name == "compact");
+        let is_merging = self.run.has("compact", Kind::Write, "data/store/tables");
+        if is_compaction && is_merging && call.number == libc::SYS_read {
+            self.held = Some(call);
+            return Vec::new();
+        }
+        vec![call]
+    }
+
     fn answer(&mut self, call: &mut Call) -> Option<i64> {
         let step = self.kernel.step(call)?;
         if matches!(step.kind, Kind::Write | Kind::Delete | Kind::Sync) {
@@ -215,6 +243,7 @@ impl World {
                 *left -= 1;
                 Some(libc::ENOSPC)
             }
+            Some(Fault::Unreadable(path)) if step.kind == Kind::Read && step.path == *path => Some(libc::EIO),
             _ => None,
         };
         self.run.sites.push(here);

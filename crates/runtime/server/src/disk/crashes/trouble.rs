@@ -15,20 +15,20 @@ use super::{full_grown, go_on_from, in_parallel, power_cuts, scenario};
 use crate::mailbox::{Mailbox, Report};
 use crate::os::Ending;
 
-const MOUNT: Mount = Mount::Direct;
+pub const MOUNT: Mount = Mount::Direct;
 
-fn scrubbing() -> Scenario {
+pub fn scrubbing() -> Scenario {
     Scenario { scrubs: true, ..scenario(2, MOUNT) }
 }
 
-fn metric(node: &Node, name: &str) -> u64 {
+pub fn metric(node: &Node, name: &str) -> u64 {
     let mut status = Status::default();
     node.disk.add_metrics(&mut status);
     status.counters.iter().chain(&status.gauges).find(|(it, _)| it == name).unwrap().1
 }
 
 /// The paths of the tables, oldest first.
-fn tables(crash_point: &CrashPoint) -> Vec<String> {
+pub fn tables(crash_point: &CrashPoint) -> Vec<String> {
     let paths = crash_point.volume.list().into_iter().map(|(path, ..)| path.display().to_string());
     let mut tables: Vec<_> = paths.filter(|path| path.starts_with("data/store/tables/")).collect();
     tables.sort_by_key(|path| (path.len(), path.clone()));
@@ -45,7 +45,7 @@ fn rot(node: &Node, path: &str, percent: usize) {
 }
 
 /// The next start must be an empty one that shows in the metrics, wherever it is interrupted.
-fn assert_starts_over(from: &CrashPoint) -> Vec<CrashPoint> {
+pub fn assert_starts_over(from: &CrashPoint) -> Vec<CrashPoint> {
     let run = scenario(3, MOUNT).live(from, |node| {
         assert_eq!(node.world().contract.last(), Position(0), "the damaged data is still in use");
         node.wait(|node| metric(node, "disk_damaged") == 1);
