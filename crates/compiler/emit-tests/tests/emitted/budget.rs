@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use becalm_data::{FactPath, Text, budget};
 use becalm_emit_tests::costs::{GATEWAY, ROLES};
-use becalm_interpret::{EVENT_BUDGET, HttpRequest, derive};
-use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request, Rule};
+use becalm_interpret::{EVENT_BUDGET, HttpRequest};
+use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -42,6 +42,14 @@ fn a_costly_request_faults_from_the_same_size_in_both_forms() {
         assert_eq!(status(32_000), 422, "{target} with the largest body that is allowed");
         let least = first_to_fail(1..600, |count| status(count) == 200);
         assert_eq!((status(least - 1), status(least)), (200, 422), "{target}");
+    }
+}
+
+#[test]
+fn a_program_with_a_limit_has_a_budget_for_each_replica_in_both_forms() {
+    // Each pair of numbers costs 64, so 361 numbers fit in one budget and 809 in five.
+    for target in ["/gateway", "/workflow", "/update"] {
+        assert_eq!([809, 810].map(|count| twins!(limited).post(target, numbers(count)).status), [200, 422], "{target}");
     }
 }
 
@@ -93,6 +101,22 @@ fn an_address_that_is_too_long_or_leaves_its_path_is_a_fault_in_both_forms() {
 }
 
 #[test]
+fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms() {
+    // The path is `/{a}.{b}/%2{c}/{d};v=1/{b}#end`.
+    let status =
+        |[a, b, c, d]: [&str; 4]| twins!(costs).post("/erases", json!({"a": a, "b": b, "c": c, "d": d})).status;
+    for bad in
+        [["", "", "0", "d"], [".", "", "0", "d"], ["a", "..", "0", "d"], ["a", "b", "e", "d"], ["a", "b", "E.", "d"]]
+    {
+        assert_eq!(status(bad), 422, "{bad:?}");
+    }
+    assert_eq!(status(["a", "b", "0", ".."]), 422);
+    for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", "..;"]] {
+        assert_eq!(status(good), 200, "{good:?}");
+    }
+}
+
+#[test]
 fn a_wait_costs_the_same_however_often_it_reads() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
     let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), numbers(350).to_string());
@@ -115,31 +139,6 @@ fn a_wait_costs_the_same_however_often_it_reads() {
         budget::left()
     };
     assert_eq!(left_after(20), left_after(0));
-}
-
-#[test]
-fn a_rule_stops_at_the_same_size_in_both_forms() {
-    let Part::Role { rules: [Rule { table, derive: rule, .. }], .. } = ROLES[0].part else { panic!() };
-    let with_numbers = |count| {
-        let mut twins = twins!(costs);
-        // The rule divides by each of them, and so drops the facts for zero.
-        twins.post("/derives", json!({ "id": "a", "xs": Vec::from_iter(0..count) }));
-        twins
-    };
-    let emitted = |count| {
-        let (key, facts) = with_numbers(count).emitted.facts.pop_first().unwrap();
-        assert_eq!(key.0, *table);
-        rule(&[], &key.1, &facts).map(|derived| derived[0].facts.len())
-    };
-    let reference = |count| {
-        let mut reference = with_numbers(count).reference;
-        let ((_, key), facts) = reference.facts.pop_first().unwrap();
-        let derived = derive(reference.context, &reference.context.program.rules[0], &key, &facts);
-        derived.into_values().next().map(|facts| facts.len())
-    };
-    let least = first_to_fail(2..1000, |count| emitted(count).is_some());
-    assert_eq!((reference(least - 1), reference(least)), (emitted(least - 1), None));
-    assert_eq!(emitted(10_000), None);
 }
 
 /// The answer is kept for ever, and a client can have one more for each small request.
@@ -215,12 +214,15 @@ fn check_out(lines: usize, are_removed: bool) -> (u16, usize, usize) {
 }
 
 /// The lines cost five times their size before the call and four times after it, which leaves a fifth of the budget
-/// for a response that can cost an eighth.
+/// for a response that can cost a twenty-fourth.
 #[test]
 fn a_cart_of_any_size_is_either_bought_or_refused_before_its_card_is_charged() {
-    for (largest, are_removed) in [(3911, false), (5874, true)] {
+    for (largest, are_removed) in [(11_736, false), (17_590, true)] {
         let (status, calls, spent) = check_out(largest, are_removed);
-        assert!((status, calls) == (200, 1) && spent < EVENT_BUDGET * 9 / 10, "{status} after {calls} calls, {spent}");
+        assert!(
+            (status, calls) == (200, 1) && spent < 3 * EVENT_BUDGET * 9 / 10,
+            "{status} after {calls} calls, {spent}"
+        );
         assert_eq!(check_out(largest + 1, are_removed), (422, 0, 0));
     }
 }

@@ -9,6 +9,8 @@ use becalm_node::{RequestId, Time};
 
 use super::admission::{WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
+use super::http2::StreamId;
+use super::ids::{ConnectionKey, Origin};
 use super::{Caller, Handler, Response, Server};
 
 /// The streams that are refused in one iteration, on top of its other work. It is as many as one iteration can read. If
@@ -17,8 +19,8 @@ pub const REFUSALS_PER_ITERATION: usize = 4 * WORK_PER_ITERATION;
 
 /// The requests that one read has completed. They share an entry of the queue, since they came together.
 pub struct Batch {
-    connection: RequestId,
-    requests: std::vec::IntoIter<RequestId>,
+    connection: ConnectionKey,
+    requests: std::vec::IntoIter<StreamId>,
     /// How far back their connection stood when they came.
     pub rank: usize,
 }
@@ -60,10 +62,10 @@ impl Server {
     pub(super) fn read_frames(&mut self, now: Time) {
         let (mut done, mut overdue) = (0, 0);
         while done < WORK_PER_ITERATION
-            && let Some(Turn { since, item: id, expired }) =
+            && let Some(Turn { since, item: key, expired }) =
                 next_turn(&mut self.unread, now, overdue < WORK_PER_ITERATION / 4)
         {
-            let Some(connection_id) = self.connection_of(id) else { continue };
+            let Some(connection_id) = self.connection_of(key) else { continue };
             let Connection { socket, http2, queued, .. } = &mut self.connections[connection_id];
             *queued = false;
             let Some(http2) = http2 else {
@@ -78,7 +80,7 @@ impl Server {
             let outcome = outcome.map(|news| {
                 self.abandoned.extend(news.abandoned);
                 if !news.requests.is_empty() {
-                    let batch = Batch { connection: id, requests: news.requests.into_iter(), rank };
+                    let batch = Batch { connection: key, requests: news.requests.into_iter(), rank };
                     self.push(since, Work::Streams(Box::new(batch)));
                 }
             });
@@ -100,7 +102,16 @@ impl Server {
         let Some(connection_id) = self.connection_of(batch.connection) else { return 0 };
         let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] else { return 0 };
         let (late, waited) = (expired || *over_limit, now.since(since));
-        let serve = |&id: &RequestId| http2.streams.serve(now, Caller { id, late, waited }, since, handler);
+        let serve = |&stream: &StreamId| {
+            let caller = Caller { id: self.requests.new_id(), late, waited };
+            http2.streams_mut().serve(now, stream, caller, &mut |caller, request| {
+                let response = handler(caller, request);
+                if response.is_none() {
+                    self.requests.remember(caller.id, Origin { connection_id, stream: Some(stream) });
+                }
+                response
+            })
+        };
         let served = batch.requests.by_ref().filter(serve).take(most).count();
         self.flush_later(connection_id);
         if batch.requests.len() > 0 {
@@ -109,10 +120,16 @@ impl Server {
         served
     }
 
-    pub(super) fn respond_to_stream(&mut self, now: Time, id: RequestId, response: &Response) {
-        let connection_id = id as u32 as usize;
+    pub(super) fn respond_to_stream(
+        &mut self,
+        now: Time,
+        connection_id: usize,
+        stream: StreamId,
+        id: RequestId,
+        response: &Response,
+    ) {
         if let Some(Connection { http2: Some(http2), .. }) = self.connections.get_mut(connection_id) {
-            http2.streams.respond(now, id, response);
+            http2.streams_mut().respond(now, stream, id, response);
             self.flush_later(connection_id);
         }
     }
@@ -121,7 +138,7 @@ impl Server {
     /// worst streams.
     pub(super) fn evict(&mut self, now: Time, connection_id: usize) {
         let connection = &mut self.connections[connection_id];
-        if connection.http2.as_mut().is_some_and(|http2| http2.streams.shed(now)) {
+        if connection.http2.as_mut().is_some_and(|http2| http2.streams_mut().shed(now)) {
             self.buffered_bytes = self.buffered_bytes - connection.held + connection.measure(now);
             self.flush_later(connection_id);
         } else {
