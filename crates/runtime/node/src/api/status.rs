@@ -14,6 +14,8 @@ pub struct Status {
     /// Whether the node has been told to stop, and is finishing its work.
     pub draining: bool,
     pub disk_failed: bool,
+    /// Whether a part of the node's store cannot be read, so that no peer could catch up from it.
+    pub disk_unreadable: bool,
     /// Whether the node's disk is nearly full, so that it asks not to be sent new writes.
     pub disk_low: bool,
     /// Whether the disk has lately been slow to sync, so that the node leaves the lead to its peers.
@@ -68,9 +70,10 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 11] {
+    pub fn problems(&self) -> [(&'static str, u64); 12] {
         [
             ("disk_failed", self.disk_failed.into()),
+            ("disk_unreadable", self.disk_unreadable.into()),
             ("disk_low", self.disk_low.into()),
             ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),

@@ -57,6 +57,7 @@ impl StorageNode {
         status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;
         status.shard = env.replicas(self.lifecycle.shard).to_vec();
         status.rules_stopped = replica.evaluator.is_stalled();
+        status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
         status.clock_is_slow = env.clocks.is_slow(now);

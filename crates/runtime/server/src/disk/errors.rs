@@ -21,6 +21,11 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+/// Whether the error says that the process is short of files or memory, which says nothing of the disk.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
 /// Wraps the error of a sync so that it is never retried, even if the disk was only full. The system may have dropped
 /// the data, and a second sync would then report success.
 pub fn failed_sync(error: io::Error) -> io::Error {

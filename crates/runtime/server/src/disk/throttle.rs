@@ -9,8 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
-
 use crate::os;
 
 /// The lowest rate that writes are held to, in bytes a second.
@@ -19,7 +17,7 @@ const STEP_BYTES: u64 = 1 << 20;
 /// The library does not say which tables it is writing, but they are among the newest.
 const NEWEST_TABLES: usize = 6;
 
-/// Limits the rate of the store's writes. It is also a compaction filter, which keeps every entry and only adds pauses.
+/// Limits the rate of the store's writes.
 #[derive(Clone)]
 pub struct Throttle {
     tables: PathBuf,
@@ -50,23 +48,6 @@ impl Throttle {
         ids.sort_unstable();
         let newest = ids.iter().rev().take(NEWEST_TABLES);
         newest.flat_map(|id| File::open(self.tables.join(id.to_string()))).for_each(|file| os::start_writeback(&file));
-    }
-}
-
-impl Factory for Throttle {
-    fn name(&self) -> &str {
-        "throttle"
-    }
-
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.clone())
-    }
-}
-
-impl CompactionFilter for Throttle {
-    fn filter_item(&mut self, item: ItemAccessor, _: &Context) -> lsm_tree::Result<Verdict> {
-        self.spend(item.key().len() + item.value()?.len());
-        Ok(Verdict::Keep)
     }
 }
 

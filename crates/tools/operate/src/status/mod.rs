@@ -152,6 +152,8 @@ impl Report {
         let shards: Vec<_> =
             founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
         let ready = nodes.iter().all(|node| node.state == State::Ready) && shards.iter().all(Shard::is_healthy);
+        // If another replica were stopped, and lost its disk, it could not catch up from one that cannot be read.
+        let ready = ready && answered().all(|(_, status)| !status.disk_unreadable);
         let problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         Report {
             cluster: cluster.name.clone(),

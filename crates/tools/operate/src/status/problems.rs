@@ -33,6 +33,10 @@ pub fn find<'a>(statuses: impl Iterator<Item = (&'a str, &'a Status)>) -> Vec<Pr
 fn describe(name: &str) -> (&'static str, &'static str) {
     match name {
         "disk_failed" => ("A disk has failed", "Fix or replace the disk, and start the node again."),
+        "disk_unreadable" => (
+            "A disk cannot read some of its data",
+            "No peer could catch up from it, so replace it before any other of its shard. If two cannot, see the manual.",
+        ),
         "disk_low" => {
             ("A disk is nearly full", "Free some space or enlarge the volume. New writes resume by themselves.")
         }
@@ -95,10 +99,12 @@ mod tests {
         let well = || Status { ready: true, shard: vec![0], groups: 1, leads: vec![0], ..Status::default() };
         let report = |status| Report::new(&cluster, &[Ok(status)], None, None);
         assert!(report(well()).healthy);
+        assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
 
         let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
+            (Status { disk_unreadable: true, ..well() }, "replace it before any other"),
             (Status { disk_slow: true, ..well() }, "what else uses it"),
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),

@@ -62,7 +62,7 @@ impl Contract {
         match *event {
             DiskEvent::Synced(position) => (self.synced, self.anchor) = (position, Some(self.anchor_at(position))),
             DiskEvent::Checkpointed(_) => _ = self.checkpoints.remove(0),
-            DiskEvent::Space { .. } | DiskEvent::Failed | DiskEvent::Damaged(_) => {}
+            DiskEvent::Space { .. } | DiskEvent::Unreadable(_) | DiskEvent::Failed | DiskEvent::Damaged(_) => {}
         }
     }
 

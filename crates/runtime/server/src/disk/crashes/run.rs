@@ -92,6 +92,7 @@ pub struct Node<'a> {
     pub store: Box<dyn Store>,
     pub root: &'a Path,
     pub is_low: bool,
+    pub is_unreadable: bool,
     has_failed: bool,
     run: u64,
     world: &'a Mutex<World>,
@@ -157,7 +158,7 @@ impl Scenario {
         let after = before.after(&mut recovered, root.join("data/damaged").exists());
         lock(world).contract = after;
         let (store, run) = (recovered.store, self.run);
-        let mut node = Node { disk, store, root, is_low: false, has_failed: false, run, world };
+        let mut node = Node { disk, store, root, is_low: false, is_unreadable: false, has_failed: false, run, world };
         node.read();
         work(&mut node);
     }
@@ -324,6 +325,7 @@ impl<'a> Node<'a> {
                     Input::Synced(position) => assert_eq!(said, format!("Synced({position})")),
                     Input::Checkpointed => assert!(said.starts_with("Checkpointed")),
                     Input::DiskSpace { low } => self.is_low = low,
+                    Input::DiskUnreadable(is_unreadable) => self.is_unreadable = is_unreadable,
                     Input::DiskFailed => self.has_failed = true,
                     _ => panic!("no input of a disk's"),
                 }

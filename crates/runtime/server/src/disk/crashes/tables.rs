@@ -2,8 +2,7 @@
 //! cannot be read, and a change that fails while another is under way.
 
 use std::fs::{self, File};
-
-use becalm_node::Status;
+use std::os::unix::fs::FileExt;
 
 use super::super::table_reader::read_index;
 use super::kernel::Kind;
@@ -15,12 +14,6 @@ use crate::os::Ending;
 fn scrub_twice(node: &mut Node) {
     let passes = metric(node, "scrub_passes");
     node.wait(|node| metric(node, "scrub_passes") > passes + 1);
-}
-
-fn is_ready(node: &Node) -> bool {
-    let mut status = Status { ready: true, ..Status::default() };
-    node.disk.add_metrics(&mut status);
-    status.ready
 }
 
 /// Two runs write tables with the same keys and other values, so the blocks of one fit into the other.
@@ -36,7 +29,7 @@ fn scrubbing_finds_a_sound_block_from_another_table() {
         let block = read_index(&table).unwrap()[0].iter().next().unwrap().size as usize;
         node.world().contract.is_damaged = true;
         let file = File::options().write(true).open(&*table.path).unwrap();
-        std::os::unix::fs::FileExt::write_all_at(&file, &foreign[..block], 0).unwrap();
+        file.write_all_at(&foreign[..block], 0).unwrap();
         scrub_twice(node);
     });
     assert_eq!(run.ending, Some(Ending::Restart));
@@ -44,18 +37,43 @@ fn scrubbing_finds_a_sound_block_from_another_table() {
 }
 
 #[test]
-fn a_replica_is_not_ready_until_a_table_that_could_not_be_read_can_be() {
+fn a_table_that_could_not_be_read_is_reported_until_it_can_be_even_after_a_restart() {
     let from = full_grown(MOUNT);
     let run = scrubbing().live(&from, |node| {
         node.world().fault = Some(Fault::Unreadable(tables(&from)[0].clone().into()));
         scrub_twice(node);
-        assert!(!is_ready(node), "it is ready with a table that cannot be read");
+        assert!(node.is_unreadable, "a table that cannot be read is not reported");
     });
     assert_eq!(run.ending, None);
+    let start = |from: &CrashPoint, is_unreadable| {
+        scenario(4, MOUNT).live(from, |node| {
+            node.wait(|_| true);
+            assert_eq!(node.is_unreadable, is_unreadable);
+        })
+    };
     let restarted = power_cuts(run.last()).nth(1).unwrap();
-    scenario(3, MOUNT).live(&restarted, |node| assert!(!is_ready(node), "a restart made it forget"));
-    let healed = Scenario { run: 3, ..scrubbing() }.live(&restarted, |node| node.wait(is_ready));
-    scenario(4, MOUNT).live(healed.last(), |node| assert!(is_ready(node)));
+    start(&restarted, true);
+    let healed = Scenario { run: 3, ..scrubbing() }.live(&restarted, |node| {
+        scrub_twice(node);
+        assert!(!node.is_unreadable);
+    });
+    start(healed.last(), false);
+}
+
+/// Without its recorded sum, a table whose write was cut short has only the library's, which is wrong.
+#[test]
+fn scrubbing_accepts_sound_tables_whose_sums_are_lost() {
+    let healthy = scenario(2, MOUNT).live(&CrashPoint::first(), |node| node.work(2));
+    let writes = healthy.sites.into_iter().filter(|site| site.kind == Kind::Write && site.thread == "checkpoint");
+    in_parallel(&Vec::from_iter(writes.filter(|site| site.path.starts_with("data/store/tables"))), |site| {
+        let scenario = Scenario { fault: Some(Fault::Full(site.clone(), 1)), ..scenario(2, MOUNT) };
+        let run = scenario.live(&CrashPoint::first(), |node| node.work(2));
+        let run = Scenario { run: 3, ..scrubbing() }.live(&power_cuts(run.last()).nth(1).unwrap(), |node| {
+            assert!(fs::read(node.root.join("data/store/sums")).unwrap().is_empty());
+            scrub_twice(node);
+        });
+        assert_eq!(run.ending, None);
+    });
 }
 
 #[test]
@@ -101,7 +119,8 @@ fn every_sync_of_a_checkpoint_fails_in_turn_while_a_compaction_is_under_way() {
             node.quiesce();
         })
     };
-    let syncs = Vec::from_iter(live(None).sites.into_iter().filter(|it| it.thread == "checkpoint" && it.kind == Kind::Sync));
+    let syncs =
+        Vec::from_iter(live(None).sites.into_iter().filter(|it| it.thread == "checkpoint" && it.kind == Kind::Sync));
     let faults = syncs[syncs.len() / 2..].iter().flat_map(|site| [libc::ENOSPC, libc::EIO].map(|it| (site, it)));
     in_parallel(&Vec::from_iter(faults), |&(site, error)| {
         let run = live(Some(Fault::Once(site.clone(), error)));
