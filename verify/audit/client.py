@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import ssl
 import time
 
 ADMIN_TOKEN = "audit-admin"
@@ -67,8 +68,15 @@ def has_ended(writer):
 
 
 class Client:
-    def __init__(self, gateways, out):
+    PROTOCOL = "http/1.1"
+
+    def __init__(self, gateways, out, authority=None):
+        """With the file of an `authority`, it speaks TLS."""
         self.gateways = gateways
+        self.tls = {}
+        if authority:
+            self.tls = {"ssl": ssl.create_default_context(cafile=authority), "server_hostname": "audit"}
+            self.tls["ssl"].set_alpn_protocols([self.PROTOCOL])
         self.idle = {name: [] for name in gateways}
         self.out = out
 
@@ -96,7 +104,7 @@ class Client:
 
     async def dial(self, gateway):
         host, port = self.gateways[gateway].rsplit(":", 1)
-        return await asyncio.open_connection(host, int(port))
+        return await asyncio.open_connection(host, int(port), **self.tls)
 
     async def exchange(self, gateway, entry, request):
         reader, writer = await self.connect(gateway, entry)
@@ -117,7 +125,7 @@ class Client:
         token = session.token if session else None
         entry = {"op": op, "key": key, "body": body, "gateway": gateway, "session": session and session.name,
                  "token": token, "t0": time.monotonic(), "status": NEVER_SENT, "reply": {},
-                 "impatient": patience is not None, **notes}
+                 "impatient": patience is not None, **({"tls": True} if self.tls else {}), **notes}
         try:
             async with asyncio.timeout(patience or (13 if op == "checkout" else 4)):
                 entry["status"], headers, entry["reply"] = await self.exchange(gateway, entry, encode(op, key, body, token, bearer))

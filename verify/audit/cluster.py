@@ -10,6 +10,7 @@ import subprocess
 import time
 import tomllib
 from http.client import HTTPConnection
+from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import ProxyHandler, build_opener
 
@@ -56,6 +57,13 @@ class Node:
         with build_opener(ProxyHandler({})).open(f"{self.admin}/metrics", timeout=5) as page:
             return sum(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
 
+    def resident_bytes(self):
+        """The most memory that this process has had, or 0 if it is not running."""
+        pid = Path(f"/proc/self/fdinfo/{self.process}").read_text().split("Pid:")[1].split()[0]
+        with contextlib.suppress(OSError, IndexError):
+            return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) << 10
+        return 0
+
     def healthz(self):
         with contextlib.closing(HTTPConnection(self.door.netloc, timeout=5)) as connection:
             try:
@@ -79,8 +87,9 @@ def tcp_links():
 
 
 class Cluster:
-    def __init__(self, becalm, folder):
-        self.becalm, self.folder = becalm, folder
+    def __init__(self, becalm, folder, replicas=3):
+        self.becalm, self.folder, self.replicas = becalm, folder, replicas
+        self.spare = None  # A gateway that the shoppers do not use.
         self.table = f"becalm_audit_{os.getpid()}"
         self.up, self.nodes, self.shards = None, {}, {}
         self.down, self.unsure, self.cuts, self.one_way = set(), set(), [], False
@@ -91,9 +100,11 @@ class Cluster:
         self.mounts, self.polls = [], []
 
     def launch(self, program, port, provider_url, options):
-        command = [self.becalm, "up", program, "--dir", self.folder, "--listen", f"127.0.0.1:{port}",
-                   "--set-env", "admin_token=ADMIN_TOKEN", "--set", f"payments_url={provider_url}",
-                   "--set-env", "payments_key=PAYMENTS_KEY", *options]
+        self.start(program, ROLES, ["--listen", f"127.0.0.1:{port}", "--set-env", "admin_token=ADMIN_TOKEN", "--set",
+                                    f"payments_url={provider_url}", "--set-env", "payments_key=PAYMENTS_KEY", *options])
+
+    def start(self, program, roles, options):
+        command = [self.becalm, "up", program, "--dir", self.folder, *options]
         environment = {**os.environ, "ADMIN_TOKEN": ADMIN_TOKEN, "PAYMENTS_KEY": KEY}
         log = self.folder.with_name("up.log")
         with open(log, "w") as out:
@@ -107,14 +118,14 @@ class Cluster:
         self.fronts = [name for name, node in self.nodes.items() if node.is_front]
         self.wait_until_healthy()
         self.groups = max((len(shard["leaders"]) for shard in self.status()["shards"]), default=1)
-        self.shards = {role: self.find_shards(role) for role in ROLES}
+        self.shards = {role: self.find_shards(role) for role in roles}
         self.states.append(self.state("calm"))
 
     def of(self, *roles):
         return [name for name, node in self.nodes.items() if node.role in roles]
 
     def find_shards(self, role):
-        """Seen from outside, a shard is three nodes of a role that are connected to each other.
+        """Seen from outside, a shard is three or five nodes of a role that are connected to each other.
 
         Fronts are connected to every node, so their shards are taken from `status`."""
         links, names = tcp_links(), self.of(role)
@@ -122,7 +133,7 @@ class Cluster:
                   for a in names}
         if self.nodes[names[0]].is_front:
             shards = {tuple(shard["replicas"]) for shard in self.status()["shards"] if shard["replicas"][0] in names}
-        if len(shards) * 3 != len(names) or any(len(shard) != 3 for shard in shards):
+        if len(shards) * self.replicas != len(names) or any(len(shard) != self.replicas for shard in shards):
             raise SystemExit(f"cannot tell the shards of {role} from its connections: {shards}")
         return sorted(shards)
 
@@ -236,9 +247,12 @@ class Cluster:
     def force_recover(self, name):
         return self.command("force-recover", name, "--accept-loss")
 
-    def connection_limit(self):
+    def budget(self):
         memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]
-        return int(memory[:-3]) * {"MiB": 128, "GiB": 128 * 1024}[memory[-3:]] // (2 if self.fronts else 1)
+        return int(memory[:-3]) << {"MiB": 20, "GiB": 30}[memory[-3:]]
+
+    def connection_limit(self):
+        return self.budget() // 8192 // (2 if self.fronts else 1)
 
     def wait_until_healthy(self, tend=lambda: None):
         deadline = time.monotonic() + 60

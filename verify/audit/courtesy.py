@@ -7,9 +7,9 @@ import time
 
 from client import NO_ANSWER, encode
 from rewrites import LINE, Rewrites
+from shoppers import FULL
 
 DRAIN_LIMIT = 15
-FULL = 1024  # Facts in a cart.
 
 
 class Courtesy(Rewrites):

@@ -1,4 +1,7 @@
-"""The faults, dealt from a shuffled deck. A *column* is one replica of every shard."""
+"""The faults, dealt from a shuffled deck.
+
+A *column* is one replica of every shard. Five replicas also make three columns, of one, two and two replicas, so that
+any two columns are still a majority."""
 
 import contextlib
 import random
@@ -40,6 +43,10 @@ def wipe(node):
     empty(node)
 
 
+def halves(lists):
+    return [sum(lists[0::2], []), sum(lists[1::2], [])]
+
+
 def still_open(connection):
     connection.setblocking(False)
     try:
@@ -57,14 +64,17 @@ class Faults:
         # Corruption can lie unseen, so only one column ever has it, and is the first to be replaced.
         self.bad_disks = self.columns()[0]
 
-    def columns(self, roles=ROLES):
-        shards = [self.rng.sample(shard, 3) for role in roles for shard in self.cluster.shards[role]]
-        return [list(column) for column in zip(*shards)]
+    def shards_of(self, roles=None):
+        return [shard for role in roles or self.cluster.shards for shard in self.cluster.shards[role]]
+
+    def columns(self, roles=None):
+        shards = [self.rng.sample(shard, len(shard)) for shard in self.shards_of(roles)]
+        first, *others = map(list, zip(*shards))
+        return [first, *halves(others)]
 
     def good_disks(self):
-        shards = [shard for role in ROLES for shard in self.cluster.shards[role]]
-        pairs = [self.rng.sample([name for name in shard if name not in self.bad_disks], 2) for shard in shards]
-        return [list(column) for column in zip(*pairs)]
+        good = [self.rng.sample([name for name in shard if name not in self.bad_disks], len(shard) - 1) for shard in self.shards_of()]
+        return halves(list(map(list, zip(*good))))
 
     def with_gateway(self, names):
         """These nodes and a gateway. A front among them stands for it, since one more replica would be a second fault."""
@@ -255,7 +265,8 @@ class Faults:
     def replace_every_machine(self):
         """One column at a time, each as soon as the cluster says that the last has caught up."""
         c = self.cluster
-        for column in self.bad_disks, *self.good_disks():
+        size = len(self.bad_disks)  # Only one disk of a shard may be lost at a time.
+        for column in [whole[n:n + size] for whole in (self.bad_disks, *self.good_disks()) for n in range(0, len(whole), size)]:
             with c.change("a column replaced"):
                 c.kill(column)
                 for name in column:

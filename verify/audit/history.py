@@ -146,6 +146,8 @@ class World:
         self.roles, self.shards, self.states = timeline["roles"], timeline["shards"], timeline["states"]
         self.starts = [state["from"] for state in self.states]
         self.retry_for, self.polls = timeline.get("retry_for"), timeline.get("polls", [])
+        self.judges_full_carts = timeline.get("judges_full_carts")
+        self.majority = len(self.shards["cart"][0]) // 2 + 1 if self.shards.get("cart") else 2
 
     def at(self, t):
         return self.states[max(0, bisect.bisect(self.starts, t) - 1)]
@@ -173,12 +175,12 @@ class World:
         return [sum(map(counts, shard)) for shard in self.shards[role]]
 
     def quorate(self, role, start, end):
-        """Whether each shard of the role had two sound replicas in touch with each other, at all of these times."""
+        """Whether each shard of the role had a majority of sound replicas in touch with each other, at all of these times."""
         def sound(state, a, b):
             cut = [a, b] in state["cuts"] or [b, a] in state["cuts"]
             return not cut and not {a, b} & {*state["down"], *state["unsure"]}
 
-        return all(any(sound(state, *pair) for pair in combinations(shard, 2))
+        return all(any(all(sound(state, *pair) for pair in combinations(some, 2)) for some in combinations(shard, self.majority))
                    for state in self.during(start, end) for shard in self.shards[role])
 
     def touched(self, start, end):
@@ -197,6 +199,9 @@ class World:
         state = self.steady(start, end)
         return (bool(state) and bool(state["down"] or state["cuts"])
                 and all(map(of_hubs, self.during(start - RECOVERY, end))))
+
+    def excuses_as_full(self, cart):
+        return len(cart.possible) >= 1000 and not self.judges_full_carts
 
     def serves_first(self, start, end):
         """Whether every gateway had been told to serve the first edition, at all of these times."""

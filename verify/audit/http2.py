@@ -86,13 +86,16 @@ class Connection:
 
 
 class Http2Client(Client):
-    def __init__(self, gateways, out):
-        super().__init__(gateways, out)
+    PROTOCOL = "h2"
+
+    def __init__(self, gateways, out, authority=None):
+        super().__init__(gateways, out, authority)
+        self.plain = Client(gateways, out, authority)
         self.shared, self.dialling = {}, {name: asyncio.Lock() for name in gateways}
 
     async def exchange(self, gateway, entry, request):
         if len(request) > 16384:  # It would not fit in a frame.
-            return await super().exchange(gateway, entry, request)
+            return await self.plain.exchange(gateway, entry, request)
         async with self.dialling[gateway]:
             if not (gateway in self.shared and self.shared[gateway].has_room(len(request))):
                 self.shared[gateway] = Connection(*await self.dial(gateway))

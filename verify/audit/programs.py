@@ -15,6 +15,12 @@ SECOND_EDITION = {
 }
 
 
+def with_five_replicas(source, folder):
+    folder.mkdir()
+    (folder / "five.calm").write_text(source.read_text().replace("replicas 3", "replicas 5"))
+    return folder / "five.calm"
+
+
 def edited(source, edits, folder):
     text = source.read_text()
     for old, new in edits.items():

@@ -21,6 +21,7 @@ class Controls:
         self.urls = ["http://%s:%d" % listener.getsockname() for listener in listeners]
         self.share, self.released = multiprocessing.RawValue("d"), multiprocessing.RawValue("d")
         self.spans = multiprocessing.RawArray("d", 3)
+        self.delay = multiprocessing.RawValue("d")  # Seconds that are added to every answer.
 
     def withhold(self, share, *spans):
         """This share of new keys get no outcome for one of these spans of seconds. Half are charged all the same."""
@@ -92,7 +93,7 @@ class Provider:
         self.note("called", key, form, proper=proper, door=door, new_secret=secret == f"Bearer {NEW_KEY}")
         self.meet(door, key, form)
         luck = self.rng.random()
-        await asyncio.sleep(min(self.rng.lognormvariate(-2.5, 1.1), 3))
+        await asyncio.sleep(min(self.rng.lognormvariate(-2.5, 1.1), 3) + self.controls.delay.value)
         since, until, decided = self.withheld.get(key, (0, 0, False))
         if since > self.controls.released.value and time.monotonic() < until:
             if decided:

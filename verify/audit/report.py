@@ -7,6 +7,7 @@ from multiprocessing import Pool
 
 import answers
 import conduct
+import crowds
 import timing
 import unnoticed
 from seeded_violations import VIOLATIONS
@@ -27,7 +28,8 @@ def load(folder, name):
 
 
 def findings_in(history):
-    return [*answers.check(history), *timing.check(history), *conduct.check(history), *unnoticed.check(history)]
+    return [*answers.check(history), *timing.check(history), *conduct.check(history), *unnoticed.check(history),
+            *crowds.check(history)]
 
 
 def check_record(folder, name):
@@ -39,7 +41,7 @@ def check_record(folder, name):
         sizes["writes only ever refused"] += len({
             answers.fact_of(a) for a in cart.attempts if a["op"] in ("add", "remove")} - set(cart.possible))
     sizes["cart_sealed"] = sizes.pop(409, 0)
-    effects = conduct.effects(history) + unnoticed.effects(history)
+    effects = conduct.effects(history) + unnoticed.effects(history) + crowds.effects(history)
     return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], effects
 
 

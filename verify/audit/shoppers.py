@@ -8,6 +8,7 @@ import time
 from client import NOT_FINAL, UNKNOWN, Client, Session
 
 MOST_VISITS = 500  # At once. It keeps the open files within bounds during a long outage.
+FULL = 1024  # Facts in a cart.
 
 
 class Shoppers:
@@ -23,6 +24,7 @@ class Shoppers:
         self.sessions = []  # Of finished visits, to be taken up again much later.
         self.replayable = []
         self.unsettled = {}
+        self.at_once = 32  # Requests, when there is a list to get through.
 
     def fresh(self, kind):
         return f"{self.name}-{kind}{next(self.numbers)}"
@@ -237,6 +239,28 @@ class Shoppers:
             await self.send(rng, "view", cart, {})
         await self.send(rng, "checkout", cart, self.order(rng))
 
+    def longest_line(self, number):
+        return {"id": f"{number:064}", "sku": self.staples[-1], "qty": 1}
+
+    async def collector(self, rng, stop):
+        """Fills a cart with the longest ids, goes on writing to it and reading it for half a minute, and buys it."""
+        while not stop.is_set():
+            cart, session, numbers = self.new_cart(), Session(self.fresh("s")), itertools.count(FULL)
+            await self.each(lambda n: self.send(rng, "add", cart, self.longest_line(n)), range(FULL))
+            until = time.monotonic() + 30
+            while time.monotonic() < until and not stop.is_set():
+                line = self.longest_line(next(numbers) if rng.random() < 0.8 else rng.randrange(FULL))
+                op, body = rng.choices([("add", line), ("remove", {"id": line["id"]}), ("view", {})], [16, 3, 1])[0]
+                await self.once(rng, op, cart, body, session)
+                await asyncio.sleep(rng.random() * 0.2)
+            await self.send(rng, "checkout", cart, self.order(rng), session)
+            await self.send(rng, "view", cart, {}, session)
+
+    async def open_shop(self, rng):
+        for sku in self.staples:
+            await self.insist(rng, "price", sku, {"price_cents": rng.randint(1, 9999), "version": 0})
+            await self.insist(rng, "restock", sku, {"id": "opening", "qty": 10**9})
+
     async def shop(self, rate, stop):
         visits = {self.lone_shopper: 25, self.family: 6, self.rush: 2, self.walk_away: 4, self.probe: 35,
                   self.come_back: 25, self.vandal: 1, self.reprice: 2, self.hoarder: 0.03, self.watcher: 15 * self.watchers}
@@ -257,7 +281,7 @@ class Shoppers:
             for item in queue:
                 await work(item)
 
-        await asyncio.gather(*(drain() for _ in range(32)))
+        await asyncio.gather(*(drain() for _ in range(self.at_once)))
 
     async def settle(self, rng):
         """Reads everything, learns every unknown outcome, reads again, and buys what is said to be left."""
@@ -280,14 +304,14 @@ class Shoppers:
         await self.each(buy_the_rest, rng.sample(self.scarce, min(32, len(self.scarce))))
 
 
-def run(name, seed, rate, gateways, path, stop, watchers=False, new_client=Client):
+def run(name, seed, rate, gateways, path, stop, watchers=False, new_client=Client, full_carts=False):
     async def main(out):
         client, rng = new_client(gateways, out), random.Random(f"{seed}/{name}/ends")
         shoppers = Shoppers(name, seed, client, watchers)
         watch = asyncio.create_task(client.watch_own_delay())
-        for sku in shoppers.staples:
-            await shoppers.insist(rng, "price", sku, {"price_cents": rng.randint(1, 9999), "version": 0})
-            await shoppers.insist(rng, "restock", sku, {"id": "opening", "qty": 10**9})
+        await shoppers.open_shop(rng)
+        for n in range(2 * full_carts):
+            shoppers.spawn(shoppers.collector(random.Random(f"{seed}/{name}/collector{n}"), stop))
         await shoppers.shop(rate, stop)
         await shoppers.settle(rng)
         watch.cancel()

@@ -80,8 +80,8 @@ def progress(history, cart):
             state = world.steady(a["t0"] - 1, min(a["t1"], a["t0"] + 1))
             due = state and (write or world.calm(a["t0"], a["t1"])) and gateway_ran(history, a)
             if (due and not refused_for_want_of_data(state, a)
-                    and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= 2
-                    and len(cart.possible) < 1000
+                    and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= world.majority
+                    and not world.excuses_as_full(cart)
                     and not any(may_hold(history, checkout, a) for checkout in cart.checkouts.values())):
                 yield timed(history, "adds-go-on", a, f"{a['op']} failed or was slow, with a majority in reach")
         if not write:
@@ -89,7 +89,7 @@ def progress(history, cart):
         state = world.steady(a["t0"], a["t1"])
         if not state or a["gateway"] in state["down"]:
             continue
-        if max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < 2:
+        if max(world.reached(state, a["gateway"], "cart", unsure_count=True)) < world.majority:
             if (a["status"] in (NO_ANSWER, 504) or dropped(history, a)) and a["t0"] - state["from"] > 2:
                 yield timed(history, "refusal", a, f"{a['status']}, not 503, after 2 s without a majority")
             if a["status"] == 200 and cart.possible[fact_of(a)] > state["from"]:

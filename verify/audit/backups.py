@@ -1,0 +1,99 @@
+"""Old data that comes back unannounced. Each fault is dealt only when named, and shows that it took effect."""
+
+import asyncio
+import shutil
+import time
+from pathlib import Path
+
+from aftermath import Aftermath
+from faults import wipe
+from large_carts import filled_carts, outcomes, send_through
+
+
+class Backups(Aftermath):
+    def only_a_gateway_remembers(self):
+        """A machine goes back to an image, while the other replica that has the last adds is dead. The spare gateway alone knows
+        better, and it sends that machine nothing: it only asks for checkouts, of the carts that lack those adds."""
+        c, spare = self.cluster, self.cluster.spare
+        bad, behind, witness = ([name for name in column if c.nodes[name].role == "cart"]
+                                for column in (self.bad_disks, *self.good_disks()))
+
+        async def work(shop, rng):
+            carts, line = await filled_carts(shop, rng, 20), {"id": "a1", "sku": shop.staples[1], "qty": 1}
+            with c.change("a cart column killed for an image, and all but the spare gateway"):
+                c.kill(c.gateways + c.of("checkout") + bad)
+                for node in map(c.nodes.get, bad):
+                    shutil.copytree(node.data, node.data + ".old")
+                    shutil.copy(node.anchor, node.anchor + ".old")
+                c.revive(bad)
+                time.sleep(3)
+                c.kill(behind)
+            await asyncio.sleep(2)
+            added = outcomes(await asyncio.gather(*(send_through(shop, spare, "add", cart, line) for cart in carts)))
+            self.expect(added == {200: len(carts)}, f"adds are acknowledged after the image: {added}")
+            with c.change("a machine's image and a stale replica, the third dead"):
+                c.kill(bad + witness)
+                time.sleep(2)
+                for node in map(c.nodes.get, bad):
+                    shutil.rmtree(node.data)
+                    Path(node.data + ".old").rename(node.data)
+                    Path(node.anchor + ".old").rename(node.anchor)
+                c.unsure.update(bad)
+                c.revive(bad + behind + c.of("checkout"))
+            await asyncio.sleep(4)
+            said = outcomes(await asyncio.gather(*(send_through(shop, spare, "checkout", cart, shop.order(rng, declines=0))
+                                                   for cart in carts)))
+            c.notes.append(f"checkouts with only a gateway remembering: {said}")
+            await asyncio.to_thread(self.heal, 0)
+
+        self.visit(work)
+
+    def copied_backup(self):
+        """A backup is copied over a data folder, whose other files stay. The disk has been replaced since, so its log began again."""
+        c, bad = self.cluster, self.bad_disks
+        if c.budget() > 16 << 20:
+            raise SystemExit("copied_backup needs a --memory of 16MiB, so that the backup has tables")
+        with c.change("many adds"):
+            c.unsure.update(c.nodes)
+        self.ballast("add", 6)
+        self.heal(0)
+
+        def back_up_and_replace(node):
+            shutil.copytree(node.data, node.data + ".old")
+            wipe(node)
+            c.unsure.add(node.name)
+
+        def restore(node):
+            shutil.copytree(node.data + ".old", node.data, dirs_exist_ok=True)
+            shutil.rmtree(node.data + ".old")
+
+        self.restart("a backup, and a new disk", bad, back_up_and_replace)
+        self.heal(3)
+        self.expect(any(list(Path(c.nodes[name].data + ".old").glob("store/tables/*")) for name in bad), "the backup has tables")
+        self.amnesia("a backup copied over a", restore)
+
+    def init_on_bare_mounts(self):
+        """Every cart replica starts without its volume, and the steps for a new cluster are run again by mistake.
+        The other nodes remember those shards. Then everything restarts, with the volumes."""
+        c, carts = self.cluster, self.cluster.of("cart")
+        places = [Path(path) for node in map(c.nodes.get, carts) for path in (node.data, node.anchor)]
+        with c.change("every cart node started on a bare mount"):
+            c.kill(carts)
+            for path in places:
+                path.rename(f"{path}.volume")
+            for node in map(c.nodes.get, carts):
+                node.prepare()
+                node.start()
+        time.sleep(3)
+        self.expect(not c.command("init", "--wait", 5), "`init` refuses shards that other nodes remember")
+        time.sleep(2)
+        with c.change("everything restarted, with the volumes"):
+            c.kill(list(c.nodes))
+            for path in places:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+                Path(f"{path}.volume").rename(path)
+            c.unsure.update(carts)
+            c.revive(list(c.nodes))
+
+    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_backup, init_on_bare_mounts]
+    NEED_A_SPARE_GATEWAY = {"hang_ups_in_a_throng", "only_a_gateway_remembers"}

@@ -1,0 +1,120 @@
+"""Carts that are very large or very busy. Each fault is dealt only when named, and shows that it took effect."""
+
+import asyncio
+import random
+import time
+from collections import Counter
+
+from client import NOT_FINAL, UNKNOWN, Client
+from courtesy import Courtesy
+from shoppers import FULL, Shoppers
+
+
+def outcomes(attempts):
+    return dict(Counter(a["reply"].get("reason") or a["reply"].get("status") or a["status"] for a in attempts))
+
+
+async def send_through(shop, gateway, op, cart, body, client=None, **options):
+    """One attempt at a gateway of our choice. If its outcome is unknown, it is sent again when the visit is settled."""
+    got = await (client or shop.client).attempt(gateway, op, cart, body, **options)
+    if got["status"] in UNKNOWN and op != "view":
+        shop.unsettled[op, cart, repr(body)] = op, cart, body
+    return got
+
+
+async def filled_carts(shop, rng, count):
+    """New carts, each with one line."""
+    carts = [shop.new_cart() for _ in range(count)]
+    await shop.each(lambda cart: shop.insist(rng, "add", cart, {"id": "a0", "sku": shop.staples[0], "qty": 1}), carts)
+    return carts
+
+
+class GatedClient(Client):
+    """While its gate is shut, it gets each attempt ready and sends none. So thousands can go out within moments."""
+
+    def __init__(self, *given):
+        super().__init__(*given)
+        self.gate = asyncio.Event()
+        self.gate.set()
+
+    async def connect(self, gateway, entry):
+        connection = await super().connect(gateway, entry)
+        if not self.gate.is_set():
+            await self.gate.wait()
+            entry["t0"] = time.monotonic()
+        return connection
+
+
+class LargeCarts(Courtesy):
+    def visit(self, work, new_client=Client):
+        """Runs `work(shop, rng)` with shoppers of its own, and settles them. Their record is checked like any other.
+
+        `work` must leave the cluster healed."""
+        c, name, rng = self.cluster, f"wy{next(self.numbers)}", random.Random(self.rng.random())
+        doors = {name: node.door.netloc for name, node in c.nodes.items() if name in (*c.gateways, *c.fronts, c.spare)}
+
+        async def main(out):
+            shop = Shoppers(name, None, new_client(doors, out))
+            shop.staples[-1] = shop.staples[-1].ljust(64, "_")
+            watch = asyncio.create_task(shop.client.watch_own_delay())
+            await shop.open_shop(rng)
+            await work(shop, rng)
+            await shop.settle(rng)
+            watch.cancel()
+
+        with open(c.folder.with_name(f"{name}.jsonl"), "w") as out:
+            asyncio.run(main(out))
+
+    def overfull_carts(self):
+        """Each gateway is left with one replica just as it gets a cartful of the largest lines. The cart is then read and bought."""
+        c = self.cluster
+        if len(c.gateways) != c.replicas or len(c.shards["cart"]) > 1:
+            raise SystemExit("overfull_carts needs gateways, and one shard of carts")
+        c.wanted.append("views of sealed carts that are past their limit")
+        sides = list(zip(c.gateways, c.shards["cart"][0]))
+
+        async def work(shop, rng):
+            cart = shop.new_cart()
+            # So that the connections are open, and the adds arrive before a gateway knows that it is cut off.
+            await asyncio.gather(*(send_through(shop, gateway, "view", cart, {}) for gateway, _ in sides for _ in range(FULL)))
+            shop.client.gate.clear()
+            adds = asyncio.gather(*(send_through(shop, gateway, "add", cart, shop.longest_line(n * len(sides) + place))
+                                    for n in range(FULL) for place, (gateway, _) in enumerate(sides)))
+            await asyncio.sleep(0.3)
+            with c.change("each gateway has one cart replica, and each of those is alone"):
+                c.cut(*((side, sum(sides[n + 1:], ())) for n, side in enumerate(sides[:-1])))
+            shop.client.gate.set()
+            await adds
+            await asyncio.to_thread(self.heal, 7)
+            lines = (await shop.insist(rng, "view", cart, {}))["reply"].get("lines", [])
+            c.notes.append(f"racing adds left {len(lines)} lines in a cart")
+            await shop.insist(rng, "add", cart, shop.longest_line(10**6))
+            await shop.insist(rng, "checkout", cart, shop.order(rng, declines=1))
+            await shop.insist(rng, "checkout", cart, shop.order(rng, declines=0))
+            for gateway, _ in sides:
+                await send_through(shop, gateway, "view", cart, {})
+            shop.at_once = 3  # More would overload this one key, whose requests may then be refused.
+
+        for _ in range(2):
+            time.sleep(3)
+            self.visit(work, GatedClient)
+
+    def queued_checkouts(self):
+        """Thousands of checkouts of one cart at once, with nothing failing: of an empty cart, and of one whose cards are declined."""
+        async def check_out(shop, rng, cart):
+            order = shop.order(rng, declines=1)
+            for _ in range(5):
+                if (got := await shop.once(rng, "checkout", cart, order))["status"] not in NOT_FINAL:
+                    break
+            return got
+
+        async def work(shop, rng):
+            for cart, count in (shop.new_cart(), 3000), (*await filled_carts(shop, rng, 1), 600):
+                await asyncio.sleep(6)
+                said = outcomes(await asyncio.gather(*(check_out(shop, rng, cart) for _ in range(count))))
+                self.expect(said.keys() & {"empty_cart", "contended"}, f"{count} checkouts of one cart are answered: {said}")
+                await shop.insist(rng, "add", cart, {"id": "a1", "sku": shop.staples[1], "qty": 1})
+
+        self.visit(work)
+
+    ALL = [*Courtesy.ALL, overfull_carts, queued_checkouts]

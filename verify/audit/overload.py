@@ -1,0 +1,99 @@
+"""More work than the cluster can do. Each fault is dealt only when named, and shows that it took effect."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import socket
+import time
+
+from client import encode
+from hostile import Hostile, address
+from large_carts import filled_carts, outcomes
+
+DEPTH = 200  # Requests that each connection of a flood keeps unanswered.
+
+
+def flood(door, until, op, connections):
+    """Keeps its connections full of requests. They are about carts of its own, and are not recorded."""
+    body = {"add": {"id": "a0", "sku": "flood", "qty": 1}, "view": {}, "checkout": {"id": "k", "payment_method": "pm_good"}}[op]
+    request, owed, sent = encode(op, f"flood-{time.monotonic_ns():040}-%d", body, None, None), {}, 0
+    while time.monotonic() < until:
+        with contextlib.suppress(OSError):
+            for _ in range(min(20, connections - len(owed))):
+                owed[socket.create_connection(door, timeout=0.1)] = 0
+        for connection in list(owed):
+            try:
+                connection.setblocking(False)
+                if owed[connection] < DEPTH:
+                    connection.sendall(b"".join(request % n for n in range(sent, sent + DEPTH)))
+                    owed[connection], sent = owed[connection] + DEPTH, sent + DEPTH
+                with contextlib.suppress(BlockingIOError):
+                    if not (answers := connection.recv(1 << 20)):
+                        raise ConnectionResetError
+                    owed[connection] -= answers.count(b"HTTP/1.1 ")
+            except OSError:
+                del owed[connection]
+        time.sleep(0.05)
+
+
+class Overload(Hostile):
+    def pour(self, node, op, seconds, connections):
+        source = multiprocessing.get_context("spawn").Process(
+            target=flood, args=(address(node), time.monotonic() + seconds, op, connections), daemon=True)
+        source.start()
+        source.join(seconds + 10)
+        source.kill()
+
+    def ballast(self, op, seconds):
+        """Enough requests to fill a small node's cache, but too few at once to overload it."""
+        c = self.cluster
+        self.pour(c.nodes[self.rng.choice([name for name in c.gateways + c.fronts if name not in c.down])], op, seconds, 8)
+
+    def floods(self):
+        """One gateway gets all the views, adds and checkouts that it can take, and then more. Any request may be refused meanwhile,
+        but in time, and nothing may be wrong. Every rule holds again when the flood is over."""
+        c = self.cluster
+        for op in "view", "add", "checkout":
+            victim = c.nodes[self.rng.choice(c.gateways or c.fronts)]
+            before = victim.metric("becalm_requests_shed_total") + victim.metric("becalm_refused_total")
+            with c.change(f"an overload of {op}s"):
+                c.unsure.update(c.nodes)
+            self.pour(victim, op, 12, 400)
+            refused = victim.metric("becalm_requests_shed_total") + victim.metric("becalm_refused_total") - before
+            c.notes.append(f"{refused:.0f} requests were refused in an overload of {op}s")
+            time.sleep(2)
+            if not self.heal(10):
+                return
+        c.wanted.append("requests refused in an overload")
+        self.expect_within_budget(c.nodes, "after the floods")
+
+    def slow_provider(self):
+        """Thousands check out at once while every payment takes 4 s. No cart may be held for long before its payment begins."""
+        c = self.cluster
+
+        async def watch(shop, rng, cart):
+            await asyncio.sleep(1)
+            for _ in range(10):
+                if (await shop.once(rng, "add", cart, {"id": "a1", "sku": shop.staples[1], "qty": 1}))["status"] != 504:
+                    break
+
+        async def work(shop, rng):
+            carts = await filled_carts(shop, rng, 6000)
+            with c.change("an overload of the provider", only_the_provider_is_slow=True):
+                self.provider.delay.value = 4
+            paying, watching = [], []
+            for n, cart in enumerate(carts):
+                paying.append(asyncio.create_task(shop.once(rng, "checkout", cart, shop.order(rng))))
+                if n % 50 == 0:
+                    watching.append(asyncio.create_task(watch(shop, rng, cart)))
+                    await asyncio.sleep(0.025)
+            c.notes.append(f"checkouts at a slow provider: {outcomes(await asyncio.gather(*paying))}")
+            await asyncio.gather(*watching)
+            self.provider.delay.value = 0
+            await asyncio.sleep(10)
+            await asyncio.to_thread(self.heal, 0)
+
+        self.visit(work)
+        self.expect_within_budget(c.nodes, "after a slow provider")
+
+    ALL = [*Hostile.ALL, floods, slow_provider]
