@@ -87,7 +87,7 @@ def report(folder, with_seeded_violations):
         findings = [finding for result in results for finding in result[0]]
         (folder / "findings.jsonl").write_text("".join(json.dumps(f._asdict()) + "\n" for f in findings))
         sizes, stalls = sum((r[1] for r in results), Counter()), [stall for r in results for stall in r[2]]
-        print("\n" + ", ".join(f"{name}: {count}" for name, count in sorted(sizes.items())))
+        print("\n" + ", ".join(f"{name}: {count}" for name, count in sorted(sizes.items(), key=str)))
         print(f"own scheduling delay: worst {max(stalls, default=0):.2f} s, {sum(s > 0.1 for s in stalls)} over 0.1 s; "
               f"slowest fsync beside the nodes: {timeline['slowest_fsync']:.2f} s")
         effects = sum((r[3] for r in results), Counter())
