@@ -2,6 +2,49 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The check of the promises, from 08985fa on
+By a checker who wrote none of the fixes, with [`verify/check`](../verify/check), which has each run's shape and faults. A seed here is the run's own.
+Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
+Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
+
+### 9f8fdb1
+With the fixes for another format, request ids, and four holes in the checker.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `throng` | 9029 | 26,328 | Held |  |
+| `language` | 9040 | 57 | Held |  |
+
+### 08985fa
+These runs also tried the new faults on code that was known to be broken, and a fault that missed its bug was made stronger. Two plain audits came first, on the real disk:
+`--seed 8101` held, in 128,461 attempts. `--seed 8102`, with the arguments of `courtesy`, had five timed findings of `status`: the busy disk really was slow, and `status` said so.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `throng` | 8226 | 17,413 | Held | On the real disk. It missed its bug, since newcomers did not ask again |
+| `backups` | 8225 | 33,691 | **Broken**: 20 saved, 20 sealed-exactly | On the real disk. Orders lack acknowledged adds after a rollback that only a gateway remembers |
+| `large-carts` | 8220 | 111,102 | **Timed findings**: 19 adds-go-on, 2243 unavailable | On the real disk. `unavailable` with every node up. One full cart got 504. The other 18 came from the check itself, which overloaded one key as it settled, and now does not |
+| `strangers` | 8227 | 17,039 | Held |  |
+| `hostile` | 8216 | 71,981 | **Broken**: 1 refused-appears, 44 cut-off, 2 troubles | A fragment was run, a control byte ended a shared connection, waiting clients were cut off, and two attacks took 178 and 298 MiB of 64 |
+| `overload` | 8217 | 92,741 | Held | It missed carts that are held before their payment, so it was given a rule for that |
+| `sick-disks` | 8213 | 86,647 | **Broken**: 1 trouble | A leader with a stuck store refused every checkout |
+| `outages` | 8212 | 134,508 | Held | It was too small to show the known bugs of long outages |
+| `large-carts-five` | 8221 | | **Inconclusive** | The report crashed on a checkout's 422. Checked again, its 91,415 attempts were **broken**: a cart of 5,120 lines could not be bought |
+| `tls` | 8209 | 138,589 | Held |  |
+| `recovery-five` | 8224 | 24,114 | Held |  |
+| `strangers-tls` | 8231 | 17,528 | Held |  |
+| `five-replicas` | 8207 | 126,783 | Held |  |
+| `four-shards` | 8206 | 158,250 | **Timed findings**: 76 adds-go-on | Full carts got 504 while a replica was away |
+| `throng` | 8329 | 19,498 | **Broken**: 8 sealed-unpaid, 34 one-order, 34 final, 1 sealed-for-good, 1 leak | Clients were sent each other's orders |
+| `reach` | 8336 | 59,935 | **Broken**: 136 the rules did not reach their fixpoint, 10 troubles | A rule stopped at a large key, so `status` failed and paths were missing |
+| `basket` | 8338 | 52,913 | **Broken**: 23 more items than the replicas can have admitted, 1 trouble | Workflows passed the limit. The trouble was the check's own, which withheld payments for too long, and now does not |
+| `ledger` | 8334 | 29,617 | Held | Its large key was too small, and was enlarged |
+| `poll` | 8335 | 68,694 | **Broken**: 2 quorum got 422, which the program does not give | A large key |
+| `chat` | 8333 | 43,183 | **Broken**: 2 receipts got 422, which the program does not give | A large key |
+| `aftermath` | 8425 | 61,024 | **Broken**: 3 troubles | Rejected checkouts left carts frozen, `/healthz` gave 503, and recent payments were not retried |
+| `new-provider` | 8426 | 44,385 | **Broken**: 82 secret | Each provider's secret went to the other |
+| `bare-mounts` | 8428 | 9,430 | **Broken**: 761 saved, 178 sealed-for-good, 204 session, 99 sealed-exactly, 26 reason, 5 one-order, 921 majority, 6 leak, 1 held, 2 status, 1 trouble | `init` founded a shard that had data |
+
 ## The whole audit at cbe9c76, after one flow control
 By a checker who had written none of the flow control, but who wrote the last three commands, and then the three fixes below. The sixteen commands ran once each, each
 with a virtual machine of 8 cores to itself. **All exited with 0: none had a wrong answer, a timed finding or trouble with a node, in 7,567,111 attempts.**

@@ -91,6 +91,9 @@ class Payments:
     def __init__(self, rng):
         self.rng, self.charges, self.withholds = rng, {}, False
 
+    def release(self):
+        self.withholds = False
+
     async def answer(self, key, body):
         receipt = hashlib.sha256(key.encode()).hexdigest()[:16]
         if body not in (bodies := self.charges.setdefault(receipt, [])):

@@ -49,8 +49,8 @@ class Ledger(Program):
 
     def large_key(self):
         payers = [f"payer{n}" for n in range(40)]
-        return [[("deposit", {"account": payer, "id": "opening", "amount": 300}) for payer in payers],
-                [("transfer", {"account": payer, "id": f"{n:032}", "to": "large", "amount": 1}) for n in range(200) for payer in payers]]
+        return [[("deposit", {"account": payer, "id": "opening", "amount": 400}) for payer in payers],
+                [("transfer", {"account": payer, "id": f"{n:032}", "to": "large", "amount": 1}) for n in range(300) for payer in payers]]
 
     def last_requests(self, record):
         return [("statement", {"account": account}) for account in record.values_of("account", "to")]
