@@ -137,6 +137,7 @@ impl NodeSetup {
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),
+            hubs: self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_hub()).map(|(_, id)| id).collect(),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
             version: self.program.versions().nth(self.served).map(|it| it.schema.version),
