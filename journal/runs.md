@@ -7,6 +7,23 @@ By a checker who wrote none of the fixes, with [`verify/check`](../verify/check)
 Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 
+### 112a406
+Also with the fixes for limits, a leader's numbers, rules and HTTP/2. The short audit of `.ci/run` held too.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `hostile` | 10016 | 69,843 | Held |  |
+| `reach` | 10036 | 48,591 | Held |  |
+
+### b26f6d7
+Also with the fixes for rollbacks that a gateway remembers, and for the budget of a key that is past its limit.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `backups` | 9527 | 39,354 | Held |  |
+| `large-carts` | 9520 | 121,263 | **Timed findings**: 2495 unavailable | `unavailable` with every node up, which was not yet fixed |
+| `basket` | 9538 | 30,472 | **Broken**: 11 more items than the replicas can have admitted | Workflows passed the limit, which was not yet fixed |
+
 ### 9f8fdb1
 With the fixes for another format, request ids, and four holes in the checker.
 
@@ -14,6 +31,9 @@ With the fixes for another format, request ids, and four holes in the checker.
 | --- | --- | --- | --- | --- |
 | `throng` | 9029 | 26,328 | Held |  |
 | `language` | 9040 | 57 | Held |  |
+| `roads` | 9039 | 35,509 | Held |  |
+| `auction` | 9032 | 21,320 | Held |  |
+| `seats` | 9037 | 43,727 | Held |  |
 
 ### 08985fa
 These runs also tried the new faults on code that was known to be broken, and a fault that missed its bug was made stronger. Two plain audits came first, on the real disk:
@@ -44,6 +64,8 @@ These runs also tried the new faults on code that was known to be broken, and a 
 | `aftermath` | 8425 | 61,024 | **Broken**: 3 troubles | Rejected checkouts left carts frozen, `/healthz` gave 503, and recent payments were not retried |
 | `new-provider` | 8426 | 44,385 | **Broken**: 82 secret | Each provider's secret went to the other |
 | `bare-mounts` | 8428 | 9,430 | **Broken**: 761 saved, 178 sealed-for-good, 204 session, 99 sealed-exactly, 26 reason, 5 one-order, 921 majority, 6 leak, 1 held, 2 status, 1 trouble | `init` founded a shard that had data |
+| `large-carts` | 8470 | 118,434 | **Broken**: 10 form, 1758 unavailable, 1 trouble | A paid cart could not be read, and `unavailable` with every node up |
+| `overload` | 8517 | 112,201 | **Timed findings**: 25 holds | Carts were held before their payment began |
 
 ## The whole audit at cbe9c76, after one flow control
 By a checker who had written none of the flow control, but who wrote the last three commands, and then the three fixes below. The sixteen commands ran once each, each
