@@ -16,7 +16,7 @@ use super::StoredValue;
 use crate::bytes::encode;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::storage::key::{Key, Space, split};
+use crate::storage::key::{Key, Space, in_space, split};
 use crate::storage::{Disk, Meta};
 use crate::wire::{KeyRef, Message, Phase};
 use crate::{Bytes, MILLISECOND, Micros, Time};
@@ -174,9 +174,7 @@ fn is_frozen(phase: Phase) -> bool {
 }
 
 fn spilled_key(key: &[u8]) -> Key {
-    let mut key = Key::from_slice(key);
-    key[0] = Space::Frozen as u8;
-    key
+    in_space(Space::Frozen, key)
 }
 
 fn report(env: &mut Env, space: Space, stored: &[u8]) {

@@ -1,19 +1,17 @@
 //! One run of the real disk code, from its start to its end, with a stand-in for the node and a record of every step.
 
 use std::collections::{HashMap, VecDeque};
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_cluster::Storage;
 use becalm_node::{Input, Recovered, Store};
 
 use super::super::errors::is_full;
-use super::super::folder::Identity;
-use super::super::tests::scratch;
+use super::super::tests::{options, scratch};
 use super::super::{Disk, DiskEvent, Options};
 use super::contract::Contract;
 use super::kernel::{Kernel, Kind, Mount, TRAPPED};
@@ -49,6 +47,8 @@ pub enum Fault {
     Once(Site, i32),
     /// This many system calls find the disk full, from the one at this site onwards.
     Full(Site, usize),
+    /// Every read of this file fails.
+    Unreadable(PathBuf),
 }
 
 #[derive(Clone)]
@@ -75,6 +75,9 @@ pub struct World {
     pub kernel: Kernel,
     pub contract: Contract,
     pub fault: Option<Fault>,
+    /// While this is set and no fault has struck, a read in the middle of a compaction is left unanswered, in `held`.
+    pub holds_compaction: bool,
+    pub held: Option<Call>,
     run: Run,
     story: String,
     reports: Receiver<Report>,
@@ -89,6 +92,7 @@ pub struct Node<'a> {
     pub store: Box<dyn Store>,
     pub root: &'a Path,
     pub is_low: bool,
+    pub is_unreadable: bool,
     has_failed: bool,
     run: u64,
     world: &'a Mutex<World>,
@@ -105,6 +109,8 @@ impl Scenario {
             kernel: Kernel::new(from.volume.clone(), &root, self.mount),
             contract: from.contract.clone(),
             fault: self.fault.clone(),
+            holds_compaction: false,
+            held: None,
             run: Run { crash_points: Vec::new(), sites: Vec::new(), struck: None, ending: None, has_failed: false },
             story: story.clone(),
             reports,
@@ -115,14 +121,21 @@ impl Scenario {
         let outcome = std::thread::scope(|scope| {
             let node = std::thread::Builder::new().name("node".into()).spawn_scoped(scope, || {
                 sender.send(Trap::set(TRAPPED)).unwrap();
-                self.run(&root, &mailbox, &world, work);
+                let outcome = catch_unwind(AssertUnwindSafe(|| self.run(&root, &mailbox, &world, work)));
+                // Any trapped call then lets a compaction that is still held go on.
+                lock(&world).holds_compaction = false;
+                _ = Path::new("/").exists();
+                outcome
             });
             let trap = trap.recv_timeout(TIMEOUT).expect("the trap is set");
-            while let Some(mut call) = trap.next() {
-                let result = lock(&world).answer(&mut call);
-                trap.answer(&call, result);
+            while let Some(call) = trap.next() {
+                let mut world = lock(&world);
+                for mut call in world.due(call) {
+                    let result = world.answer(&mut call);
+                    trap.answer(&call, result);
+                }
             }
-            node.unwrap().join()
+            node.unwrap().join().and_then(|outcome| outcome)
         });
         let mut world = world.into_inner().unwrap_or_else(|poisoned| poisoned.into_inner());
         let ending = outcome.err().map(|panic| *panic.downcast().unwrap_or_else(|_| panic!("that was in:{story}")));
@@ -145,7 +158,7 @@ impl Scenario {
         let after = before.after(&mut recovered, root.join("data/damaged").exists());
         lock(world).contract = after;
         let (store, run) = (recovered.store, self.run);
-        let mut node = Node { disk, store, root, is_low: false, has_failed: false, run, world };
+        let mut node = Node { disk, store, root, is_low: false, is_unreadable: false, has_failed: false, run, world };
         node.read();
         work(&mut node);
     }
@@ -185,20 +198,6 @@ pub fn start(options: &Options, mailbox: &Mailbox, has_started: bool) -> anyhow:
     Disk::start(options, mailbox)
 }
 
-/// The tests' options. They leave almost no block cache, so that every read of the store reaches its files.
-pub fn options(root: &Path) -> Options {
-    Options {
-        storage: Storage { data: root.join("data"), anchor: root.join("anchors/anchor") },
-        identity: Identity { cluster_identity: Default::default(), node: "a".into(), id: 0 },
-        memory: 4000,
-        nodes_on_disk: 3,
-        segment_bytes: 6000,
-        look_every: Duration::from_millis(2),
-        scrub_every: TIMEOUT,
-        end: |ending| resume_unwind(Box::new(ending)),
-    }
-}
-
 impl Run {
     pub fn last(&self) -> &CrashPoint {
         self.crash_points.last().unwrap()
@@ -210,6 +209,20 @@ impl Run {
 }
 
 impl World {
+    /// The calls to answer now that `call` has come.
+    fn due(&mut self, call: Call) -> Vec<Call> {
+        if !self.holds_compaction || self.run.struck.is_some() {
+            return self.held.take().into_iter().chain([call]).collect();
+        }
+        let is_compaction = self.threads.get(&call.thread).is_some_and(|(name, _)| name == "compact");
+        let is_merging = self.run.has("compact", Kind::Write, "data/store/tables");
+        if is_compaction && is_merging && call.number == libc::SYS_read {
+            self.held = Some(call);
+            return Vec::new();
+        }
+        vec![call]
+    }
+
     fn answer(&mut self, call: &mut Call) -> Option<i64> {
         let step = self.kernel.step(call)?;
         if matches!(step.kind, Kind::Write | Kind::Delete | Kind::Sync) {
@@ -231,6 +244,7 @@ impl World {
                 *left -= 1;
                 Some(libc::ENOSPC)
             }
+            Some(Fault::Unreadable(path)) if step.kind == Kind::Read && step.path == *path => Some(libc::EIO),
             _ => None,
         };
         self.run.sites.push(here);
@@ -311,6 +325,7 @@ impl<'a> Node<'a> {
                     Input::Synced(position) => assert_eq!(said, format!("Synced({position})")),
                     Input::Checkpointed => assert!(said.starts_with("Checkpointed")),
                     Input::DiskSpace { low } => self.is_low = low,
+                    Input::DiskUnreadable(is_unreadable) => self.is_unreadable = is_unreadable,
                     Input::DiskFailed => self.has_failed = true,
                     _ => panic!("no input of a disk's"),
                 }
