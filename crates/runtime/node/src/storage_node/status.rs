@@ -50,6 +50,7 @@ impl StorageNode {
             ("workflow_bytes", env.memory.held(Holder::Workflows)),
             ("rule_bytes", replica.evaluator.bytes()),
             ("frozen_keys", self.replica.frozen.len()),
+            ("frozen_keys_spilled", self.replica.frozen.spilled()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
         status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;
@@ -58,6 +59,7 @@ impl StorageNode {
         status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
+        status.snapshot_restarts = total(Group::snapshot_restarts) as u64;
         status.clock_is_slow = env.clocks.is_slow(now);
         status.groups = env.groups as u8;
         status.leads = self.members.iter().filter(|it| it.leader.is_some()).map(|it| it.group.id.index).collect();
