@@ -46,6 +46,14 @@ fn a_costly_request_faults_from_the_same_size_in_both_forms() {
 }
 
 #[test]
+fn a_program_with_a_limit_has_a_budget_for_each_replica_in_both_forms() {
+    // Each pair of numbers costs 64, so 361 numbers fit in one budget and 809 in five.
+    for target in ["/gateway", "/workflow", "/update"] {
+        assert_eq!([809, 810].map(|count| twins!(limited).post(target, numbers(count)).status), [200, 422], "{target}");
+    }
+}
+
+#[test]
 fn a_turn_or_a_call_costs_as_much_as_there_is_in_it_in_both_forms() {
     // A square of 360 is within the budget at 64 for each turn, and one of 480 at 32.
     for (target, too_many) in [("/grinds", 360), ("/churns", 480)] {
@@ -90,6 +98,22 @@ fn an_address_that_is_too_long_or_leaves_its_path_is_a_fault_in_both_forms() {
     let room = 8000 - "http://echo.test/?hello".len();
     assert_eq!([".", "..", &"a".repeat(room + 1)].map(status), [422; 3]);
     assert_eq!(["...", ".a", &"a".repeat(room)].map(status), [200; 3]);
+}
+
+#[test]
+fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms() {
+    // The path is `/{a}.{b}/%2{c}/{d};v=1/{b}#end`.
+    let status =
+        |[a, b, c, d]: [&str; 4]| twins!(costs).post("/erases", json!({"a": a, "b": b, "c": c, "d": d})).status;
+    for bad in
+        [["", "", "0", "d"], [".", "", "0", "d"], ["a", "..", "0", "d"], ["a", "b", "e", "d"], ["a", "b", "E.", "d"]]
+    {
+        assert_eq!(status(bad), 422, "{bad:?}");
+    }
+    assert_eq!(status(["a", "b", "0", ".."]), 422);
+    for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", "..;"]] {
+        assert_eq!(status(good), 200, "{good:?}");
+    }
 }
 
 #[test]
@@ -215,12 +239,15 @@ fn check_out(lines: usize, are_removed: bool) -> (u16, usize, usize) {
 }
 
 /// The lines cost five times their size before the call and four times after it, which leaves a fifth of the budget
-/// for a response that can cost an eighth.
+/// for a response that can cost a twenty-fourth.
 #[test]
 fn a_cart_of_any_size_is_either_bought_or_refused_before_its_card_is_charged() {
-    for (largest, are_removed) in [(3911, false), (5874, true)] {
+    for (largest, are_removed) in [(11_736, false), (17_590, true)] {
         let (status, calls, spent) = check_out(largest, are_removed);
-        assert!((status, calls) == (200, 1) && spent < EVENT_BUDGET * 9 / 10, "{status} after {calls} calls, {spent}");
+        assert!(
+            (status, calls) == (200, 1) && spent < 3 * EVENT_BUDGET * 9 / 10,
+            "{status} after {calls} calls, {spent}"
+        );
         assert_eq!(check_out(largest + 1, are_removed), (422, 0, 0));
     }
 }
