@@ -21,8 +21,9 @@ const DURABLE_TIME_LIMIT: Micros = 9500 * MILLISECOND;
 /// What a request takes up beyond its data: its flow, its RPC and its place in the tables.
 const TASK_BYTES: usize = 2 << 10;
 const TICK: Micros = 25 * MILLISECOND;
-/// After this long a gateway is ready even if some shards are down: it can serve the others.
-const START_LIMIT: Micros = 15 * SECOND;
+/// A new gateway has this long to hear from the shards that are up. It is then ready even if some are down, as one that
+/// was already running would be: it can serve the others.
+const START_LIMIT: Micros = 500 * MILLISECOND;
 
 pub struct Gateway {
     route: RouteFn,
@@ -200,18 +201,22 @@ impl Gateway {
     /// Among equals the newest goes, since the others are nearer their end. An eighth is freed at once, because this
     /// looks at every request. The last is always kept, or one that is large could never be served.
     fn evict(&mut self, env: &mut Env, caller: &mut Caller) {
-        let (mut shares, mut stages): (HashMap<_, u64>, _) = (env.new_map(), [0; 2]);
-        for (_, task) in self.tasks.values() {
-            *shares.entry(task.account).or_default() += task.memory as u64;
-            stages[usize::from(task.is_sent(caller))] += 1;
-        }
+        let mut oldest_first = Vec::from_iter(self.tasks.iter().map(|(&id, (_, task))| (task.arrived, id, &**task)));
+        oldest_first.sort_unstable_by_key(|&(arrived, id, _)| (arrived, id));
         // Of the requests that are queued and those that have been sent, the more numerous go first. Otherwise a long
         // queue would push out the few on which work has been spent.
-        let mut blame = |task: &Task| {
-            let weight = (1 + env.now.since(task.arrived) / SECOND) * stages[usize::from(task.is_sent(caller))];
-            (shares[&task.account] * weight, task.arrived)
+        let mut stages = [0; 2];
+        oldest_first.iter().for_each(|(.., task)| stages[usize::from(task.is_sent(caller))] += 1);
+        // A request is blamed for what its key will still hold when its turn comes, and so not for later requests. That
+        // is counted in whole tasks, or the few bytes that a flow gains on its way would make it the first to go.
+        let mut shares: HashMap<_, u64> = env.new_map();
+        let blame = |(arrived, id, task): (Time, RequestId, &Task)| {
+            let share = shares.entry(task.account).or_default();
+            *share += (task.memory / TASK_BYTES) as u64;
+            let weight = (1 + env.now.since(arrived) / SECOND) * stages[usize::from(task.is_sent(caller))];
+            ((*share * weight, arrived), id)
         };
-        let mut worst: BinaryHeap<_> = self.tasks.iter().map(|(&id, (_, task))| (blame(task), id)).collect();
+        let mut worst: BinaryHeap<_> = oldest_first.into_iter().map(blame).collect();
         let room = env.memory.allowance(Holder::Requests) / 8 * 7;
         while env.memory.held(Holder::Requests) > room
             && let Some((_, id)) = worst.pop().filter(|_| self.tasks.len() > 1)

@@ -8,7 +8,7 @@ use crate::{NodeId, Term, Version};
 pub struct Status {
     /// Whether the node is ready. A replica is when it counts towards majorities, and has drawn level with its shard since
     /// it started. A gateway is once it has heard from a majority of every shard, and of a leader in each group; or
-    /// after 15 s, if that holds for some shard; but not while it is cut off from every replica. A front is ready when
+    /// after 0.5 s, if that holds for some shard; but not while it is cut off from every replica. A front is ready when
     /// both hold. No node is while it drains.
     pub ready: bool,
     /// Whether the node has been told to stop, and is finishing its work.

@@ -5,14 +5,27 @@ use becalm_node::{NodeId, SECOND};
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 
 #[test]
-fn a_new_gateway_waits_a_while_for_a_shard_that_is_down_and_then_serves_the_others() {
+fn a_new_gateway_is_ready_within_a_second_although_a_shard_is_down() {
     let mut cluster = Cluster::new();
     cluster.cut_off.extend(UNITS);
     cluster.start(GATE);
-    cluster.wait(14 * SECOND);
+    cluster.wait(4 * SECOND / 10);
     assert!(!cluster.status(GATE).ready);
-    cluster.wait(2 * SECOND);
+    cluster.wait(2 * SECOND / 10);
     assert!(cluster.status(GATE).ready);
+    assert_eq!(cluster.ask("add k a"), "Done");
+}
+
+#[test]
+fn a_gateway_that_is_short_of_memory_finishes_the_request_that_came_first() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 9000);
+    cluster.ask("add k a");
+    let first = cluster.send("read k");
+    for n in 0..20 {
+        cluster.now += 1;
+        cluster.send(&if n % 4 == 3 { "read k".to_owned() } else { format!("read k{n}") });
+    }
+    assert_eq!(cluster.answer(first), "open a");
 }
 
 #[test]
@@ -92,6 +105,6 @@ fn a_gateway_is_ready_at_once_with_a_majority_of_each_shard_and_a_leader_where_o
     cluster.disconnect(&UNITS, &UNITS);
     cluster.wait(3 * SECOND);
     cluster.start(GATE);
-    cluster.wait(SECOND);
+    cluster.wait(4 * SECOND / 10);
     assert!(!cluster.status(GATE).ready, "every replica answers, and none knows of a leader");
 }
