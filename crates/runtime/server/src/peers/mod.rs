@@ -31,6 +31,7 @@ use mio::net::TcpListener;
 use slab::Slab;
 
 use crate::net::{self, LISTENER, Socket, Source};
+use crate::os;
 use crate::setup::NodeSetup;
 use counts::Counts;
 use directory::{Hello, PeerDirectory};
@@ -62,6 +63,8 @@ pub struct Peers {
     directory: PeerDirectory,
     listener: TcpListener,
     may_accept: bool,
+    /// The most connections that have been accepted, and have yet to prove that they come from a node.
+    most_strangers: usize,
     peers: Vec<Peer>,
     links: Slab<Link>,
     /// The links that are not open yet, oldest first.
@@ -110,6 +113,12 @@ impl Peers {
         )
     }
 
+    /// How many of a process's `files` are set aside for callers that have yet to prove who they are. That is enough for
+    /// every node to be dialing at once, unless it would leave too few for the node's own work.
+    pub fn most_strangers(nodes: usize, files: usize) -> usize {
+        (256 + 12 * nodes).min(files / 8)
+    }
+
     fn listen(directory: PeerDirectory, map: Map, hub_batch: Micros, registry: &Registry) -> anyhow::Result<Peers> {
         let (own, nodes) = (directory.hello.id, directory.members.len());
         let router = Router::new(own, nodes, map);
@@ -121,6 +130,7 @@ impl Peers {
             disconnected: BTreeSet::new(),
             listener: net::listen(directory.address, registry, Source::Peers)?,
             may_accept: false,
+            most_strangers: Peers::most_strangers(nodes, os::raise_file_limit()),
             peers: (0..nodes as NodeId).map(peer).collect(),
             router,
             directory,
@@ -292,9 +302,13 @@ impl Peers {
                     return;
                 }
             };
-            // Strangers who connect and say nothing must not use up our files.
-            if self.opening.len() > 256 + 12 * self.peers.len() {
-                self.close(self.opening[0]);
+            // Strangers who connect and say nothing must neither use up our files nor displace the links that we dial.
+            let mut strangers = self.opening.iter().filter(|&&link_id| self.links[link_id].dialed.is_none());
+            if self.opening.len() >= self.most_strangers
+                && strangers.clone().count() >= self.most_strangers
+                && let Some(&oldest) = strangers.next()
+            {
+                self.close(oldest);
             }
             let socket = Socket::new(stream, registry, Source::Peers.token(self.links.vacant_key()));
             if let Ok(link) = socket.and_then(|socket| Link::new(now, socket, remote, None)) {

@@ -185,6 +185,23 @@ fn a_node_without_the_key_is_refused_whichever_side_calls() {
 }
 
 #[test]
+fn silent_strangers_keep_to_their_share_of_a_low_limit_of_files_and_displace_no_dial() {
+    let mut b = Host::new(1, None, ClusterIdentity::default(), None);
+    let mut a = Host::new(0, Some(&b), ClusterIdentity::default(), None);
+    a.peers.most_strangers = Peers::most_strangers(NAMES.len(), 256);
+    a.peers.send(Time::MIN, 1, vec![1]);
+    a.iteration(Time::MIN);
+    let mut strangers = Vec::new();
+    for _ in 0..300 {
+        strangers.push(TcpStream::connect(a.address()).unwrap());
+        a.iteration(Time::MIN);
+        assert!(a.peers.links.len() <= 256 / 8 + 1, "strangers have too many files");
+    }
+    run_until(Time::MIN, &mut a, &mut b, |_, b| !b.received.is_empty());
+    assert_eq!(a.peers.counts().dials, 1);
+}
+
+#[test]
 fn a_stranger_who_repeats_what_it_is_told_is_refused() {
     let mut b = Host::new(1, None, ClusterIdentity::default(), None);
     let mut stranger = TcpStream::connect(b.address()).unwrap();

@@ -1,0 +1,16 @@
+# 60. Strangers on the peer port use up a node's files
+
+## How it showed
+Nodes had a limit of 256 open files, and a stranger opened silent connections to their peer ports for 12 s. The next file of the log could not be opened, and every replica stayed failed.
+
+## Cause
+Connections that had not finished their handshake could number 256, and 12 for each node, whatever the limit. They were not in the budget from which clients and calls get their files.
+
+## Fix
+They may have an eighth of the files at most, and that is set aside at the start. A relative: the oldest unfinished link was closed for a stranger even if this node had dialed it. Now only accepted connections are.
+
+## Test
+`silent_strangers_keep_to_their_share_of_a_low_limit_of_files_and_displace_no_dial` fails with the old bound. In the reproduction no replica fails.
+
+## Cost
+Reasoned: clients and calls have up to an eighth fewer files. With a low limit, a flood of strangers displaces a real peer's unfinished handshake sooner. Open links are not touched.
