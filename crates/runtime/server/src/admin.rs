@@ -22,6 +22,8 @@ use guard::Guard;
 
 /// The node does nothing else while it makes a page, and may read each workflow from its store.
 const WORKFLOWS_PER_PAGE: usize = 256;
+/// Anyone may ask for the metrics, so this port gets only a small part of each iteration.
+const REQUESTS_PER_ITERATION: usize = 16;
 
 pub struct Admin {
     pub server: Server,
@@ -61,7 +63,12 @@ impl Admin {
     }
 
     pub fn listen(setup: &NodeSetup, registry: &Registry) -> anyhow::Result<Admin> {
-        let limits = Limits { connections: Admin::most_connections(), buffered_bytes: 4 << 20, session_bytes: 0 };
+        let limits = Limits {
+            connections: Admin::most_connections(),
+            buffered_bytes: 4 << 20,
+            session_bytes: 0,
+            work_per_iteration: REQUESTS_PER_ITERATION,
+        };
         let server = Server::listen(setup.address(setup.node().admin_port), limits, registry, Source::Admin)?;
         let server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
         Ok(Admin { server, guard: Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone()) })
@@ -90,12 +97,12 @@ impl Admin {
             disk.inspect(|disk| disk.add_metrics(&mut status));
             status
         };
-        // Anyone may ask for these, on many connections at once, and must not have a status made for each.
-        let public = OnceCell::new();
+        // Anyone may ask for this, on many connections at once, and must not have it made for each.
+        let page = OnceCell::new();
         self.server.receive(now, registry, &mut |_, request| {
             Some(match (request.method, request.target) {
-                ("GET", "/ready") => Response::readiness(public.get_or_init(|| status(node.as_deref())).ready),
-                ("GET", "/metrics") => Response::text(metrics(public.get_or_init(|| status(node.as_deref())))),
+                ("GET", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
+                ("GET", "/metrics") => Response::text(page.get_or_init(|| metrics(&status(node.as_deref()))).clone()),
                 ("GET", "/challenge") => Response::text(self.guard.challenge(now).into()),
                 _ if !self.guard.admits(now, &request) => {
                     Response::problem(401, "unauthorized", "Only /metrics and /ready are open. Use `becalm status`.")

@@ -5,7 +5,7 @@ use becalm_node::flow_control::Holder;
 use becalm_node::{Input, Node, Reply, RequestId, Time};
 use mio::Registry;
 
-use crate::http::{Limits, Response, Server};
+use crate::http::{Limits, Response, Server, WORK_PER_ITERATION};
 use crate::net::Source;
 use crate::setup::NodeSetup;
 
@@ -29,7 +29,12 @@ impl Gateway {
         let Some(address) = setup.node().http else { return Ok(None) };
         let (memory, files) = (setup.for_clients(setup.memory), setup.for_clients(sockets));
         // The limit on buffers is set at each iteration, from the node's account of memory.
-        let limits = Limits { connections: files.min(memory >> 13), buffered_bytes: 0, session_bytes: memory / 2 };
+        let limits = Limits {
+            connections: files.min(memory >> 13),
+            buffered_bytes: 0,
+            session_bytes: memory / 2,
+            work_per_iteration: WORK_PER_ITERATION,
+        };
         let mut server = Server::listen(address, limits, registry, Source::Gateway)?;
         if let Some(https) = &setup.cluster.https {
             server = server.with_tls(https).context("cannot serve clients over TLS, as `[https]` asks")?;
@@ -44,7 +49,7 @@ impl Gateway {
         self.server.receive(now, registry, &mut |caller, request| {
             let reads = matches!(request.method, "GET" | "HEAD");
             match (request.target.split_once('?').map_or(request.target, |(path, _)| path), self.openapi) {
-                ("/healthz", _) if reads => Some(Response::readiness(node.status(now).ready)),
+                ("/healthz", _) if reads => Some(Response::readiness(node.is_ready(now))),
                 ("/openapi.json", Some(openapi)) if reads => Some(Response::json(200, openapi.as_bytes())),
                 _ if caller.late => {
                     self.shed += 1;

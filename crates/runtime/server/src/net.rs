@@ -22,6 +22,8 @@ pub enum Source {
 
 /// The number of an owner's listening socket.
 pub const LISTENER: usize = usize::MAX >> 3;
+/// How many connections may wait to be accepted. The system's own limit may be lower.
+pub const BACKLOG: i32 = 8192;
 
 impl Source {
     pub fn token(self, number: usize) -> Token {
@@ -50,7 +52,7 @@ pub fn listen(address: SocketAddr, registry: &Registry, source: Source) -> anyho
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
-        socket.listen(8192)?;
+        socket.listen(BACKLOG)?;
         let mut listener = TcpListener::from_std(socket.into());
         registry.register(&mut listener, source.token(LISTENER), Interest::READABLE)?;
         io::Result::Ok(listener)

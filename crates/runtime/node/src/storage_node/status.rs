@@ -31,6 +31,10 @@ impl StorageNode {
         header
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress())
+    }
+
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
         let (replica, progress) = (&self.replica, self.group_progress());
         let groups = || self.members.iter().map(|member| &member.group);
@@ -52,7 +56,6 @@ impl StorageNode {
             ("frozen_keys", self.replica.frozen.len()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
-        status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;
         status.shard = env.replicas(self.lifecycle.shard).to_vec();
         status.rules_stopped = env.counts.rules_over_budget > 0;
         status.disk_low = self.disk.is_low;
@@ -67,7 +70,7 @@ impl StorageNode {
         status.log_ends = progress.log_ends[..env.groups].to_vec();
         status.data_missing = self.is_waiting();
         status.digest = replica.digest();
-        status.quiescent &= status.ready
+        status.quiescent &= self.is_ready()
             && self.disk.is_idle()
             && gauges[1..5].iter().all(|(_, size)| *size == 0)
             && groups().all(|group| group.is_quiescent(&self.lifecycle))

@@ -71,7 +71,7 @@ pub struct Connection {
     pub caller: Caller,
     /// Whether this connection is in the server's queue.
     pub queued: bool,
-    /// The connection was accepted when there was no room or no time for it, so its first request is refused and it is
+    /// The connection was accepted when there was no room for it, so its first request is refused and it is
     /// then closed.
     pub over_limit: bool,
     /// Whether the server is draining, so that the next response is the last.
@@ -179,6 +179,12 @@ impl Connection {
             State::Sending(_) => self.socket.can_flush(),
             State::Lingering => self.socket.is_readable(),
         }
+    }
+
+    /// Whether the client has sent anything that is still unserved, even if the system has yet to report it.
+    pub fn has_input(&mut self) -> bool {
+        self.socket.look_for_input();
+        self.has_work()
     }
 
     /// Whether the client has sent more than the last read could take, and it is not a new request.

@@ -121,8 +121,15 @@ struct Rig {
 
 impl Rig {
     fn new(connections: usize, buffered_bytes: usize) -> Rig {
-        let (poll, limits) = (Poll::new().unwrap(), Limits { connections, buffered_bytes, session_bytes: 16 << 20 });
-        let server = Server::listen(([127, 0, 0, 1], 0).into(), limits, poll.registry(), Source::Gateway).unwrap();
+        let (poll, limits) = (
+            Poll::new().unwrap(),
+            Limits { connections, buffered_bytes, session_bytes: 16 << 20, work_per_iteration: WORK_PER_ITERATION },
+        );
+        // A server keeps its port while it does not listen only if it has asked for that port by number.
+        let claim = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        claim.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).and_then(|()| claim.set_reuse_address(true)).unwrap();
+        let address = claim.local_addr().unwrap().as_socket().unwrap();
+        let server = Server::listen(address, limits, poll.registry(), Source::Gateway).unwrap();
         Rig { server, poll, now: Time::MIN, later: Vec::new(), handled: Vec::new() }
     }
 

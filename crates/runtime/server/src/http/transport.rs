@@ -121,6 +121,13 @@ impl Transport {
         self.socket.is_readable() || self.tls.as_ref().is_some_and(|tls| !tls.unread.is_empty())
     }
 
+    /// Asks the system whether there is something to read, without waiting to be told.
+    pub fn look_for_input(&mut self) {
+        if self.stream().peek(&mut [0]).is_ok_and(|length| length > 0) {
+            self.socket.assume_readable();
+        }
+    }
+
     pub fn is_handshaking(&self) -> bool {
         self.offer.is_some() || self.tls.as_ref().is_some_and(|tls| tls.session.is_handshaking())
     }

@@ -1,7 +1,5 @@
-//! What Linux can tell about connections that have not been read yet, and how it is asked to take no more of them.
+//! What Linux can tell about connections that have not been read yet.
 //! Other systems report no wait and an empty backlog.
-
-use std::io;
 
 use becalm_node::Micros;
 use mio::net::{TcpListener, TcpStream};
@@ -27,26 +25,11 @@ pub fn state(stream: &TcpStream) -> State {
     })
 }
 
+/// How many connections wait to be accepted, and how many can.
 #[cfg(target_os = "linux")]
-pub fn is_backlog_half_full(listener: &TcpListener) -> bool {
+pub fn backlog(listener: &TcpListener) -> (usize, usize) {
     // For a listener, these two fields hold the length of its backlog and the limit on that.
-    info(listener).is_some_and(|info| info.tcpi_unacked > info.tcpi_sacked / 2)
-}
-
-/// Has the kernel ignore attempts to connect, or heed them again. A handshake that has begun can still finish.
-#[cfg(target_os = "linux")]
-pub fn ignore_new_connections(listener: &TcpListener, ignore: bool) -> io::Result<()> {
-    use libc::{BPF_ABS, BPF_B, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET};
-    let step = |code: u32, skip_if_false, operand| socket2::SockFilter::new(code as u16, 0, skip_if_false, operand);
-    // Byte 13 of a TCP header has its flags, of which 2 is SYN. A filter returns how much of the packet to keep.
-    let drop_syn = [
-        step(BPF_LD | BPF_B | BPF_ABS, 0, 13),
-        step(BPF_JMP | BPF_JSET | BPF_K, 1, 2),
-        step(BPF_RET | BPF_K, 0, 0),
-        step(BPF_RET | BPF_K, 0, u32::MAX),
-    ];
-    let socket = socket2::SockRef::from(listener);
-    if ignore { socket.attach_filter(&drop_syn) } else { socket.detach_filter() }
+    info(listener).map_or((0, 0), |info| (info.tcpi_unacked as usize, info.tcpi_sacked as usize))
 }
 
 #[cfg(target_os = "linux")]
@@ -65,11 +48,6 @@ pub fn state(_: &TcpStream) -> State {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn is_backlog_half_full(_: &TcpListener) -> bool {
-    false
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn ignore_new_connections(_: &TcpListener, _: bool) -> io::Result<()> {
-    Ok(())
+pub fn backlog(_: &TcpListener) -> (usize, usize) {
+    (0, 0)
 }

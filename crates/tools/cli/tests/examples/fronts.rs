@@ -100,6 +100,22 @@ fn every_group_is_recovered_from_the_last_front() {
     (0..DESKS).for_each(|desk| assert_eq!([draw(desk, 2), draw(desk, 1)], [false, true]));
 }
 
+/// A status takes hundreds of times as long as an ordinary request, on the thread that serves the shard.
+#[test]
+fn anyone_may_ask_whether_a_front_is_ready_without_a_status_being_made() {
+    let fleet = running();
+    let statuses = || -> u64 {
+        let metrics = exchange(&fleet.admin(1), "GET /metrics", "Host: localhost", "");
+        metrics.lines().find_map(|line| line.strip_prefix("becalm_statuses_total ")).unwrap().parse().unwrap()
+    };
+    let before = statuses();
+    for _ in 0..20 {
+        fleet.client(1).attempt("GET /healthz");
+        exchange(&fleet.admin(1), "GET /ready", "Host: localhost", "");
+    }
+    assert_eq!(statuses(), before + 1);
+}
+
 #[test]
 fn another_number_of_groups_is_refused_by_name() {
     let fleet = running();

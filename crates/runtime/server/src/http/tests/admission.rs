@@ -112,35 +112,60 @@ fn a_standing_queue_is_served_newest_first_and_the_rest_is_refused_in_time() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_busy_server_accepts_one_connection_an_iteration_and_refuses_the_others_in_time() {
+fn a_busy_server_accepts_newcomers_at_once_and_answers_them_in_time() {
     let mut rig = rig();
     let _busy = keep_busy(&mut rig, 20);
-    let newcomers = [(); 10].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
-    sleep(Duration::from_micros(LONGEST_WAIT) + REAL_WAIT);
-    (0..3).for_each(|_| rig.iterate());
-    assert_eq!(rig.server.connections.len(), WORK_PER_ITERATION + 3);
+    let newcomers = [(); 100].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
+    sleep(REAL_WAIT);
+    rig.iterate();
+    assert_eq!(rig.server.connections.len(), WORK_PER_ITERATION + newcomers.len());
 
     rig.now += LONGEST_WAIT;
-    let refusal = rig.read(&newcomers[9], CLOSED);
-    assert!(refusal.starts_with("HTTP/1.1 503") && refusal.contains("Connection: close"), "{refusal}");
+    (0..2).for_each(|_| rig.iterate());
+    assert_eq!(rig.handled.iter().filter(|(_, target)| target == "/new").count(), newcomers.len());
+    sleep(REAL_WAIT);
+    assert!(newcomers.iter().all(|client| client.peek(&mut [0]).is_ok_and(|length| length == 1)));
+}
+
+fn was_reset(mut client: &TcpStream) -> bool {
+    client.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::ConnectionReset)
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn attempts_to_connect_are_ignored_from_a_half_full_backlog_until_it_is_empty() {
-    let mut rig = rig();
-    let _busy = keep_busy(&mut rig, 3);
-    socket2::SockRef::from(&rig.server.listener).listen(8).unwrap();
-    let waiting = [(); 7].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
-    sleep(REAL_WAIT);
-    rig.iterate();
-    let address = rig.server.listener.local_addr().unwrap();
-    assert_eq!(TcpStream::connect_timeout(&address, REAL_WAIT).unwrap_err().kind(), ErrorKind::TimedOut);
+fn a_busy_server_serves_a_half_full_backlog_and_refuses_further_attempts_until_it_has_caught_up() {
+    for (busy_iterations, error) in [(3, Some(ErrorKind::ConnectionRefused)), (0, None)] {
+        let mut rig = rig();
+        let _busy = (busy_iterations > 0).then(|| keep_busy(&mut rig, busy_iterations));
+        socket2::SockRef::from(&rig.server.listener).listen(300).unwrap();
+        let waiting = Vec::from_iter((0..300).map(|_| rig.client(LATER)));
+        sleep(REAL_WAIT);
+        rig.iterate();
+        let address = rig.server.listener.local_addr().unwrap();
+        let attempt = TcpStream::connect_timeout(&address, Duration::from_millis(900));
+        assert_eq!(attempt.err().map(|error| error.kind()), error);
 
-    assert!(rig.read(&waiting[6], "GET /new ").starts_with("HTTP/1.1 200"));
-    rig.run_until(|rig| !rig.server.ignores_new_connections);
-    let newcomer = rig.client("GET /new HTTP/1.1\r\n\r\n");
-    assert!(rig.read(&newcomer, "GET /new ").starts_with("HTTP/1.1 200"));
+        rig.run_until(|rig| rig.later.len() == waiting.len() && rig.server.next_iteration() > rig.now);
+        let newcomer = rig.client("GET /new HTTP/1.1\r\n\r\n");
+        assert!(rig.read(&newcomer, "GET /new ").starts_with("HTTP/1.1 200"));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_connection_for_which_there_is_no_room_is_reset_in_time() {
+    let mut rig = Rig { now: Time(100 * SECOND), ..Rig::new(2, 1 << 20) };
+    let _busy = [(); 2].map(|()| rig.client(LATER));
+    rig.run_until(|rig| rig.later.len() == 2);
+    let newcomer = rig.client(LATER);
+    sleep(Duration::from_micros(LONGEST_WAIT) + REAL_WAIT);
+    rig.iterate();
+    rig.now += LONGEST_WAIT;
+    rig.iterate();
+    sleep(REAL_WAIT);
+    assert!(was_reset(&newcomer), "the newcomer is still waiting");
+    rig.run_until(|rig| rig.server.next_iteration() > rig.now);
+    rig.client("");
 }
 
 #[test]
@@ -171,7 +196,7 @@ fn an_answer_that_cannot_be_written_leaves_nothing_to_do() {
     let mut rig = rig();
     let mut client = Some(rig.client("GET / HTTP/1.1\r\n\r\n"));
     sleep(REAL_WAIT);
-    rig.server.next_accept = Some(rig.now);
+    rig.server.next_accept = rig.now;
     rig.server.receive(rig.now, rig.poll.registry(), &mut |_, _| {
         socket2::SockRef::from(&client.take().unwrap()).set_linger(Some(Duration::ZERO)).unwrap();
         sleep(REAL_WAIT);
@@ -195,4 +220,27 @@ fn draining_serves_a_connection_that_came_since_the_last_iteration_and_then_refu
     (0..3).for_each(|_| rig.iterate());
     assert!(rig.server.next_iteration() > rig.now, "the server does not spin");
     assert!(rig.server.drain(true));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn draining_reads_a_request_that_has_come_since_the_last_iteration_and_closes_only_the_quiet() {
+    let mut rig = rig();
+    let clients = pool(&mut rig, 2);
+    rig.iterate();
+    send(&clients[..1], "GET /just HTTP/1.1\r\n\r\n");
+    sleep(REAL_WAIT);
+    assert!(!rig.server.drain(true), "the request was dropped");
+    assert!(rig.read(&clients[0], CLOSED).starts_with("HTTP/1.1 200"));
+    assert_eq!(rig.read(&clients[1], CLOSED), "");
+}
+
+#[test]
+fn a_server_with_a_small_part_of_each_iteration_keeps_to_it() {
+    let mut rig = rig();
+    let _busy = keep_busy(&mut rig, 2);
+    rig.server.limits.work_per_iteration = 16;
+    sleep(REAL_WAIT);
+    rig.iterate();
+    assert_eq!(rig.handled.len(), 16);
 }

@@ -1,0 +1,145 @@
+//! New connections: how many are accepted, how room is made for them, and what becomes of the excess.
+//!
+//! A client's time runs from when it begins to connect, so no attempt is ever ignored. Each iteration accepts as many
+//! connections as half of its work could serve, and their requests wait in the same queue as all others. If they
+//! come faster than that, the server takes in its backlog and stops listening until it has caught up. The kernel then
+//! refuses further attempts at once, at no cost to this thread, and their clients know that nothing was sent.
+
+use std::io::ErrorKind;
+
+use becalm_node::Time;
+use becalm_node::flow_control::LONGEST_WAIT;
+use mio::Registry;
+use mio::net::TcpStream;
+use socket2::SockRef;
+
+use super::Server;
+use super::admission::before;
+use super::connection::Connection;
+use super::ids::ConnectionKey;
+use super::parse::Parser;
+use super::transport::Transport;
+use crate::net::{self, Socket};
+use crate::os::tcp;
+
+impl Server {
+    /// Accepts at `most` so many connections.
+    pub(super) fn accept_connections(&mut self, now: Time, most: usize, registry: &Registry) {
+        if now >= self.next_accept {
+            self.backlog_since = self.backlog_since.min(now);
+        }
+        for _ in 0..most {
+            if now < self.next_accept || self.refusing_since.is_some() {
+                break;
+            } else if self.make_room(now) {
+                self.accept(now, registry);
+            } else {
+                self.next_accept = self.eviction.for_connections.next_search;
+            }
+        }
+    }
+
+    /// Keeps the backlog from overflowing, whereupon the kernel would ignore attempts to connect, and keeps connections
+    /// from waiting there for room that does not come.
+    pub(super) fn limit_backlog(&mut self, now: Time, registry: &Registry) {
+        if let Some(since) = self.refusing_since {
+            return self.resume_listening(now, since);
+        } else if self.next_accept == Time::MAX {
+            return;
+        }
+        let ((length, most), has_time) = (tcp::backlog(&self.listener), self.queue.is_empty());
+        if length == 0 {
+            self.backlog_since = Time::MAX;
+        }
+        let is_stuck = now < self.next_accept && now.since(self.backlog_since) >= LONGEST_WAIT;
+        if length > most / 2 || is_stuck {
+            self.accept_connections(now, 2 * most, registry);
+            if !has_time || self.next_accept != Time::MAX {
+                // This also resets whatever is left in the backlog.
+                self.stop_listening();
+                (self.refusing_since, self.next_accept) = (Some(now), Time::MIN);
+            }
+        }
+    }
+
+    /// Listens again once all that was accepted has been served or refused.
+    fn resume_listening(&mut self, now: Time, refusing_since: Time) {
+        (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
+        let has_caught_up = self.queue.is_empty() || now >= refusing_since + LONGEST_WAIT;
+        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(net::BACKLOG).is_ok() {
+            self.refusing_since = None;
+        }
+    }
+
+    /// Has the kernel refuse attempts to connect. The port stays this server's.
+    pub(super) fn stop_listening(&self) {
+        _ = SockRef::from(&self.listener).shutdown(std::net::Shutdown::Read);
+    }
+
+    /// Returns whether there is room for another connection, if need be by closing an idle one.
+    fn make_room(&mut self, now: Time) -> bool {
+        self.connections.len() < self.limits.connections || self.close_an_idle_connection(now)
+    }
+
+    /// Accepts one connection. If there is none to be had, `next_accept` says when to try again.
+    fn accept(&mut self, now: Time, registry: &Registry) {
+        match self.listener.accept() {
+            Ok((stream, _)) => {
+                let state = tcp::state(&stream);
+                // The backlog is in order of arrival, so the next connection has waited no longer than this one.
+                self.backlog_since = before(now, state.open_for);
+                if !state.has_hung_up {
+                    self.open(now, stream, before(now, state.silent_for), registry);
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                if self.going_away {
+                    self.stop_listening();
+                }
+                (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
+            }
+            // The process or the machine has run out of something, such as files.
+            Err(_) => self.next_accept = self.next_sweep,
+        }
+    }
+
+    fn open(&mut self, now: Time, stream: TcpStream, arrived: Time, registry: &Registry) {
+        let most = self.limits.connections;
+        let over_limit = self.connections.len() >= most - most / 8 && !self.close_an_idle_connection(now);
+        let connection_id = self.connections.vacant_key();
+        self.accepted += 1;
+        let key = ConnectionKey { id: connection_id, serial: self.accepted };
+        let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
+        socket.assume_readable();
+        let socket = Transport::new(socket, self.tls.clone());
+        self.connections.insert(Connection::new(now, socket, key, over_limit, Parser::new(self.own_name.clone())));
+        self.enqueue(arrived, connection_id);
+    }
+
+    /// Closes an idle connection, and returns whether there was one.
+    fn close_an_idle_connection(&mut self, now: Time) -> bool {
+        let idle = self.eviction.for_connections.candidate(now, &self.connections, |_| true);
+        idle.map(|connection_id| self.close(connection_id)).is_some()
+    }
+
+    /// Accounts for a session that a connection has just begun, and finds room for it or turns it away.
+    pub(super) fn admit_session(&mut self, now: Time, connection_id: usize) {
+        let Some(connection) = self.connections.get_mut(connection_id) else { return };
+        let more = connection.session_bytes().saturating_sub(connection.charged_for_session);
+        if more == 0 {
+            return;
+        }
+        connection.charged_for_session += more;
+        self.session_bytes += more;
+        let newcomer = connection.key;
+        while self.session_bytes > self.limits.session_bytes {
+            let may_go = |it: &Connection| it.charged_for_session > 0 && it.key != newcomer;
+            let Some(idle) = self.eviction.for_sessions.candidate(now, &self.connections, may_go) else {
+                self.connections[connection_id].turn_away(now);
+                return self.close(connection_id);
+            };
+            self.close(idle);
+        }
+    }
+}

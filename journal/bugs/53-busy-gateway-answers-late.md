@@ -1,0 +1,33 @@
+# 53. An overloaded gateway keeps new clients waiting
+
+## How it showed
+1,500 connections kept a gateway busy, and 6,000 shoppers then connected within a second. 1,475 of them waited for over the contract's 2 s. Only 122 were served.
+
+## Cause
+A busy gateway accepted one connection in each iteration. When its backlog was half full it had the kernel drop SYNs, so clients waited for their own retransmissions. The documents had been changed to leave connecting out.
+
+## Fix
+No attempt to connect is ignored (`http/accepting.rs`).
+- Each iteration accepts up to 128 connections, which is half of what it can serve, and their requests join the ordinary queue.
+- When the backlog is half full, the gateway accepts all of it. If it is overloaded it then stops listening until its queue is empty, or for 0.9 s, and the kernel refuses attempts at once.
+- If it has no room for more connections, it resets its backlog once that has waited for 0.9 s.
+
+The first attempt accepted and reset each excess connection. That took so much of a starved gateway's time that its backlog overflowed all the same, and a third of the attempts were late.
+
+## Test
+Three tests in `http/tests/admission.rs` failed before the fix: `a_busy_server_accepts_newcomers_at_once_and_answers_them_in_time`, `a_busy_server_serves_a_half_full_backlog_and_refuses_further_attempts_until_it_has_caught_up`
+and `a_connection_for_which_there_is_no_room_is_reset_in_time`. They replace two that asserted the old behaviour.
+
+In the reproduction no shopper was late, and 5,761 were served. A gateway on a third of a core was also offered 30,000 new connections a second for 10 s, each with one request. These are single runs on a machine whose load varied.
+
+| | Answered 200 | Later than 2 s | Slowest |
+| --- | --- | --- | --- |
+| Before | 122,000 | 83,000 | 19.7 s |
+| After | 64,000 | 0 | 1.5 s |
+| After, with 8,000 files | 81,000 | 0 | 0.9 s |
+
+The `surge` and `flood` of `bench/resilience.py` have not been run since the fix.
+
+## Cost
+Throughput: while the shoppers came, the busy connections got 31,000 answers a second, where they had got 65,000. A flood of new connections now takes up to half of a gateway's work from the connections that it has.
+Availability: an overloaded gateway refuses every new connection for up to 0.9 s at a time, a balancer's included. A gateway that gets no CPU at all still lets its backlog overflow, which nothing in the process can prevent.

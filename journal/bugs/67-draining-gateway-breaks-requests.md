@@ -1,0 +1,18 @@
+# 67. A draining gateway closes idle connections unread
+
+## How it showed
+A client with 8,000 kept-alive connections sent 1,000 requests a second to a draining gateway. In two drains of three, 8 and 20 requests were reset, all sent just after 5 s.
+
+## Cause
+The gateway closed all its idle connections in one loop, which took some 20 ms, and judged them by what it knew before the loop began.
+
+## Fix
+It looks into each socket just before it closes it, and serves one that has a request.
+
+A request that is still on its way when the connection closes is broken all the same. No server of HTTP/1.1 can prevent that (RFC 9112, section 9.5), and the manual tells clients to send such a request again.
+
+## Test
+`draining_reads_a_request_that_has_come_since_the_last_iteration_and_closes_only_the_quiet` failed before the fix. In the reproduction, on the same busy machine, none of three drains broke a request.
+
+## Cost
+One more system call for each idle connection, once in a drain.
