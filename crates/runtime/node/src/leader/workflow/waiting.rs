@@ -1,6 +1,7 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
+use super::locks::News;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
 use crate::consensus::Name;
@@ -91,7 +92,7 @@ impl Workflow {
     pub fn suspend(&self, cx: &mut Context, shared: &mut SchedulerState, journal: Option<&[u8]>) {
         assert!(self.may_be_suspended(cx.env.now) && self.journal.suspended == journal.is_none());
         self.stop_work(cx);
-        self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key()));
+        self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key(), News::Nothing));
         if let Some(journal) = journal {
             covered("workflow suspended");
             let reminder = Reminder {
