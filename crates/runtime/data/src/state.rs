@@ -1,6 +1,7 @@
 //! A program's states, with the runtime's operations on them given their types.
 
 use std::marker::PhantomData;
+use std::rc::Rc;
 
 use becalm_node::{Bytes, Cx, Derived, Facts, Increment, Op, Outcome, StepId, TableId};
 
@@ -77,9 +78,15 @@ impl<K: Value, V: Value> Lattice<K, V> {
         }
     }
 
-    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V> {
+    pub async fn read_each(&self, cx: &Cx, step: StepId, keys: &Set<K>, may_give_up: bool) -> ReadEach<K, V>
+    where
+        V: 'static,
+    {
+        let read = self.read;
+        cx.reduce_with(Rc::new(move |facts| FactReader::read(facts, read).to_bytes()));
         match perform(cx, step, Op::Read { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Facts(facts) => zip(keys, facts.iter().map(|facts| self.value(facts))),
+            Outcome::Reduced(reduced) => zip(keys, reduced.iter().map(|key| V::from_bytes(&key.value))),
             other => ungathered(other),
         }
     }

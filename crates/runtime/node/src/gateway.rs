@@ -178,7 +178,7 @@ impl Gateway {
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
         let work = match op {
             Op::Poll => Work::watch(env, task.flow.last_read()),
-            op => Work::of(env, step, op, None),
+            op => Work::of(env, step, op, None).reducing(task.flow.reducer()),
         };
         task.account = task.account.or(work.account());
         task.waits = match if writes && !task.wrote { reachability(env, caller, &work) } else { Reachability::Yes } {

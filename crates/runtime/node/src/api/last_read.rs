@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Bytes, Facts, FactsRef, Op, TableId};
+use crate::{Bytes, FactsRef, Op, TableId};
 
 #[derive(Default)]
 pub struct LastRead {
@@ -39,10 +39,9 @@ impl LastRead {
         }
     }
 
-    pub fn saw(&mut self, values: &[Facts], is_sealed: bool) {
+    pub fn saw(&mut self, digests: impl IntoIterator<Item = u64>) {
         self.repeats = self.repeats.saturating_add(1);
-        for (seen, facts) in self.seen.iter_mut().zip(values) {
-            let digest = Seen::digest(facts.view(), is_sealed);
+        for (seen, digest) in self.seen.iter_mut().zip(digests) {
             if std::mem::replace(&mut seen.digest, digest) != digest {
                 self.repeats = 0;
             }

@@ -1,13 +1,13 @@
 //! What a flow can ask of the runtime.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Facts, Flow, LastRead, Reply, RoleId, Settings, StepId, TableId, Version};
+use crate::{Bytes, Facts, Flow, LastRead, Reply, RoleId, Seen, Settings, StepId, TableId, Version};
 
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
 /// The variants from `Seal` on are for workflows only.
@@ -19,6 +19,7 @@ pub enum Op {
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
     /// Reads a lattice. Gives `Facts`; `Final` if a key is sealed; or `Unavailable` if it `may_give_up`.
     /// Like `LeaderRead`, it gives `RuntimeError` if it has several keys, and they hold too much.
+    /// With a [`Reducer`], that depends on their values alone, and it gives `Reduced` if their facts are too large.
     Read { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Forgets the `Read` just made, and waits until one of its keys may have changed, before the flow makes it again.
     /// Gives `Done`.
@@ -168,6 +169,17 @@ pub enum Outcome {
     },
     /// The keys that have no room for a workflow's merge. The runtime asks for this itself, and no flow is given it.
     FullKeys(Vec<Bytes>),
+    Reduced(Vec<Reduced>),
+}
+
+/// Turns a key's facts into the encoding of its value.
+pub type Reducer = Rc<dyn Fn(&Facts) -> Bytes>;
+
+/// What is kept of one key's facts: what a [`Reducer`] made of them, and a digest by which to watch for a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reduced {
+    pub value: Bytes,
+    pub digest: u64,
 }
 
 impl Outcome {
@@ -175,6 +187,7 @@ impl Outcome {
         match self {
             Outcome::Facts(facts) => facts.iter().map(|facts| facts.view().bytes().len()).sum(),
             Outcome::Final { facts, payload } => facts.view().bytes().len() + payload.len(),
+            Outcome::Reduced(keys) => keys.iter().map(|key| key.value.len()).sum(),
             Outcome::Values(values) => values.iter().flatten().map(|value| value.len()).sum(),
             _ => 0,
         }
@@ -190,6 +203,7 @@ struct Mailbox {
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
+    reducer: RefCell<Option<Reducer>>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
     given: Cell<usize>,
@@ -198,8 +212,8 @@ struct Mailbox {
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
-        let (op, outcome, schedule, given, gained) = Default::default();
-        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, given, gained }))
+        let (op, outcome, schedule, reducer, given, gained) = Default::default();
+        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, reducer, given, gained }))
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -217,6 +231,11 @@ impl Cx {
     /// Sets the schedule of the next operation, and of no other.
     pub fn schedule(&self, schedule: Schedule) {
         self.0.schedule.set(schedule);
+    }
+
+    /// Sets the reducer of the next operation, which reads several keys, and of no other.
+    pub fn reduce_with(&self, reducer: Reducer) {
+        self.0.reducer.replace(Some(reducer));
     }
 
     pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
@@ -260,6 +279,11 @@ impl Coroutine {
         self.cx.0.schedule.get()
     }
 
+    /// The reducer of the operation that the flow is waiting for.
+    pub fn reducer(&self) -> Option<Reducer> {
+        self.cx.0.reducer.borrow().clone()
+    }
+
     /// What the `Read` before an [`Op::Poll`] saw.
     pub(crate) fn last_read(&self) -> &LastRead {
         &self.last_read
@@ -271,12 +295,14 @@ impl Coroutine {
         self.cx.may_hold(decoded);
         crate::count_work(decoded);
         match &outcome {
-            Some(Outcome::Facts(values)) => self.last_read.saw(values, false),
-            Some(Outcome::Final { facts, .. }) => self.last_read.saw(std::slice::from_ref(facts), true),
+            Some(Outcome::Facts(values)) => self.last_read.saw(values.iter().map(|it| Seen::digest(it.view(), false))),
+            Some(Outcome::Final { facts, .. }) => self.last_read.saw([Seen::digest(facts.view(), true)]),
+            Some(Outcome::Reduced(keys)) => self.last_read.saw(keys.iter().map(|key| key.digest)),
             _ => {}
         }
         self.cx.0.outcome.set(outcome);
         self.cx.0.schedule.take();
+        self.cx.0.reducer.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {
