@@ -73,16 +73,22 @@ class Operations(Faults):
                 c.wait_until_healthy()
 
     def new_settings(self):
-        """Another address and key for the provider. What one address knows of a key, the other does not.
+        """Another secret for the provider, and then another address. What one address knows of a key, the other does not.
 
-        The manual has an operator pause for this, lest one provider get the other's secret. Here both take either secret."""
+        Both take either secret. Calls in flight would be withheld if both were changed at once."""
         c, file = self.cluster, self.cluster.folder / "cluster.toml"
         c.wanted += ["calls at the new address", "calls with the new secret", "calls that kept their address"]
         self.provider.withhold(0.05, inf)
         time.sleep(3)
+        (c.folder / "secrets/payments_key").write_text(NEW_KEY)
+        self.roll("a new secret")
+        # A call that began under the old secret must end before its address is changed too.
+        with c.change("the new secret everywhere", 25, only_a_delay=True):
+            self.provider.release()
+        self.provider.withhold(0.05, inf)
+        time.sleep(3)
         text = re.sub(r"(?m)^payments_url = .*", f'payments_url = "{self.provider.urls[1]}"', file.read_text())
         file.write_text(re.sub(r"(?m)^(batch_ms = .*\n)?memory = .*", 'batch_ms = 2\nmemory = "256MiB"', text))
-        (c.folder / "secrets/payments_key").write_text(NEW_KEY)
         self.roll("new settings")
         with c.change("new settings everywhere", 4, only_a_delay=True):
             self.provider.release()

@@ -211,7 +211,15 @@ mod tests {
     fn only_a_setting_that_a_rule_reads_must_keep_its_value() {
         const QUORUM: Setting = Setting { name: "quorum", check: |_| Ok(()), default: None, reader: Reader::Rule };
         const SETTINGS: &[Setting] = &[Setting { name: "banner", reader: Reader::Gateway, ..QUORUM }, QUORUM];
-        let schema = Schema { name: "", fingerprint: &[], version: 0, settings: SETTINGS, roles: &[], tables: &[] };
+        let schema = Schema {
+            name: "",
+            fingerprint: &[],
+            version: 0,
+            settings: SETTINGS,
+            authorized_services: &[],
+            roles: &[],
+            tables: &[],
+        };
         let cluster_identity = |values: [&str; 2]| ClusterIdentity::of_program(&schema, &values.map(String::from));
         assert_eq!(cluster_identity(["hello", "10"]).objection_to(&cluster_identity(["goodbye", "10"])), None);
         let objection = cluster_identity(["hello", "3"]).objection_to(&cluster_identity(["hello", "10"])).unwrap();

@@ -25,6 +25,7 @@ pub struct Schema {
     pub fingerprint: &'static [(&'static str, u64)],
     pub version: Version,
     pub settings: &'static [Setting],
+    pub authorized_services: &'static [AuthorizedService],
     pub roles: &'static [Role],
     pub tables: &'static [Table],
 }
@@ -55,6 +56,23 @@ pub enum Reader {
     Call,
     /// A rule reads the setting, so stored facts depend on the value.
     Rule,
+}
+
+/// An external service whose calls carry a secret.
+#[derive(Debug)]
+pub struct AuthorizedService {
+    pub name: &'static str,
+    /// The index of the secret among the settings.
+    pub secret: usize,
+    /// Gives `None` if the address meets a runtime error.
+    pub base_address: fn(&Settings) -> Option<BaseAddress>,
+}
+
+/// The part of a service's address that no parameter has a say in, which includes the host.
+pub enum BaseAddress {
+    Whole(String),
+    /// A parameter follows this.
+    Prefix(String),
 }
 
 /// The value of each of [`Schema::settings`], already checked.

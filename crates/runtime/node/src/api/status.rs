@@ -85,7 +85,7 @@ impl Status {
     }
 }
 
-/// An external call that has gone unresolved for over a minute.
+/// An external call that has gone unresolved for over a minute, or that is not being sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StuckCall {
     pub workflow: u64,
@@ -94,6 +94,8 @@ pub struct StuckCall {
     /// Whether retries have stopped, because no two reachable clocks can say that the call is young. They go on if a
     /// replica comes back whose clock can; otherwise an operator must resolve it.
     pub expired: bool,
+    /// Whether the call is not being sent, because both its address and its secret have changed since its request began.
+    pub withheld: bool,
 }
 
 /// A part of the list of a leader's workflows. One that moves meanwhile may be missed, or be listed twice.

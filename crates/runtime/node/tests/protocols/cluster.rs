@@ -66,6 +66,7 @@ pub struct Cluster {
     /// The shards of each role, if they are not the usual three.
     roles: Option<Vec<Vec<Vec<NodeId>>>>,
     pub cache_bytes: Option<usize>,
+    pub settings: Vec<String>,
     pub tune: Option<fn(&mut Tuning)>,
     /// What the nodes of `FLOWS` run, if it is not the usual program.
     pub edited: Option<&'static Program>,
@@ -170,7 +171,7 @@ impl Cluster {
             layout: Arc::new(layout),
             near: vec![],
             cluster,
-            settings: vec![vec![]; program.versions().count()],
+            settings: vec![self.settings.clone(); program.versions().count()],
             front: self.fronts,
             version: None,
             seed,

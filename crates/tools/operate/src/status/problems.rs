@@ -96,7 +96,7 @@ mod tests {
         let report = |status| Report::new(&cluster, &[Ok(status)], None, None);
         assert!(report(well()).healthy);
 
-        let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false };
+        let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false, withheld: false };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
             (Status { disk_slow: true, ..well() }, "what else uses it"),

@@ -165,7 +165,11 @@ fn describe_clock(WrongClock { machine, seconds_ahead }: &WrongClock) -> String 
 }
 
 fn describe_call(Stuck { node, call }: &Stuck) -> String {
-    let fate = if call.expired { "no longer retried" } else { "still retried" };
+    let fate = match (call.expired, call.withheld) {
+        (true, _) => "no longer retried",
+        (_, true) => "withheld, since both its address and its secret differ from this node's",
+        _ => "still retried",
+    };
     format!("{} at {node} for {} s, {fate}", call.idempotency_key, call.seconds)
 }
 

@@ -15,6 +15,7 @@ use crate::bytes::encode;
 use crate::caller::WAIT_LEASE;
 use crate::clocks::{ClockReadings, slack};
 use crate::consensus::journal::{Intent, JournalEntry};
+use crate::credentials;
 use crate::env::Env;
 use crate::flow_control::services::{Ticket, Urgency};
 use crate::leader::Context;
@@ -35,6 +36,8 @@ pub struct Calling {
     /// The readings that this leader had when it last asked for a ReadIndex round.
     pub asked: ClockReadings,
     pub retry_for: Micros,
+    /// Whether this node makes no attempt, because its secret may not be meant for the call's address.
+    pub is_withheld: bool,
     pub attempt: Attempt,
 }
 
@@ -75,7 +78,8 @@ impl Workflow {
         let Op::Call { call, retry_seconds, resolves } = op else { return None };
         let (key, retry_for) =
             (idempotency_key(&env.config.cluster, &self.name, step), retry_seconds.saturating_mul(SECOND));
-        Some(Calling { call: *call, key, resolves, since, asked: since, retry_for, attempt })
+        let is_withheld = !credentials::may_send(env, &call, &self.secrets);
+        Some(Calling { call: *call, key, resolves, since, asked: since, retry_for, is_withheld, attempt })
     }
 
     /// Begins a call whose intent is committed.
@@ -109,7 +113,7 @@ impl Workflow {
         self.obligations.restart_timer(since).expect("the call is pending");
     }
 
-    /// Begins an attempt at a call that is in the committed journal. An expired call only backs off.
+    /// Begins an attempt at a call that is in the committed journal. An expired or withheld call only backs off.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
@@ -124,6 +128,9 @@ impl Workflow {
         if env.services.is_in_flight(id) {
             // It was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
+        } else if calling.is_withheld {
+            covered("secret withheld");
+            self.back_off(env, shared);
         } else if !needs_no_round && calling.is_expired(env, env.now) {
             covered("call expired");
             self.back_off(env, shared);
@@ -257,8 +264,9 @@ impl Calling {
             return None;
         }
         let (age, expired) = (env.clocks.latest(now).agreed_age(&self.since), self.is_expired(env, now));
-        let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds: age / SECOND, expired };
-        (age > STUCK_AFTER || expired).then(stuck)
+        let (seconds, withheld) = (age / SECOND, self.is_withheld);
+        let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds, expired, withheld };
+        (age > STUCK_AFTER || expired || withheld).then(stuck)
     }
 }
 

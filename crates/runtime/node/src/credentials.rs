@@ -1,0 +1,56 @@
+//! Keeps a service's secret from going to an address that it was not configured with.
+//!
+//! A workflow keeps the address that its gateway had, but takes its node's present secret, so that a secret can be
+//! rotated and is never logged. If both have changed since, the call would give one provider the other's secret. So it
+//! is made only if the two are known to belong together: this node has that address, or the gateway had that secret.
+
+use sha2::{Digest, Sha256};
+
+use crate::bytes::encode;
+use crate::env::Env;
+use crate::{BaseAddress, Call, Program};
+
+/// Stands for one service's secret. It is keyed, so it says nothing of the secret to anyone outside the cluster.
+pub type SecretDigest = [u8; 8];
+
+/// The secrets of the version that this node's cluster file serves. Another version's addresses may be older or newer
+/// than they are.
+#[derive(Default)]
+pub struct Credentials {
+    /// Each secret, with the base address of its service.
+    pairs: Vec<(String, BaseAddress)>,
+    /// The digest of each secret, which a gateway sends with every event for a workflow.
+    pub digests: Vec<SecretDigest>,
+}
+
+impl Credentials {
+    pub fn new(env: &Env, program: &Program) -> Credentials {
+        let is_served = |it: &Program| env.config.version.is_none_or(|version| version == it.schema.version);
+        let mut credentials = Credentials::default();
+        let Some((served, settings)) = program.versions().zip(&env.settings).find(|it| is_served(it.0)) else {
+            return credentials;
+        };
+        for service in served.schema.authorized_services {
+            let secret = &settings[service.secret];
+            credentials.digests.push(digest(env, service.name, secret));
+            credentials.pairs.extend((service.base_address)(settings).map(|base| (secret.clone(), base)));
+        }
+        credentials
+    }
+}
+
+/// Whether a call may be made, for a workflow whose gateway had the secrets with these digests.
+pub fn may_send(env: &Env, call: &Call, at_admission: &[SecretDigest]) -> bool {
+    let Some(secret) = &call.bearer else { return true };
+    let has_address = |base: &BaseAddress| match base {
+        BaseAddress::Whole(address) => call.url == *address,
+        BaseAddress::Prefix(prefix) => call.url.starts_with(prefix),
+    };
+    env.credentials.pairs.iter().any(|(present, base)| present == secret && has_address(base))
+        || at_admission.contains(&digest(env, call.service, secret))
+}
+
+fn digest(env: &Env, service: &str, secret: &str) -> SecretDigest {
+    let hash = Sha256::digest(encode(&(env.config.layout.seed, service, secret)));
+    *hash.first_chunk().expect("a hash is longer than a digest")
+}

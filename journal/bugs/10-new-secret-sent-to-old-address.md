@@ -1,0 +1,25 @@
+# 10. A provider's new secret was sent to its old address
+
+## How it showed
+The provider's address and secret were changed together, by a rolling restart, while one payment was being retried. The old address was sent the new secret.
+
+## Cause
+A workflow keeps the address that its gateway had, since only that provider knows its idempotency key. But it takes its node's present secret, so that a secret can be rotated and is never logged.
+The manual asked for a pause, and nothing enforced it.
+
+## Fix
+A gateway sends a keyed digest of each service's secret with every event for a workflow, and it is journalled. A call that has a secret is made only if that is the secret which its gateway had, or if
+its address is one that the leader's own settings pair with that secret, in the version that it serves (`node/credentials.rs`). Otherwise the call is *withheld*: it backs off, and `status` lists it at once.
+
+The digest comes from the gateway, and not from the leader that admits the event. In a rolling restart a leader with the new secret admits events that have the old address.
+A first design stored in each group the pairs that its leaders had been configured with. Review on paper found that a program edit could make a false pair, and it would have held up a change of address alone.
+
+A node that is started with a new secret and the old address cannot be told from one whose secret was rotated, so the manual still forbids changing them one after the other for a new provider.
+
+## Test
+`protocols/secrets.rs`. The two tests in which both values change fail without the rule. The other two show that either can still be changed alone.
+The audit's `new_settings` changed both at once, and relied on this bug. It now changes one after the other.
+
+## Cost
+The format changes: eight bytes in each admission for each service with a secret, and one in every request to a leader. When both values change, calls for the old address wait for an operator,
+and calls for the new one wait until their leader has been restarted.
