@@ -170,6 +170,7 @@ impl Cluster {
             node,
             layout: Arc::new(layout),
             near: vec![],
+            hubs: vec![],
             cluster,
             settings: vec![self.settings.clone(); program.versions().count()],
             front: self.fronts,
