@@ -74,7 +74,7 @@ impl Lifecycle {
             own == Incarnation::NONE || own.replica_index() == replica_index,
             "the data is that of another replica"
         );
-        env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock);
+        env.clocks = Clocks::resume(env.now, replica_index, own, identity.clock, identity.peer_clocks);
         identity.clock = env.clocks.state(env.now);
         let boot = (env.random() as u32, *identity.probation_from.get_or_insert(disk.position()));
         let mut lifecycle = Lifecycle {

@@ -285,6 +285,13 @@ impl Cluster {
         }
     }
 
+    /// Answers the calls that hang.
+    pub fn answer_calls(&mut self) {
+        for (node, id) in std::mem::take(&mut self.hanging) {
+            self.input(node, Input::Called { id, response: Some((200, Vec::new())) });
+        }
+    }
+
     pub fn leader(&self, shard: [NodeId; 3]) -> NodeId {
         shard.into_iter().find(|node| self.nodes.contains_key(node) && self.status(*node).leader).unwrap()
     }

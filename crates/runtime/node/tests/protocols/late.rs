@@ -73,7 +73,8 @@ fn a_stale_chunk_does_harm_if_it_is_accepted() {
 /// Gives its count of 100 increments less 10 takes, before and after the increments are all sent again. The takes add no
 /// key, so both snapshots are cut into chunks at the same place.
 fn count_after_a_stale_chunk() -> [String; 2] {
-    let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 1200);
+    // Where a chunk ends also depends on what has been checkpointed, so everything is, at once.
+    let mut cluster = Cluster::tuned(|tuning| (tuning.chunk_bytes, tuning.log_bytes) = (1200, 100));
     let [leader, new, _] = UNITS;
     let increment =
         |cluster: &mut Cluster, count| (0..count).for_each(|n| _ = cluster.ask(&format!("increment u {n}")));

@@ -17,8 +17,10 @@ use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
 const MAX_JOURNAL_BYTES: usize = 20 << 20;
 /// How often the workflows in memory are searched for those to suspend.
 const SEARCH_EVERY: Micros = 100 * MILLISECOND;
-/// The work that looks may do in a microsecond, which is at most a fifth of a core.
+/// The work that looks which achieve nothing may do in a microsecond, which is at most a fifth of a core.
 const LOOKING_RATE: usize = 200;
+/// The work that it takes to find that a reminder is stale.
+const WORK_OF_A_STALE_REMINDER: usize = WORK_OF_A_LOOK / 10;
 
 #[derive(Default)]
 pub struct Paging {
@@ -29,6 +31,8 @@ pub struct Paging {
     waiting: Vec<(usize, WorkflowId)>,
     /// When the looks so far will have been paid for, at `LOOKING_RATE`.
     paid_at: Time,
+    /// The work that has been refunded, which further looks spend before they are charged.
+    refunded: usize,
     /// Whether the next look waits for something other than the time.
     is_held_up: bool,
 }
@@ -45,7 +49,15 @@ impl Paging {
 
     /// Counts work that was done on a suspended workflow, which holds back the next looks.
     pub fn charge(&mut self, env: &Env, work: usize) {
-        self.paid_at = self.paid_at.max(env.now) + (work * env.groups / LOOKING_RATE) as Micros;
+        let unpaid = work.saturating_sub(self.refunded);
+        self.refunded -= work - unpaid;
+        self.paid_at = self.paid_at.max(env.now) + (unpaid * env.groups / LOOKING_RATE) as Micros;
+    }
+
+    /// Refunds a look that has led to progress, at a workflow that takes this much work to replay, and the reminder
+    /// which that has made stale. So workflows leave the suspended set as fast as they could have entered it.
+    pub fn refund(&mut self, work: usize) {
+        self.refunded += WORK_OF_A_LOOK + work + WORK_OF_A_STALE_REMINDER;
     }
 
     /// Whether this work on a suspended workflow is to be charged. Clients may ask for a cheap one at any rate, so to
@@ -98,6 +110,9 @@ impl Scheduler {
         self.evict(cx, resident);
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
+        if !self.shared.suspended.calendar.is_behind() {
+            self.paging.refunded = 0;
+        }
     }
 
     pub(super) fn next_look(&self) -> Time {
@@ -141,8 +156,8 @@ impl Scheduler {
                 return;
             }
             match self.shared.suspended.next_due(cx).filter(|(id, _)| !self.running.contains_key(id)) {
-                Some((id, journal)) => self.page_in(cx, id, &journal, None, |_, _, _| {}),
-                None => self.paging.charge(cx.env, WORK_OF_A_LOOK / 10),
+                Some((id, journal)) => self.look_at(cx, id, &journal, None),
+                None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
             }
         }
     }
@@ -159,11 +174,12 @@ impl Scheduler {
         if self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id) {
             cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
-            self.page_in(cx, id, &journal, Some((from, correlation_id)), |_, _, _| {});
+            self.look_at(cx, id, &journal, Some((from, correlation_id)));
         }
     }
 
-    /// Runs `act` on a workflow, first resuming it if it is suspended.
+    /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response or an operator, and is no
+    /// look, so it is not charged.
     pub(super) fn with_any(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
@@ -172,7 +188,15 @@ impl Scheduler {
         }
     }
 
-    /// Replays a suspended workflow, sets it going for the `waiter` that has asked, if any, and then runs `after`.
+    fn look_at(&mut self, cx: &mut Context, id: WorkflowId, journal: &[u8], waiter: Option<(NodeId, CorrelationId)>) {
+        let work = self.page_in(cx, id, journal, waiter, |_, _, _| {});
+        if Paging::is_chargeable(work, waiter.is_some()) {
+            self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
+        }
+    }
+
+    /// Replays a suspended workflow, sets it going for the `waiter` that has asked, if any, and then runs `after`. Returns
+    /// the work of the replay.
     fn page_in(
         &mut self,
         cx: &mut Context,
@@ -180,13 +204,10 @@ impl Scheduler {
         journal: &[u8],
         waiter: Option<(NodeId, CorrelationId)>,
         after: impl Act,
-    ) {
+    ) -> usize {
         let (replayed, work) = metered(|| self.replay(cx, id, journal, true));
         cx.run_queue.charge(cx.env, work);
-        if Paging::is_chargeable(work, waiter.is_some()) {
-            self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
-        }
-        let Some(mut replayed) = replayed else { return };
+        let Some(mut replayed) = replayed else { return work };
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
@@ -194,6 +215,7 @@ impl Scheduler {
             workflow.go_on(cx, shared, next);
             after(workflow, cx, shared);
         });
+        work
     }
 
     /// Drops a workflow from memory. `journal` is needed unless the workflow is suspended already.

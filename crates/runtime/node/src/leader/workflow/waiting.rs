@@ -70,7 +70,7 @@ impl Workflow {
     }
 
     /// An estimate of the work that it takes to replay the workflow.
-    pub(super) fn work_estimate(&self) -> usize {
+    pub fn work_estimate(&self) -> usize {
         self.journal.bytes + self.body.memory_estimate()
     }
 

@@ -1,0 +1,19 @@
+# 41. After an outage, calls were retried far too late
+
+## How it showed
+The provider was down until 200,000 checkouts waited for it. Seventy seconds after it was back, many had not been retried, on a leader that was nearly idle.
+
+## Cause
+Looks at suspended workflows are held to 2,000 a second, so that those which wait for ever cannot take the leader's time. That is below the rate of admission, and it applied to looks that succeeded too.
+
+## Fix
+When a suspended workflow that no client waits for makes progress, its look is refunded, and further looks spend that before they are charged. Bringing it back for its response is not charged either.
+The first attempt missed that, and review on paper found that it would have left the bug for any provider that takes over 100 ms. So a backlog drains as fast as the service's window and the leader's other limits allow.
+
+Looks that achieve nothing are still held to 2,000 a second. So during an outage, or behind over 100,000 calls that fail for good, a call is retried less often than once a minute.
+
+## Test
+`calls_that_waited_through_an_outage_are_retried_as_fast_as_they_succeed`, in `protocols/retries.rs`, has 30,000 calls and a service that takes 200 ms. It fails without the refund.
+
+## Cost
+A recovering leader does more at once. No format changes.
