@@ -17,9 +17,7 @@ impl StorageNode {
             absent_peers: absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
-            overloaded: self.disk.is_overloaded()
-                || self.lifecycle.most_are_low_on_space(&self.disk)
-                || self.replica.evaluator.is_overloaded(),
+            overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
             offer: self.lifecycle.offer(),
             progress: self.lifecycle.progress(&self.disk),
             clock: env.clocks.state(env.now),
@@ -57,6 +55,7 @@ impl StorageNode {
         status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;
         status.shard = env.replicas(self.lifecycle.shard).to_vec();
         status.rules_stopped = replica.evaluator.is_stalled();
+        status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
         status.clock_is_slow = env.clocks.is_slow(now);
