@@ -19,6 +19,10 @@ A key now holds at most its `limit` times its replicas. Bugs [36](36-workflow-ha
 Every peer records a new incarnation before it answers its pull. So a copy of what only the old one had has either landed, and is pulled and counted, or is refused for ever.
 Each replica, over all of its incarnations, therefore admits no more than `limit` facts that survive.
 
+An attempt to break the fix found an older way for a refused merge to land. A better value for a path that the key has needs no room. So once another merge had brought that path, a late copy of one
+that was told `full` raised it. Now a merge that is not forced changes nothing in a key which it would leave past its limit, and only a caller that is still waiting forces a better value in.
+That costs such keys a second round. `protocols/limits_and_values.rs` failed before.
+
 **What this does not cover.** A volume that comes back after its replica has caught up on another brings back whatever it alone had. Those facts are outside the bound, and one may have been told
 `full` meanwhile. A gateway leaves a merge unknown if it sees an incarnation end during it, as before, but a workflow cannot. Review on paper found this, and no repair. Forced recovery is outside the bound too.
 

@@ -323,6 +323,12 @@ impl Quorum {
                 self.votes |= voter;
             }
             (FromReplica::Stored(_), Stage::FenceRepair { .. }) => self.votes |= voter,
+            (FromReplica::Room(_), Stage::Merge { forced: false })
+                if !matches!(self.merger, Some(Merger::Forwarder(_))) =>
+            {
+                covered("better value forced into a key past its limit");
+                self.force(env, correlation_id, voter);
+            }
             (FromReplica::Full(phase), Stage::Merge { .. }) => {
                 self.learn_phase(phase);
                 self.flagged |= voter;
@@ -345,6 +351,12 @@ impl Quorum {
         self.stage = Stage::Sealed { payload: payload.into(), outcome: outcome.map(Box::new) };
         (self.facts, self.votes, self.flagged, self.frozen) = (facts.to_facts(), voter, 0, 0);
         self.suppliers = 0;
+    }
+
+    /// Sends a merge again, past any limit, on the word of these replicas that they have all of its paths.
+    fn force(&mut self, env: &mut Env, correlation_id: CorrelationId, suppliers: u8) {
+        (self.stage, self.suppliers) = (Stage::Merge { forced: true }, suppliers);
+        self.send(env, correlation_id, !self.votes);
     }
 
     /// Begins a new round without what a supplier that has ended had said, since no replica would take that from it now.
@@ -452,8 +464,7 @@ impl Quorum {
                 if self.votes != 0 && (self.flagged != 0 || self.merger == Some(Merger::Holder)) =>
             {
                 covered("merge passed a limit to repair");
-                (self.stage, self.suppliers) = (Stage::Merge { forced: true }, self.votes);
-                self.send(env, correlation_id, !self.votes);
+                self.force(env, correlation_id, self.votes);
             }
             _ => {}
         }
