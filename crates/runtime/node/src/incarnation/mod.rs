@@ -13,6 +13,7 @@
 
 mod founding;
 mod heartbeat;
+mod predecessor;
 mod probation;
 
 use heartbeat::Heard;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::key::Hashes;
 use crate::clocks::ClockState;
 use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
-use crate::{FactsRef, Position, Term};
+use crate::{FactsRef, Incarnation, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Identity {
     /// The highest Raft term that this replica has heard of, in any shard.
     pub highest_term: Term,
     pub clock: ClockState,
+    /// The incarnation that this replica's present one followed, unless the shard has been founded since that began.
+    pub predecessor: Option<Incarnation>,
     /// The groups that this replica, as a founder, has left to a peer: its replica index, and how far its log went.
     pub delegated: PerGroup<Option<(u8, LogEnd)>>,
     /// Where the log stood when the replica went on probation, if no process has seen that probation through since.

@@ -44,6 +44,7 @@ impl StorageNode {
         } else if self.lifecycle.may_found() {
             self.found(env, caller, &progress);
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
+            self.lifecycle.note_predecessor(env.now, peer, header);
             self.begin_new_incarnation(env, delegated);
         }
     }

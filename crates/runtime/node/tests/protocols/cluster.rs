@@ -244,6 +244,10 @@ impl Cluster {
         self.nodes[&node].status(self.clock(node))
     }
 
+    pub fn dispensable_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        self.nodes[&node].dispensable_incarnation(self.clock(node))
+    }
+
     pub fn is_drained(&self, node: NodeId) -> bool {
         self.nodes[&node].is_drained()
     }

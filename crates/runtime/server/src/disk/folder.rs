@@ -10,8 +10,10 @@ use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::anchor::Found;
+use super::aside::Aside;
 use super::errors::{damage, is_damage};
-use super::files::{create_folder, make_private, read_durably, sync, sync_parents, unless_missing};
+use super::files::{make_private, read_durably, sync, sync_parents, unless_missing};
 use crate::setup::ClusterIdentity;
 
 /// Whose data a folder holds. **Its fields must never change**, nor those of [`ClusterIdentity`]: releases up to format 12
@@ -79,6 +81,7 @@ enum Owner {
 pub struct Folder {
     path: PathBuf,
     identity: Identity,
+    pub aside: Aside,
     _lock: File,
 }
 
@@ -93,7 +96,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => bail!("the data folder {name} is in use by another process"),
             other => other.with_context(|| format!("cannot lock the data folder {name}"))?,
         }
-        let folder = Folder { path: path.into(), identity: identity.clone(), _lock: lock };
+        let folder = Folder { path: path.into(), identity: identity.clone(), aside: Aside::of(path), _lock: lock };
         let owner = match folder.owner() {
             Err(error) if is_damage(&error) => None,
             owner => Some(owner.with_context(|| format!("cannot tell whose the data folder {name} is"))?),
@@ -105,18 +108,14 @@ impl Folder {
     }
 
     /// Opens what is in the folder; or, if that is missing or damaged, empties the folder and opens that.
-    pub fn recover<T>(&self, open: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
+    pub fn recover<T>(&self, anchor: Option<&Found>, open: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
         // The sync is for the names in the folder, which `becalm prepare` or a killed process may have left unsynced.
         let open = || self.owner().and_then(|_| sync(&self.path)).and_then(|()| open(&self.path));
         let opened = match open() {
-            Err(error) if is_damage(&error) => self.empty(&error).and_then(|()| open()),
+            Err(error) if is_damage(&error) => self.empty(&error, anchor).and_then(|()| open()),
             other => other,
         };
         opened.with_context(|| format!("cannot open the data folder {}", self.path.display()))
-    }
-
-    pub fn has_set_data_aside(&self) -> bool {
-        self.path.join("damaged").exists()
     }
 
     fn owner(&self) -> io::Result<Owner> {
@@ -132,35 +131,9 @@ impl Folder {
 
     /// Empties the folder. The identity is removed first and written again last, so after a crash in between the next
     /// start does this again.
-    fn empty(&self, reason: &io::Error) -> io::Result<()> {
+    fn empty(&self, reason: &io::Error, anchor: Option<&Found>) -> io::Result<()> {
         self.quarantine()?;
-        let parts = present(&self.path)?;
-        if !parts.is_empty() {
-            let aside = self.room_for(&parts)?;
-            tracing::error!(%reason, aside = %aside.display(), "setting damaged data aside, and starting empty");
-            create_folder(&aside)?;
-            parts.iter().try_for_each(|part| fs::rename(self.path.join(part), aside.join(part)))?;
-            sync(&aside)?;
-            sync(&self.path)?;
-        }
+        self.aside.take_data(reason, anchor)?;
         fs::write(self.path.join("identity"), self.identity.encode())
     }
-
-    /// Chooses where to set `parts` aside. What was set aside before stays, since it may be the only copy. The latest
-    /// folder is used if it lacks these parts, as it does when a crash interrupted the move.
-    fn room_for(&self, parts: &[&str]) -> io::Result<PathBuf> {
-        let mut latest = 1u64;
-        for entry in unless_missing(fs::read_dir(self.path.join("damaged")))?.into_iter().flatten() {
-            latest = latest.max(entry?.file_name().to_string_lossy().parse().unwrap_or(0));
-        }
-        let folder = |number: u64| self.path.join("damaged").join(number.to_string());
-        let is_taken = present(&folder(latest))?.iter().any(|part| parts.contains(part));
-        Ok(folder(latest + u64::from(is_taken)))
-    }
-}
-
-/// Which of the log and the store are in `folder`.
-fn present(folder: &Path) -> io::Result<Vec<&'static str>> {
-    let if_present = |part| folder.join(part).try_exists().map(|exists| exists.then_some(part)).transpose();
-    ["log", "store"].into_iter().filter_map(if_present).collect()
 }

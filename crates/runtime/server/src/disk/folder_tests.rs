@@ -35,7 +35,7 @@ fn with_checksum(json: &str) -> String {
 }
 
 fn start(folder: &Path) -> anyhow::Result<()> {
-    Folder::open(folder, &identity())?.recover(|_| Ok(()))
+    Folder::open(folder, &identity())?.recover(None, |_| Ok(()))
 }
 
 fn write_data(folder: &Path, contents: &str) {
@@ -80,7 +80,7 @@ fn setting_data_aside_keeps_what_was_set_aside_before() {
     for contents in ["first", "second"] {
         write_data(folder.path(), contents);
         let error = std::cell::Cell::new(Some(damage("a wrong checksum")));
-        Folder::open(folder.path(), &identity()).unwrap().recover(|_| error.take().map_or(Ok(()), Err)).unwrap();
+        Folder::open(folder.path(), &identity()).unwrap().recover(None, |_| error.take().map_or(Ok(()), Err)).unwrap();
     }
     // As if the process had been killed between moving the log and moving the store.
     fs::rename(folder.path().join("damaged/2/store"), folder.path().join("store")).unwrap();

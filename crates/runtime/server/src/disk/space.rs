@@ -48,10 +48,22 @@ impl DiskState {
                 tracing::warn!(free, margin, "the disk {what}");
                 self.post(DiskEvent::Space { low });
             }
-            self.metrics.damaged.store(self.folder.has_set_data_aside().into(), Relaxed);
+            self.metrics.damaged.store(self.folder.aside.exists().into(), Relaxed);
+            self.make_room(low);
             if closed.recv_timeout(self.options.look_every) != Err(RecvTimeoutError::Timeout) {
                 return;
             }
+        }
+    }
+
+    /// Deletes data that was set aside, if the node allows it, and there is no room above the margin for as much again.
+    /// Waiting until space is low would be too late: a node whose disk is full may not hear from its peers.
+    fn make_room(&self, is_low: bool) {
+        let Some(incarnation) = *self.dispensable.lock().expect("no holder panics") else { return };
+        let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
+        let lacks_room = |bytes| is_low || margin > 0 && free < margin + bytes;
+        if let Err(error) = self.folder.aside.make_room(incarnation, lacks_room) {
+            tracing::warn!(%error, "cannot delete the data that was set aside");
         }
     }
 

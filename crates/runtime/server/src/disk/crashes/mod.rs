@@ -5,6 +5,7 @@
 //! [`CrashPoint`] the tests make the disks that a power cut could leave, and start on those. `journal/crash-tests.md`
 //! has the reasons.
 
+mod aside;
 mod contract;
 mod kernel;
 mod run;

@@ -36,7 +36,7 @@ pub fn tables(crash_point: &CrashPoint) -> Vec<String> {
 }
 
 /// Flips a byte on the disk, this many hundredths of the way through a file.
-fn rot(node: &Node, path: &str, percent: usize) {
+pub fn rot(node: &Node, path: &str, percent: usize) {
     node.world().contract.is_damaged = true;
     let bytes = fs::read(node.root.join(path)).unwrap();
     let (file, offset) = (File::options().write(true).open(node.root.join(path)).unwrap(), bytes.len() * percent / 100);

@@ -1,0 +1,24 @@
+# 30. Data that was set aside left no room to catch up
+
+## How it showed
+One bit was flipped in a replica whose disk was 49% full. It set its data aside, and filled the disk while it caught up. It stayed stuck until `damaged/` was deleted by hand.
+
+## Cause
+Only an operator ever freed that space. The node could not simply do so, because the data may be the only copy.
+
+## Fix
+Data that is set aside is labelled with its anchor's incarnation. A replica logs which incarnation its peers knew it by when they admitted the next, and forgets that if it founds the shard.
+A founding gives every other place a later incarnation, so if the two are equal, the shard has not been founded since the data was written. The host deletes that data only if there is no room
+above the margin for as much again, and while peers that are a majority say that they are caught up. The empty folder stays, and so does `becalm_disk_damaged`.
+
+Review found two holes in the first rule. The wrong volume may be mounted beside the right anchor, so there is a label only if the log has the anchor's segment.
+And a peer with a table that it cannot read does not count.
+
+Data with no label, or from before a founding, is still left to the operator, on purpose.
+
+## Test
+`it_is_deleted_only_if_the_node_allows_that_and_another_copy_would_not_fit`, in `server/src/disk/crashes/aside.rs`, fails without the deletion, and cuts the power at every step of it.
+`it_is_kept_if_the_anchor_is_of_another_log` and `node/tests/protocols/set_aside.rs` check when it must not happen.
+
+## Cost
+On a disk that is more than about a third full, there is no copy left for a post-mortem. The format changes by a field in the logged identity, and a flag in heartbeats.
