@@ -29,6 +29,9 @@ It is small because it is only a server, ignores priorities, never pushes, and k
 A review on paper found that the pool of sessions can be filled by clients that each always have a request waiting. That is so, as it is of the limit on connections, and the alternative is to cut off clients
 that wait. The pool was doubled. Stalled connections do not protect themselves, which a test shows.
 
+The first version sent bodies in the order of their streams, and let a new answer pass those that were waiting for the window. One client's long answers could then hold up the others behind a balancer.
+They now take turns, a frame at a time (`responses_take_turns_at_a_narrow_window`).
+
 ## Test
 `streams_that_are_reset_while_the_window_is_shut_leave_nothing_behind` weighs the connection with the allocator. Before the fix it held 11.7 MB, of which 1.1 MB were counted.
 The reproduction sent 15 million streams in 60 s, and the gateway stayed at 13 MiB.

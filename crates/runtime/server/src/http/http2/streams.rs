@@ -119,13 +119,13 @@ impl Streams {
         self.window > 0 && self.output.bytes.len() < MAX_OUTPUT && self.table.first_sendable().is_some()
     }
 
-    /// Writes as much of the waiting bodies as there is room for, the earliest request's first.
+    /// Writes as much of the waiting bodies as there is room for. They take turns, a frame at a time.
     pub fn send_bodies(&mut self) {
         while self.can_send()
             && let Some(id) = self.table.first_sendable()
             && let Some(Stream { since, stage: Stage::Sending { body, sent }, mut credit }) = self.table.take(id)
         {
-            let sent = sent + self.write_body(id, &mut credit, &body[sent..]);
+            let sent = sent + self.write_frame(id, &mut credit, &body[sent..]);
             if sent < body.len() {
                 self.table.put(id, Stream { since, stage: Stage::Sending { body, sent }, credit });
             }
@@ -173,20 +173,20 @@ impl Streams {
         let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
         let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
         self.output.headers(id, flags, response.fields(&mut digits));
-        let rest = &body[self.write_body(id, &mut credit, body)..];
+        // Nearly always nothing is waiting and the body is one frame, so it is never kept.
+        let has_turn = self.table.first_sendable().is_none();
+        let rest = &body[if has_turn { self.write_frame(id, &mut credit, body) } else { 0 }..];
         if !rest.is_empty() {
             self.table.put(id, Stream { since: now, stage: Stage::Sending { body: rest.into(), sent: 0 }, credit });
         }
     }
 
-    /// Writes what there is room for of the rest of a body, and returns how much that was.
-    fn write_body(&mut self, id: StreamId, credit: &mut i64, rest: &[u8]) -> usize {
+    /// Writes the next frame of the rest of a body, as far as there is room, and returns how much that was.
+    fn write_frame(&mut self, id: StreamId, credit: &mut i64, rest: &[u8]) -> usize {
         let window = self.window.min(self.table.initial_window() + *credit).max(0) as usize;
-        let length = rest.len().min(window).min(MAX_OUTPUT.saturating_sub(self.output.bytes.len()));
-        let mut left = rest.len();
-        for piece in rest[..length].chunks(MAX_PAYLOAD) {
-            left -= piece.len();
-            self.output.frame(DATA, if left == 0 { END_STREAM } else { 0 }, id, piece);
+        let length = rest.len().min(window).min(MAX_PAYLOAD).min(MAX_OUTPUT.saturating_sub(self.output.bytes.len()));
+        if length > 0 {
+            self.output.frame(DATA, if length == rest.len() { END_STREAM } else { 0 }, id, &rest[..length]);
         }
         self.window -= length as i64;
         *credit -= length as i64;

@@ -1,14 +1,14 @@
 //! The streams of one connection, and the memory that they take. Nothing of a stream is kept once it has ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use becalm_node::{RequestId, Time};
 
 use super::frame::StreamId;
 use super::request::Incoming;
 
-/// What a stream takes in the table, whose nodes may be half empty.
-const BYTES_PER_STREAM: usize = 3 * size_of::<Stream>();
+/// What a stream takes in the two maps, whose nodes may be half empty.
+const BYTES_PER_STREAM: usize = 3 * size_of::<(u64, Stream)>() + 64;
 
 pub struct Stream {
     /// When the stream's stage began. For one that is queued, that is when the end of its request reached the machine.
@@ -37,9 +37,11 @@ pub enum Stage {
 /// A stream is changed by taking it out and putting it back, so that the totals are kept in these two places only.
 #[derive(Default)]
 pub struct Table {
-    open: BTreeMap<StreamId, Stream>,
-    /// The streams that have something to send, and room for it in their own windows.
-    sendable: BTreeSet<StreamId>,
+    /// Each stream has a ticket, which is the greater the later it was last put in the table.
+    open: BTreeMap<StreamId, (u64, Stream)>,
+    last_ticket: u64,
+    /// The streams that have something to send, and room for it in their own windows, by their tickets.
+    sendable: BTreeMap<u64, StreamId>,
     /// The client's setting for the size at which each stream's window begins.
     initial_window: i64,
     held: usize,
@@ -61,33 +63,34 @@ impl Stream {
 impl Table {
     pub fn put(&mut self, id: StreamId, stream: Stream) {
         self.held += stream.held();
+        self.last_ticket += 1;
         match stream.stage {
             Stage::Queued(_) => self.queued += 1,
             Stage::Handling { .. } => self.handling += 1,
-            Stage::Sending { .. } if self.window_of(&stream) > 0 => _ = self.sendable.insert(id),
+            Stage::Sending { .. } if self.window_of(&stream) > 0 => _ = self.sendable.insert(self.last_ticket, id),
             _ => {}
         }
-        assert!(self.open.insert(id, stream).is_none(), "a stream is in the table once");
+        assert!(self.open.insert(id, (self.last_ticket, stream)).is_none(), "a stream is in the table once");
     }
 
     pub fn take(&mut self, id: StreamId) -> Option<Stream> {
-        let stream = self.open.remove(&id)?;
+        let (ticket, stream) = self.open.remove(&id)?;
         self.held -= stream.held();
         match stream.stage {
             Stage::Queued(_) => self.queued -= 1,
             Stage::Handling { .. } => self.handling -= 1,
-            Stage::Sending { .. } => _ = self.sendable.remove(&id),
+            Stage::Sending { .. } => _ = self.sendable.remove(&ticket),
             Stage::Receiving(_) => {}
         }
         Some(stream)
     }
 
     pub fn take_if(&mut self, id: StreamId, is_wanted: impl FnOnce(&Stage) -> bool) -> Option<Stream> {
-        is_wanted(&self.open.get(&id)?.stage).then(|| self.take(id))?
+        is_wanted(&self.open.get(&id)?.1.stage).then(|| self.take(id))?
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
-        self.open.iter().map(|(&id, stream)| (id, stream))
+        self.open.iter().map(|(&id, (_, stream))| (id, stream))
     }
 
     pub fn initial_window(&self) -> i64 {
@@ -102,11 +105,13 @@ impl Table {
     pub fn set_initial_window(&mut self, size: u32) {
         self.initial_window = size.into();
         let can_send = |stream: &Stream| matches!(stream.stage, Stage::Sending { .. }) && self.window_of(stream) > 0;
-        self.sendable = self.iter().filter(|(_, stream)| can_send(stream)).map(|(id, _)| id).collect();
+        let sendable = self.open.iter().filter(|(_, (_, stream))| can_send(stream));
+        self.sendable = sendable.map(|(&id, &(ticket, _))| (ticket, id)).collect();
     }
 
+    /// The stream whose turn it is to send.
     pub fn first_sendable(&self) -> Option<StreamId> {
-        self.sendable.first().copied()
+        self.sendable.values().next().copied()
     }
 
     pub fn len(&self) -> usize {

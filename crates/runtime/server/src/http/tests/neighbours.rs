@@ -156,3 +156,18 @@ fn damaged_frames_harm_only_their_own_connection() {
     rig.run_until(|rig| rig.server.connections.len() == 1);
     assert_eq!(rig.server.buffered_bytes(), 0);
 }
+
+#[test]
+fn responses_take_turns_at_a_narrow_window() {
+    let mut rig = rig();
+    let mut client = Client::silent(&rig);
+    client.speaks_http2 = true;
+    client.output.extend(PREFACE);
+    client.frame(SETTINGS, 0, 0, &[0, 4, 0x40, 0, 0, 0]);
+    let streams = waiting(&mut rig, &mut client, 2);
+    for (id, body) in rig.later.clone().into_iter().zip(["x".repeat(1 << 20), "short".into()]) {
+        respond(&mut rig, id, &body);
+    }
+    client.catch_up(&mut rig);
+    assert_eq!(Vec::from_iter(client.answers), [(streams[1], "short".into())]);
+}
