@@ -7,6 +7,7 @@ from multiprocessing import Pool
 
 import answers
 import conduct
+import crowds
 import timing
 import unnoticed
 from seeded_violations import VIOLATIONS
@@ -27,7 +28,8 @@ def load(folder, name):
 
 
 def findings_in(history):
-    return [*answers.check(history), *timing.check(history), *conduct.check(history), *unnoticed.check(history)]
+    return [*answers.check(history), *timing.check(history), *conduct.check(history), *unnoticed.check(history),
+            *crowds.check(history)]
 
 
 def check_record(folder, name):
@@ -39,7 +41,7 @@ def check_record(folder, name):
         sizes["writes only ever refused"] += len({
             answers.fact_of(a) for a in cart.attempts if a["op"] in ("add", "remove")} - set(cart.possible))
     sizes["cart_sealed"] = sizes.pop(409, 0)
-    effects = conduct.effects(history) + unnoticed.effects(history)
+    effects = conduct.effects(history) + unnoticed.effects(history) + crowds.effects(history)
     return findings_in(history), sizes, [stall["t1"] - stall["t0"] for stall in history.stalls], effects
 
 
@@ -85,7 +87,7 @@ def report(folder, with_seeded_violations):
         findings = [finding for result in results for finding in result[0]]
         (folder / "findings.jsonl").write_text("".join(json.dumps(f._asdict()) + "\n" for f in findings))
         sizes, stalls = sum((r[1] for r in results), Counter()), [stall for r in results for stall in r[2]]
-        print("\n" + ", ".join(f"{name}: {count}" for name, count in sorted(sizes.items())))
+        print("\n" + ", ".join(f"{name}: {count}" for name, count in sorted(sizes.items(), key=str)))
         print(f"own scheduling delay: worst {max(stalls, default=0):.2f} s, {sum(s > 0.1 for s in stalls)} over 0.1 s; "
               f"slowest fsync beside the nodes: {timeline['slowest_fsync']:.2f} s")
         effects = sum((r[3] for r in results), Counter())
