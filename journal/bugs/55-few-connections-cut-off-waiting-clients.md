@@ -15,4 +15,5 @@ A relative: after a read of over 4 KiB, a TLS connection was charged for that re
 `a_client_that_only_waits_is_never_closed_for_what_others_have_held` failed before the fix. It ends by taking the allowance to zero, which the waiting client survives. In the reproduction all 40 checkouts are confirmed.
 
 ## Cost
-The search for a victim visits every stream, as it did before. It runs only when memory is short.
+None was found in the end. The first version visited every stream in each search for a victim. When 2,000 connections kept a gateway with 1 GiB full of stalled streams, that took all of its core, and an honest request 81 ms.
+Each connection now keeps a running sum. The same attack takes 19% of the core and leaves honest requests at 1 ms, and the process levels off at 260 MB. That was measured once, and has no test.

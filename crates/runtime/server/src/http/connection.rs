@@ -4,6 +4,7 @@ use std::io;
 
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
+use super::eviction::blame;
 use super::http2::{self, Http2, PREFACE_START};
 use super::ids::ConnectionKey;
 use super::parse::{Parsed, Parser, ResponseMode};
@@ -204,17 +205,24 @@ impl Connection {
         }
     }
 
-    /// The start and the size of each thing for which the client keeps memory from being freed.
-    pub fn holdings(&self) -> impl Iterator<Item = (Time, usize)> {
-        // A busy connection of HTTP/2 may always be part of the way through a frame, but not through the same one.
-        let of_frames = |http2: &Http2| http2.blocked_since.unwrap_or(http2.last_progress.max(self.buffered_since));
-        let since = self.http2.as_deref().map_or(self.buffered_since, of_frames);
-        let streams = self.http2.iter().flat_map(|http2| http2.streams().transfers());
-        streams.chain((self.buffered > 0).then_some((since, self.buffered)))
+    /// The blame for the memory that the client keeps from being freed. A search asks this of every connection, so it
+    /// must not visit their streams.
+    pub fn blame(&self, now: Time) -> u64 {
+        let of_streams = self.http2.as_ref().map(|http2| &http2.streams().table);
+        let of_streams = of_streams.and_then(|table| Some(blame(now, table.mean_start()?, table.held())));
+        blame(now, self.buffers_start(), self.buffered).saturating_add(of_streams.unwrap_or(0))
     }
 
+    /// When the connection's earliest transfer began, or `None` if it holds no memory.
     pub fn holding_since(&self) -> Option<Time> {
-        self.holdings().map(|(since, _)| since).min()
+        let of_streams = self.http2.as_ref().and_then(|http2| http2.streams().table.first_start());
+        of_streams.into_iter().chain((self.buffered > 0).then(|| self.buffers_start())).min().filter(|_| self.held > 0)
+    }
+
+    /// A busy connection of HTTP/2 may always be part of the way through a frame, but not through the same one.
+    fn buffers_start(&self) -> Time {
+        let of_frames = |http2: &Http2| http2.blocked_since.unwrap_or(http2.last_progress.max(self.buffered_since));
+        self.http2.as_deref().map_or(self.buffered_since, of_frames)
     }
 
     /// The memory that TLS and HTTP/2 take on this connection even while it does nothing.

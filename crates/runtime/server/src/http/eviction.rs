@@ -47,9 +47,7 @@ impl Eviction {
         let remembered = take_worst(&mut self.for_memory, connections, Connection::holding_since);
         remembered.filter(|_| now < self.next_memory_search).or_else(|| {
             let judge = |(connection_id, connection): (usize, &Connection)| {
-                let since = connection.holding_since()?;
-                let blames = connection.holdings().map(|(since, bytes)| blame(now, since, bytes));
-                Some(Candidate { blame: blames.fold(0, u64::saturating_add), connection_id, since })
+                Some(Candidate { since: connection.holding_since()?, blame: connection.blame(now), connection_id })
             };
             self.for_memory = shortlist(connections.iter().filter_map(judge).collect());
             self.next_memory_search = now + SEARCH_EVERY;

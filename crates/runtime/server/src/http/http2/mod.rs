@@ -211,8 +211,7 @@ impl Http2 {
 
     /// Since when the client has kept the connection without making a request, or has kept a transfer waiting.
     pub fn idle_since(&self) -> Time {
-        let transfers = self.streams().transfers().map(|(since, _)| since);
-        transfers.chain(self.blocked_since).fold(self.last_request, Time::min)
+        self.streams().table.first_start().into_iter().chain(self.blocked_since).fold(self.last_request, Time::min)
     }
 
     /// The memory that unfinished and unwritten frames take. That of the streams is counted by their table.

@@ -133,7 +133,7 @@ impl Streams {
     }
 
     /// The start and the size of each request that the handler does not have yet, and of each unsent response.
-    pub fn transfers(&self) -> impl Iterator<Item = (Time, usize)> {
+    fn transfers(&self) -> impl Iterator<Item = (Time, usize)> {
         self.table.iter().map(|(_, stream)| (stream.since, stream.held())).filter(|&(_, bytes)| bytes > 0)
     }
 

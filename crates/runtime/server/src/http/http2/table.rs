@@ -45,6 +45,8 @@ pub struct Table {
     /// The client's setting for the size at which each stream's window begins.
     initial_window: i64,
     held: usize,
+    /// The sum over the streams of each one's bytes times its start, so that their blame can be had without a visit.
+    weighted_starts: u128,
     queued: usize,
     handling: usize,
 }
@@ -58,11 +60,16 @@ impl Stream {
             Stage::Sending { body, .. } => BYTES_PER_STREAM + body.len(),
         }
     }
+
+    fn weighted_start(&self) -> u128 {
+        u128::from(self.since.0) * self.held() as u128
+    }
 }
 
 impl Table {
     pub fn put(&mut self, id: StreamId, stream: Stream) {
         self.held += stream.held();
+        self.weighted_starts += stream.weighted_start();
         self.last_ticket += 1;
         match stream.stage {
             Stage::Queued(_) => self.queued += 1,
@@ -76,6 +83,7 @@ impl Table {
     pub fn take(&mut self, id: StreamId) -> Option<Stream> {
         let (ticket, stream) = self.open.remove(&id)?;
         self.held -= stream.held();
+        self.weighted_starts -= stream.weighted_start();
         match stream.stage {
             Stage::Queued(_) => self.queued -= 1,
             Stage::Handling { .. } => self.handling -= 1,
@@ -120,6 +128,16 @@ impl Table {
 
     pub fn held(&self) -> usize {
         self.held
+    }
+
+    /// Since when the streams have held their bytes, on average. `None` if they hold none.
+    pub fn mean_start(&self) -> Option<Time> {
+        self.weighted_starts.checked_div(self.held as u128).map(|mean| Time(mean as u64))
+    }
+
+    /// When the stage of the earliest open stream began.
+    pub fn first_start(&self) -> Option<Time> {
+        self.iter().next().map(|(_, stream)| stream.since)
     }
 
     /// How many of the streams wait in the server's queue.
