@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 13] = [
+const PROGRAMS: [(&str, &str); 14] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -21,6 +21,7 @@ const PROGRAMS: [(&str, &str); 13] = [
     ("late_faults", "late_faults.calm"),
     ("several_keys", "several_keys.calm"),
     ("rules", "rules.calm"),
+    ("limits", "limits.calm"),
     ("shop", "shop.calm"),
 ];
 

@@ -1,6 +1,7 @@
-//! The simulator's two ways into the protocols: counts of rare paths, and bugs planted to prove that it can fail.
+//! The simulator's ways into the protocols: counts of rare paths, the sizes of keys, and bugs planted to prove that it can
+//! fail.
 //!
-//! Without the `sim` feature, both compile to nothing.
+//! Without the `sim` feature, all of them compile to nothing.
 
 macro_rules! bugs {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -62,6 +63,7 @@ bugs! {
     LeaderReadJoinsRoundInFlight,
     StaleSnapshotChunk,
     NumbersWithoutGroup,
+    NumbersRunIntoTheNextTerm,
     SnapshotErasesOtherGroups,
     FounderDoesNotDelegate,
     NoThaw,
@@ -72,6 +74,7 @@ bugs! {
     FenceWithoutWriteBack,
     WriteBackDoesNotMute,
     FullIgnoresASilentReplica,
+    InheritedMergeIsForced,
     WaitersNotWoken,
     NoCredits,
     GrantIgnoresDelay,
@@ -91,10 +94,13 @@ mod enabled {
     use std::collections::BTreeMap;
 
     use super::Bug;
+    use crate::storage::key::{Space, split};
+    use crate::{Bytes, TableId};
 
     thread_local! {
         static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
         static COVERAGE: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
+        static LARGEST_KEYS: RefCell<BTreeMap<TableId, (usize, Bytes)>> = const { RefCell::new(BTreeMap::new()) };
     }
 
     /// Plants a bug, or none, in every node on this thread.
@@ -105,6 +111,12 @@ mod enabled {
     /// How often each rare path has run on this thread since the last call.
     pub fn take_coverage() -> BTreeMap<&'static str, u64> {
         COVERAGE.take()
+    }
+
+    /// For each lattice, the most facts that any replica on this thread has held under one key since the last call, and
+    /// that key.
+    pub fn take_largest_keys() -> BTreeMap<TableId, (usize, Bytes)> {
+        LARGEST_KEYS.take()
     }
 
     /// How many messages a packet has, for the simulator to charge for.
@@ -119,6 +131,15 @@ mod enabled {
     pub(crate) fn covered(path: &'static str) {
         COVERAGE.with_borrow_mut(|coverage| *coverage.entry(path).or_default() += 1);
     }
+
+    pub(crate) fn note_size(stored_key: &[u8], facts: impl FnOnce() -> usize) {
+        let (Some((table, key)), facts) = (split(Space::Lattice, stored_key), facts()) else { return };
+        LARGEST_KEYS.with_borrow_mut(|largest| {
+            if largest.get(&table).is_none_or(|(most, _)| facts > *most) {
+                largest.insert(table, (facts, key.into()));
+            }
+        });
+    }
 }
 
 #[cfg(not(feature = "sim"))]
@@ -128,3 +149,6 @@ pub(crate) const fn planted(_: Bug) -> bool {
 
 #[cfg(not(feature = "sim"))]
 pub(crate) const fn covered(_: &'static str) {}
+
+#[cfg(not(feature = "sim"))]
+pub(crate) fn note_size(_: &[u8], _: impl FnOnce() -> usize) {}

@@ -34,6 +34,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
             // This shows only when ids are used again, which has a test of its own.
             Bug::NewcomerInheritsRpc => continue,
+            // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.
+            Bug::NumbersRunIntoTheNextTerm | Bug::InheritedMergeIsForced => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
@@ -69,6 +71,33 @@ fn an_outcome_that_reaches_the_next_request_with_the_same_id_is_caught() {
     let (seed, violation) = first_failure(&quillmart, &planted).expect("the bug is caught");
     println!("seed {seed}, {violation}");
     assert!(seed < 200, "the seed is one that passes without the bug");
+}
+
+#[test]
+fn a_leader_that_runs_past_the_end_of_its_numbers_is_caught() {
+    let options = Options { spend_numbers: true, ..Options::default() };
+    let violation = caught(&programs::quillmart(), options, "leader began a new term", Bug::NumbersRunIntoTheNextTerm);
+    assert!(!violation.evidence.contains("numbers.rs"), "it is the harm that is seen, and not the assertion");
+}
+
+#[test]
+fn a_key_that_holds_more_than_its_bound_is_caught() {
+    let options = Options { push_limits: true, ..Options::default() };
+    let violation = caught(&programs::limits(), options, "a key reached its bound", Bug::InheritedMergeIsForced);
+    assert_eq!(violation.promise, "a key holds at most its limit for each replica");
+}
+
+/// The first 200 seeds must pass with these options, and take `path`. Returns the first failure with the bug.
+fn caught(under_test: &ProgramUnderTest, options: Options, path: &str, bug: Bug) -> Violation {
+    let summary = survey(under_test, 0..200, &options, programs::cores());
+    assert_eq!(summary.failures, []);
+    assert!(summary.counts.keys().any(|name| name.ends_with(path)), "{summary}");
+
+    let (seed, violation) =
+        first_failure(under_test, &Options { plant: Some(bug), ..options.clone() }).expect("it is caught");
+    println!("seed {seed}, {violation}");
+    assert_eq!(run(under_test, seed, &options).violation, None, "seed {seed} fails without {bug:?}");
+    violation
 }
 
 /// `overload.rs` has these seeds pass without the bugs.
@@ -108,6 +137,6 @@ fn a_failure_shrinks_to_a_few_requests_and_faults() {
     let (seed, violation) = first_failure(&under_test, &options).expect("the bug is caught");
     let keep = shrink(&under_test, seed, &options);
     assert!(keep.len() <= 6, "{keep:?}");
-    let replayed = run(&under_test, seed, &Options { keep: Some(keep), ..options });
+    let replayed = run(&under_test, seed, &Options { keep: Some(keep), ..options.clone() });
     assert_eq!(replayed.violation.map(|violation| violation.promise), Some(violation.promise));
 }

@@ -118,7 +118,8 @@ impl Quorum {
 
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
         let merger = env.has_limit(table).then_some(merger);
-        Quorum { merger, ..Quorum::new(env, table, key, Stage::Merge { forced: false }, facts) }
+        let forced = merger == Some(Merger::Inherited) && planted(Bug::InheritedMergeIsForced);
+        Quorum { merger, ..Quorum::new(env, table, key, Stage::Merge { forced }, facts) }
     }
 
     /// Builds the exchange for a request that another node has asked this one to coordinate.

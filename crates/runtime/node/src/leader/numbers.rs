@@ -33,23 +33,28 @@ impl Numbers {
 
     pub fn next(&mut self) -> u64 {
         self.last += NUMBER_STEP;
-        assert_eq!(self.last >> TERM_SHIFT, self.term.0, "a leader resigns long before its numbers end");
+        let is_in_term = self.last >> TERM_SHIFT == self.term.0;
+        assert!(is_in_term || planted(Bug::NumbersRunIntoTheNextTerm), "a leader resigns long before its numbers end");
         self.last
     }
 
     /// Whether half of the term's numbers are used, so that the leader must resign. It does so in the same iteration,
     /// which cannot use the other half.
     pub fn are_running_out(&self) -> bool {
-        self.last >= self.halfway()
+        self.last >= self.halfway() && !planted(Bug::NumbersRunIntoTheNextTerm)
     }
 
     fn halfway(&self) -> u64 {
         self.term.0 << TERM_SHIFT | 1 << (TERM_SHIFT - 1)
     }
 
-    /// Skips `count` numbers. Like a leader that gave them out one by one, it stops where they are running out.
+    /// Skips `count` numbers, but stops `short_by` numbers before they are running out. With the planted bug that is
+    /// the end of the term.
     #[cfg(feature = "sim")]
-    pub fn spend(&mut self, count: u64) {
-        self.last += NUMBER_STEP * count.min(self.halfway().saturating_sub(self.last).div_ceil(NUMBER_STEP));
+    pub fn spend(&mut self, count: u64, short_by: u64) {
+        let end =
+            if planted(Bug::NumbersRunIntoTheNextTerm) { (self.term.0 + 1) << TERM_SHIFT } else { self.halfway() };
+        let left = end.saturating_sub(self.last).div_ceil(NUMBER_STEP);
+        self.last += NUMBER_STEP * count.min(left.saturating_sub(short_by));
     }
 }

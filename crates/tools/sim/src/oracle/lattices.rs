@@ -211,7 +211,7 @@ impl Write {
     }
 }
 
-fn sealed_values(log: &LatticeLog) -> impl Iterator<Item = (&Seal, &FactMap)> {
+pub fn sealed_values(log: &LatticeLog) -> impl Iterator<Item = (&Seal, &FactMap)> {
     log.seals.iter().filter_map(|seal| match &seal.outcome {
         Sealing::SealedValue(sealed_value) => Some((seal, sealed_value)),
         _ => None,

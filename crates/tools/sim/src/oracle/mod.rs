@@ -5,8 +5,10 @@
 //!
 //! **State.** Those outcomes, gathered by key in a [`ledger`], must be ones that the single program could have given,
 //! in an order that respects real time: see [`lattices`], [`rules`], [`counters`], [`folds`] and [`calls`].
+//! A key with a `limit` must also keep within its [`bounds`].
 //! Each key is judged by itself, since in the language a step on several keys is one small step for each.
 
+mod bounds;
 mod calls;
 mod counters;
 mod coverage;
@@ -21,6 +23,7 @@ mod tally;
 mod translate;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use becalm_interpret::{Context, Scope, Value};
@@ -95,6 +98,17 @@ impl<'s> Case<'s> {
         state_keys.map(|(state, key)| (self.judge.context.program.states[*state].table, key.clone())).collect()
     }
 
+    /// `largest_keys` has, for each lattice, the most facts that any replica ever held under one key, and that key.
+    pub fn check_replicas(
+        &self,
+        largest_keys: BTreeMap<TableId, (usize, Bytes)>,
+        counts: &mut Counts,
+    ) -> Result<(), Violation> {
+        largest_keys.into_iter().try_for_each(|(table, (facts, key))| {
+            bounds::check_replica(&self.judge, &(self.judge.state(table), key), facts, counts)
+        })
+    }
+
     /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over.
     pub fn close(mut self, last: Vec<Outcome>, counts: &mut Counts) -> Result<(), Violation> {
         let last = self.keys().into_iter().map(|(table, key)| (self.judge.state(table), key)).zip(last).collect();
@@ -103,6 +117,7 @@ impl<'s> Case<'s> {
         if *takes_coverage {
             coverage::take(&replayed.ledger, counts);
         }
+        bounds::check_outcomes(judge, &replayed.ledger)?;
         lattices::attribute_rejections(judge, &mut replayed.ledger, derivable)?;
         lattices::check(judge, &replayed.ledger, derivable)?;
         rules::check(judge, &replayed.ledger)?;

@@ -99,6 +99,8 @@ impl Performed<'_> {
             Op::Seal { table, .. } if fenced_at_once.contains(table) => false,
             // A seal that waits for another's lock ends without an intent.
             Op::Seal { .. } => self.outcome.is_some_and(|it| !matches!(it, Outcome::Busy | Outcome::Unavailable)),
+            // So does a merge whose check finds no room.
+            Op::Merge { .. } if self.outcome == Some(&Outcome::Full) => false,
             _ => self.outcome.is_some() && !self.reads(),
         }
     }

@@ -126,7 +126,7 @@ impl<'s> Scenario<'s> {
             faults::oversleep(random, &mut scenario);
         }
         if !options.calm {
-            scenario.targeted = targeted::generate(under_test, &scenario, options.roll_out);
+            scenario.targeted = targeted::generate(under_test, &scenario, options);
         }
         if scenario.gateways().next().is_none() {
             Arc::make_mut(&mut scenario.layout).nodes += 1;

@@ -104,7 +104,7 @@ impl Machine {
         Some(self.node.as_ref()?.status(Time(self.clock.read(now))))
     }
 
-    fn record(&mut self, now: Micros, step: impl FnOnce() -> Step) {
+    pub fn record(&mut self, now: Micros, step: impl FnOnce() -> Step) {
         if let Some(recording) = &mut self.recording {
             recording.steps.push((self.clock.read(now), step()));
         }
@@ -198,6 +198,7 @@ impl World<'_> {
     }
 
     pub(super) fn flush(&mut self, id: NodeId) {
+        self.spend_numbers(id);
         self.flush_after(id, self.delay_to_report(id));
     }
 

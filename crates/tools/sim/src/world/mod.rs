@@ -14,6 +14,7 @@ mod inspect;
 mod limits;
 mod machine;
 mod network;
+mod numbers;
 mod operator;
 mod orphans;
 mod overload;
@@ -89,6 +90,8 @@ pub struct World<'s> {
     violation: Option<Violation>,
     /// Whether hosts give a request an id that an earlier one has had. See `request_ids`.
     pub reuses_ids: bool,
+    /// Whether leaders are put near the end of their numbers. See `numbers`.
+    pub spends_numbers: bool,
     pub history: History<'s>,
     pub counts: Counts,
     pub traffic: Traffic,
@@ -156,6 +159,7 @@ impl<'s> World<'s> {
             replacement: None,
             violation: None,
             reuses_ids: false,
+            spends_numbers: false,
             history: History::new(),
             counts: Counts::default(),
             traffic: Traffic { nodes: scenario.machines as u64, ..Traffic::default() },
@@ -250,4 +254,5 @@ enum Purpose {
     HangUp,
     Delay,
     RequestId,
+    Numbers,
 }

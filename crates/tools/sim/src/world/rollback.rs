@@ -50,6 +50,7 @@ pub enum Step {
     Called(CallId, Option<(u16, Vec<u8>)>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
+    LeaveNumbers(u64),
 }
 
 /// A process as it was after the last step of its recording.
@@ -135,6 +136,7 @@ impl Step {
                 node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })
             }
             Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
+            Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! first fault phase.
 
 mod failover;
+mod limits;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -16,9 +17,9 @@ use super::{
     ClockError, Damage, Fault, FaultKind, FaultPhase, FaultProfile, Request, Scenario, StepKind, Treatment, Victim,
     Volume, faults,
 };
-use crate::ProgramUnderTest;
 use crate::random::Random;
 use crate::release::Release;
+use crate::{Options, ProgramUnderTest};
 
 const STREAM: u64 = 2;
 /// A run is too short to outlast a longer `retry for`.
@@ -32,10 +33,10 @@ struct Builder<'p> {
     fault_phase: FaultPhase,
 }
 
-pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bool) -> Option<FaultPhase> {
+pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, options: &Options) -> Option<FaultPhase> {
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
-    let is_spare = random.chance(0.4) && !roll_out;
+    let is_spare = random.chance(0.4) && !options.roll_out && !options.push_limits;
     // Five themes take shares of the seeds that the others leave, so that theirs stay as they were.
     let has = |step| !steps::shards_with(scenario, step).is_empty();
     let spare_theme: Option<fn(&mut _)> = match scenario.seed % 4 {
@@ -70,8 +71,10 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, roll_out: bo
         (1, Builder::interrupt_a_snapshot),
     ];
     let (_, theme) = themes[builder.random.weighted(&themes.map(|(weight, _)| weight))];
-    if roll_out {
+    if options.roll_out {
         builder.restart_each_node(true)
+    } else if options.push_limits {
+        builder.race_for_the_last_places()
     } else if let Some(theme) = spare_theme.filter(|_| is_spare) {
         theme(&mut builder)
     } else if !builder.shards_with_several_groups().is_empty() && scenario.seed % 8 == 1 {
