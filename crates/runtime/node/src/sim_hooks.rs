@@ -49,6 +49,7 @@ bugs! {
     ProductRuleLacksATerm,
     JoinedFactsNotSaved,
     LargeRunIsDropped,
+    SpilledKeyForgotten,
     CheckpointLacksBufferedFacts,
     NoAntiEntropy,
     MergeSkipsAKey,

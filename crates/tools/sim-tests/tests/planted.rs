@@ -37,6 +37,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.
             Bug::NumbersRunIntoTheNextTerm | Bug::InheritedMergeIsForced => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
+            Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
