@@ -284,6 +284,13 @@ impl Cluster {
         }
     }
 
+    /// Answers the calls that hang, as a slow service does in the end.
+    pub fn answer_calls(&mut self) {
+        for (node, id) in std::mem::take(&mut self.hanging) {
+            self.input(node, Input::Called { id, response: Some((200, Vec::new())) });
+        }
+    }
+
     pub fn leader(&self, shard: [NodeId; 3]) -> NodeId {
         shard.into_iter().find(|node| self.nodes.contains_key(node) && self.status(*node).leader).unwrap()
     }
@@ -443,6 +450,14 @@ impl Cluster {
     pub fn sync_one(&mut self, node: NodeId) -> bool {
         let oldest = self.hung_logs.get_mut(&node).unwrap().pop_front();
         oldest.map(|(anchor, batch)| self.sync(node, anchor, batch)).is_some()
+    }
+
+    /// Syncs so many of the oldest batches of a hung log at once, as a real disk does.
+    pub fn sync_together(&mut self, node: NodeId, batches: usize) {
+        let mut batches = Vec::from_iter(self.hung_logs.entry(node).or_default().drain(..batches));
+        let Some((anchor, last)) = batches.pop() else { return };
+        self.disks[&node].0.borrow_mut().log.extend(batches.into_iter().map(|(anchor, it)| (anchor.position, it)));
+        self.sync(node, anchor, last);
     }
 
     pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {
