@@ -22,3 +22,7 @@ token, so nobody leads in it, where it would have panicked and later wrapped. Re
 ## Cost
 One election in each group after 2^32 numbers, which is two and a half days at that rate. It takes a round trip and the votes' syncs, and then running workflows are
 replayed. That is reasoned, and not measured. No format changes.
+
+## Review
+The simulator's `--spend-numbers` leaves leaders 1 to 16 numbers short of the halfway mark, again and again, among all its other faults. About 6,000 seeds of Quillmart, the shop, `oddments` and `limits` found
+nothing, and most of them began new terms. With the old behaviour planted (`NumbersRunIntoTheNextTerm`), leaders run past the end, and Quillmart's seed 21 gives two workflows one number.

@@ -33,3 +33,7 @@ These are reasoned, and not measured on real machines.
 - While some machine outside the shard is silent, a restarted replica counts after 0.75 s, where it took up to 0.3 s.
 - Each replica connects to every node. With 600 nodes and no hubs, which is not the default, that takes about 1.6 s, and so more than the contract's second.
 - Two new messages and a new field in the log: format 13.
+
+## Review
+A reader who had not written the code followed each way out of a probation, and each gate that a question or an answer passes, and found no fault. `protocols/probation.rs` was written to condemn a healthy replica, by crashes
+and pauses between any two syncs of three starts in a row, and did not. A machine that resumes with its memory asks no witness, which the assumptions exclude. Hubs and real processes were not tried.

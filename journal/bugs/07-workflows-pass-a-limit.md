@@ -29,3 +29,11 @@ The rule's cause has no test of its own. The model of the seal has the fence tha
 ## Cost
 The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,
 and stands still at a replica that is catching up. These are reasoned, and not measured.
+
+## Review
+The simulator now holds every replica, read and sealed value to the bound. Its `--push-limits` reaches a key's replicas one at a time, loses disks, and kills leaders whose merges have found room. The program `limits.calm` has
+limits of 1, five replicas, workflows that merge into several keys, seals, and rules that watch a state with a limit. Over 9,000 seeds of it and of three other programs broke no promise, and hundreds took a key exactly to its bound.
+With inherited merges forced again (`InheritedMergeIsForced`), seed 3 passes it. With the refusal in rule 2 taken out, 1,000 seeds noticed nothing, so only the scripted tests guard that.
+
+Scripted schedules found two wrong answers that no seed did. One is the late copy that raised a value, which is fixed. The other is the volume that comes back: a workflow is told `full`, and its fact then appears.
+**That is still open**, and new, since the old code forced such a merge. `protocols/remounted.rs` shows it, and is expected to fail.

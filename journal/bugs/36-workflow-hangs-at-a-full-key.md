@@ -24,3 +24,7 @@ The simulator excused any merge at a limit while a replica was cut off. It now e
 ## Cost
 A workflow's merge under a `limit` takes two more hops, and one that is `full` saves a commit. The plan counts that, and the simulator finds the same. Quillmart has no such merge.
 With several keys, a shard that has no majority now holds up the merges into the others. The journal's format changes.
+
+## Review
+The seeds in [bug 7's review](07-workflows-pass-a-limit.md#review) found no hang beyond what is left above. They did find a false alarm: the oracle took a merge's `full` for proof that its intent had been committed,
+which a check no longer needs. It now treats that like a seal's `busy`. The two checks that this fix changed were read independently, and are at least as strict as before.

@@ -17,3 +17,7 @@ In `protocols/limits.rs`: `a_gateway_with_a_coordinator_is_told_full_while_a_rep
 ## Cost
 One byte in each header and each forward. A replica that is catching up is no longer sent new merges, and gets them by anti-entropy. If one replica returns as another goes, a merge may wait for one resend, of 100 ms.
 These are reasoned, and not measured. A merge that is sent to a replica in the first second of its silence still gets 504, since that replica may have stored it.
+
+## Review
+The seeds in [bug 7's review](07-workflows-pass-a-limit.md#review), with and without coordinators, found no wrong `full`, and no gateway's merge that stayed unanswered while a replica was cut off.
+A scripted schedule did find one: a replica that was left out may later admit the same path for another merge, and a late copy of the refused one then raised its value. Bug 7 has the fix.
