@@ -7,8 +7,7 @@
 use sha2::{Digest, Sha256};
 
 use crate::bytes::encode;
-use crate::env::Env;
-use crate::{BaseAddress, Call, Program};
+use crate::{BaseAddress, Call, Config, Program};
 
 /// Stands for one service's secret. It is keyed, so it says nothing of the secret to anyone outside the cluster.
 pub type SecretDigest = [u8; 8];
@@ -17,6 +16,8 @@ pub type SecretDigest = [u8; 8];
 /// than they are.
 #[derive(Default)]
 pub struct Credentials {
+    /// The cluster's seed, with which digests are keyed.
+    seed: u64,
     /// Each secret, with the base address of its service.
     pairs: Vec<(String, BaseAddress)>,
     /// The digest of each secret, which a gateway sends with every event for a workflow.
@@ -24,33 +25,33 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    pub fn new(env: &Env, program: &Program) -> Credentials {
-        let is_served = |it: &Program| env.config.version.is_none_or(|version| version == it.schema.version);
-        let mut credentials = Credentials::default();
-        let Some((served, settings)) = program.versions().zip(&env.settings).find(|it| is_served(it.0)) else {
+    pub fn new(config: &Config, program: &Program) -> Credentials {
+        let is_served = |it: &Program| config.version.is_none_or(|version| version == it.schema.version);
+        let mut credentials = Credentials { seed: config.layout.seed, ..Credentials::default() };
+        let Some((served, settings)) = program.versions().zip(&config.settings).find(|it| is_served(it.0)) else {
             return credentials;
         };
         for service in served.schema.authorized_services {
             let secret = &settings[service.secret];
-            credentials.digests.push(digest(env, service.name, secret));
+            credentials.digests.push(credentials.digest(service.name, secret));
             credentials.pairs.extend((service.base_address)(settings).map(|base| (secret.clone(), base)));
         }
         credentials
     }
-}
 
-/// Whether a call may be made, for a workflow whose gateway had the secrets with these digests.
-pub fn may_send(env: &Env, call: &Call, at_admission: &[SecretDigest]) -> bool {
-    let Some(secret) = &call.bearer else { return true };
-    let has_address = |base: &BaseAddress| match base {
-        BaseAddress::Whole(address) => call.url == *address,
-        BaseAddress::Prefix(prefix) => call.url.starts_with(prefix),
-    };
-    env.credentials.pairs.iter().any(|(present, base)| present == secret && has_address(base))
-        || at_admission.contains(&digest(env, call.service, secret))
-}
+    /// Whether a call may be made, for a workflow whose gateway had the secrets with these digests.
+    pub fn may_send(&self, call: &Call, at_admission: &[SecretDigest]) -> bool {
+        let Some(secret) = &call.bearer else { return true };
+        let has_address = |base: &BaseAddress| match base {
+            BaseAddress::Whole(address) => call.url == *address,
+            BaseAddress::Prefix(prefix) => call.url.starts_with(prefix),
+        };
+        self.pairs.iter().any(|(present, base)| present == secret && has_address(base))
+            || at_admission.contains(&self.digest(call.service, secret))
+    }
 
-fn digest(env: &Env, service: &str, secret: &str) -> SecretDigest {
-    let hash = Sha256::digest(encode(&(env.config.layout.seed, service, secret)));
-    *hash.first_chunk().expect("a hash is longer than a digest")
+    fn digest(&self, service: &str, secret: &str) -> SecretDigest {
+        let hash = Sha256::digest(encode(&(self.seed, service, secret)));
+        *hash.first_chunk().expect("a hash is longer than a digest")
+    }
 }

@@ -15,7 +15,6 @@ use crate::bytes::encode;
 use crate::caller::WAIT_LEASE;
 use crate::clocks::{ClockReadings, slack};
 use crate::consensus::journal::{Intent, JournalEntry};
-use crate::credentials;
 use crate::env::Env;
 use crate::flow_control::services::{Ticket, Urgency};
 use crate::leader::Context;
@@ -78,7 +77,7 @@ impl Workflow {
         let Op::Call { call, retry_seconds, resolves } = op else { return None };
         let (key, retry_for) =
             (idempotency_key(&env.config.cluster, &self.name, step), retry_seconds.saturating_mul(SECOND));
-        let is_withheld = !credentials::may_send(env, &call, &self.secrets);
+        let is_withheld = !env.credentials.may_send(&call, &self.secrets);
         Some(Calling { call: *call, key, resolves, since, asked: since, retry_for, is_withheld, attempt })
     }
 
