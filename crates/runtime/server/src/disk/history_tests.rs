@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -44,12 +43,12 @@ impl Machine {
         let poll = mio::Poll::new().unwrap();
         let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
         let (disk, recovered) = Disk::start(&self.1, &mailbox).unwrap();
-        let (last, shared) = (recovered.checkpoint + recovered.batches.count() as u64, Arc::downgrade(&disk.shared));
+        let last = recovered.checkpoint + recovered.batches.count() as u64;
         let outcome = work(&mut Running { disk, reports, last, anchor: recovered.anchor });
         drop(recovered.store);
-        while shared.strong_count() > 0 {
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        // The last of the disk's threads to end gives up the lock.
+        let lock = fs::File::open(self.path("data/lock")).unwrap();
+        lock.lock().and_then(|()| lock.unlock()).unwrap();
         outcome
     }
 

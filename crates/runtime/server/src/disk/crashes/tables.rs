@@ -107,6 +107,8 @@ fn every_sync_of_a_checkpoint_fails_in_turn_while_a_compaction_is_under_way() {
     let from = full_grown(MOUNT);
     let live = |fault: Option<Fault>| {
         scenario(2, MOUNT).live(&from, |node| {
+            // Otherwise the round at the start could be the one that is held, and two wake-ups would count as one.
+            node.quiesce();
             node.world().holds_compaction = true;
             node.commit(1);
             node.checkpoint();
