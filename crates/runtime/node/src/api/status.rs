@@ -114,7 +114,7 @@ pub struct WorkflowSummary {
     pub workflow: u64,
     /// The version of the workflow's code that its gateway named.
     pub version: Version,
-    /// The key of the workflow's `once`, encoded, as hex. `identity` has the same form.
+    /// The key of the workflow's `once`, encoded, as hex. After 1,000 bytes it ends in `...`. `identity` has the same form.
     pub key: String,
     pub identity: String,
     pub waits_for: WaitsFor,

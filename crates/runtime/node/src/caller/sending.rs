@@ -61,17 +61,21 @@ impl Caller {
     }
 
     fn send(&mut self, env: &mut Env, id: CorrelationId) {
+        let is_forwarded = self.rpcs.get(id.rpc).is_some_and(|rpc| matches!(rpc.owner, Some(Owner::Coordinator(..))));
         let SubRequest { exchange, target, account, cost, sending } =
             self.rpcs.sub_request(id).expect("it is in flight");
         let is_first = sending.sent_at.replace(env.now).is_none();
+        // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
+        let only_waits = is_forwarded && !is_first && matches!(exchange, Exchange::Leader(_));
         match exchange {
+            _ if only_waits => {}
             Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),
             Exchange::Quorum(quorum) => quorum.retry(env, &mut self.peers, id),
             Exchange::Leader(exchange) => exchange.send(env, &self.peers, id),
             Exchange::Watch(watch) => watch.send(env, id),
             Exchange::Done(_) => unreachable!("what is done is neither queued nor offered"),
         }
-        env.counts.resends += u64::from(!is_first);
+        env.counts.resends += u64::from(!is_first && !only_waits);
         sending.credits = self.windows.of(*target).take(self.debts.of(*account).last_cost.max(*cost));
         let due = env.now + sending.backoff;
         if !is_first {

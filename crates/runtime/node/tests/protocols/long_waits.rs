@@ -198,3 +198,14 @@ fn workflows_that_wait_for_a_frozen_key_keep_no_other_out() {
     cluster.quiesce();
     assert_eq!(cluster.ask("pay k 0"), "Sealed");
 }
+
+/// The admin port sends a page of 256 workflows whole, and may buffer 4 MiB.
+#[test]
+fn a_workflow_is_listed_briefly_however_long_its_key_and_identity() {
+    let (mut cluster, long) = (Cluster::new(), "y".repeat(60_000));
+    cluster.send(&format!("ship {long} {long}"));
+    cluster.wait(SECOND);
+    let listed = cluster.workflows(cluster.leader(FLOWS)).remove(0);
+    assert!(listed.key.len() + listed.identity.len() < 4096);
+    assert!(listed.identity.starts_with("7979") && listed.identity.ends_with("..."));
+}

@@ -25,6 +25,8 @@ const MANY_FAILURES: u32 = 16;
 /// A read or a merge that takes longer than this is waiting for a frozen key, or for a shard that is down.
 const TIME_TO_READ: Micros = 3 * SECOND;
 
+const MOST_BYTES_LISTED: usize = 1000;
+
 impl WaitHistory {
     pub(super) fn new(now: Time, is_long: bool) -> WaitHistory {
         let failures = if is_long { MANY_FAILURES } else { 0 };
@@ -180,8 +182,8 @@ impl Workflow {
         WorkflowSummary {
             workflow: self.id.0,
             version: self.version,
-            key: hex(key),
-            identity: hex(identity),
+            key: abridged(key),
+            identity: abridged(identity),
             waits_for,
             holds: self.obligations.holds().count(),
             calls: self
@@ -195,6 +197,11 @@ impl Workflow {
             stuck_call,
         }
     }
+}
+
+/// The hex of a key or an identity, cut short if it is long. Clients choose them, and a page of a listing is sent whole.
+fn abridged(bytes: &[u8]) -> String {
+    if bytes.len() > MOST_BYTES_LISTED { hex(&bytes[..MOST_BYTES_LISTED]) + "..." } else { hex(bytes) }
 }
 
 impl ReplayedWorkflow {

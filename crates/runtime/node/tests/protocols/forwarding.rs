@@ -1,0 +1,33 @@
+//! Followers that carry messages to and from their leader, for a node that cannot reach it.
+
+use becalm_node::{MILLISECOND, SECOND};
+
+use crate::cluster::{FLOWS, GATE, UNITS};
+use crate::stocked;
+
+#[test]
+fn deduplication_records_are_reclaimed_although_two_leaders_cannot_reach_each_other() {
+    let mut cluster = stocked(20);
+    let (flows, units) = (cluster.leader(FLOWS), cluster.leader(UNITS));
+    cluster.cut_links.extend([(flows, units), (units, flows)]);
+    (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 1")), "sealed "));
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.figure(flows, "workflows_in_flight"), 0);
+    assert_eq!(UNITS.map(|node| cluster.figure(node, "dedup_records")), [0; 3]);
+}
+
+/// A forwarded request needs no credits. If followers resent it too, a slow leader would be sent ever more.
+#[test]
+fn a_follower_forwards_each_request_once_and_still_relays_a_late_reply() {
+    let mut cluster = stocked(1);
+    let [leader, follower, other] = UNITS;
+    cluster.cut_from_gateway.extend([leader, other]);
+    cluster.disconnect(&[leader], &[follower]);
+    let (count, resends) = (cluster.send("count u"), cluster.figure(follower, "resends"));
+    cluster.run_until(|cluster| cluster.figure(follower, "rpcs_in_flight") > 0);
+    cluster.disconnect(&[GATE], &[follower]);
+    cluster.wait(250 * MILLISECOND);
+    assert_eq!(cluster.figure(follower, "resends"), resends);
+    cluster.deliver_lost(leader, follower);
+    assert_eq!(cluster.answer(count), "Units([1])");
+}

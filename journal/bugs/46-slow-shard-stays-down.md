@@ -1,0 +1,17 @@
+# 46. A shard that was slow for 4 s stayed down for 48 more
+
+## How it showed
+In the simulator, `ledger` at overload seed 98: twenty seconds after a shard had been slow, at 40% of the capacity, it still answered nothing. The oracle excused that shard even after its trouble.
+
+## Cause
+A caller whose leader is silent asks the followers to forward its request. Each resent every copy several times, and a forwarder needs no credits. So the slower the leader, the more it was sent.
+
+## Fix
+A follower forwards a request once, and leaves resending to its owner, whose credits bound that. It still relays a reply that comes late.
+
+## Test
+`a_follower_forwards_each_request_once_and_still_relays_a_late_reply`, in `protocols/forwarding.rs`, failed before. The simulator can now run calm traffic on after an overload, with no shard excused,
+and `a_slow_shard_serves_again_once_it_is_no_longer_slow` does so for that seed.
+
+## Cost
+A packet that is lost between a follower and its leader costs the owner's resend, of up to 400 ms, and not the follower's of 100 ms. That is reasoned, and not measured.
