@@ -5,10 +5,16 @@
 //! even its memory. But each packet that it sent said how far it had got, and each packet to it says so back. So it
 //! learns that it has lost something from the very first packet of anyone to whom it acknowledged that. An observer
 //! also remembers each replica's latest incarnation, and believes no earlier one.
+//!
+//! An observer with a disk logs those incarnations, and has the positions in its checkpoints, so that a power cut of the
+//! whole cluster does not make it forget. A stale position is still one that was reached, and raises no false alarm.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeId, Position};
+use crate::storage::{Disk, Meta, Record};
+use crate::{Bytes, Incarnation, NodeId, Position};
 
 /// How far a replica's log is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -30,8 +36,13 @@ pub struct LastSeen {
     position: Position,
 }
 
-/// The furthest log position seen from each node, by node id.
-pub struct RollbackDetector(Vec<LastSeen>);
+pub struct RollbackDetector {
+    own: NodeId,
+    /// The furthest log position seen from each node, by node id.
+    seen: Vec<LastSeen>,
+    /// The nodes whose latest incarnations have not been logged.
+    unlogged: BTreeSet<NodeId>,
+}
 
 impl LastSeen {
     /// Whether a replica that has got this far has lost some of what was seen. A later process may have written past
@@ -42,18 +53,48 @@ impl LastSeen {
 }
 
 impl RollbackDetector {
-    pub fn new(nodes: usize) -> RollbackDetector {
-        RollbackDetector(vec![LastSeen::default(); nodes])
+    pub fn new(own: NodeId, nodes: usize) -> RollbackDetector {
+        RollbackDetector { own, seen: vec![LastSeen::default(); nodes], unlogged: BTreeSet::new() }
+    }
+
+    /// Takes what the last checkpoint had. Only replicas are in it, and their ids never change.
+    pub fn recover(&mut self, disk: &Disk) {
+        for (node, seen) in disk.meta::<Vec<(NodeId, LastSeen)>>(Meta::LastSeen).unwrap_or_default() {
+            self.seen[node as usize] = seen;
+        }
+    }
+
+    pub fn replay(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.learn(node, incarnation);
+        self.unlogged.remove(&node);
+    }
+
+    pub fn log(&mut self, disk: &mut Disk) {
+        for node in std::mem::take(&mut self.unlogged).into_iter().filter(|&node| node != self.own) {
+            disk.log(&Record::Witnessed(node, self.seen[node as usize].incarnation));
+        }
+    }
+
+    pub fn checkpoint(&self) -> (Bytes, Bytes) {
+        let others =
+            (0..).zip(&self.seen).filter(|&(node, seen)| node != self.own && seen.incarnation != Incarnation::NONE);
+        Meta::LastSeen.entry(&others.collect::<Vec<(NodeId, _)>>())
+    }
+
+    /// The replicas that are known to have had an incarnation.
+    pub fn remembered(&self) -> impl Iterator<Item = NodeId> {
+        (0..).zip(&self.seen).filter(|(_, seen)| seen.incarnation.is_real()).map(|(node, _)| node)
     }
 
     pub fn last_seen(&self, node: NodeId) -> LastSeen {
-        self.0[node as usize]
+        self.seen[node as usize]
     }
 
     /// Records that a replica has had this incarnation, so that no earlier one counts again.
     pub fn learn(&mut self, node: NodeId, incarnation: Incarnation) {
-        if incarnation > self.0[node as usize].incarnation {
-            self.0[node as usize] = LastSeen { incarnation, ..LastSeen::default() };
+        if incarnation > self.seen[node as usize].incarnation {
+            self.seen[node as usize] = LastSeen { incarnation, ..LastSeen::default() };
+            self.unlogged.insert(node);
         }
     }
 
@@ -61,7 +102,7 @@ impl RollbackDetector {
     /// back; and the last-seen position is kept as evidence. An incarnation that has not been learnt is believed, and
     /// not recorded.
     pub fn observe(&mut self, node: NodeId, incarnation: Incarnation, progress: &LogProgress) -> bool {
-        let known = &mut self.0[node as usize];
+        let known = &mut self.seen[node as usize];
         if incarnation != known.incarnation {
             return incarnation > known.incarnation;
         } else if known.boot_id == progress.boot_id {

@@ -21,6 +21,9 @@ pub struct Status {
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
     /// say that they can do without what it had.
     pub data_missing: bool,
+    /// Whether the node waits with data that cannot be joined to a peer's, because the shard was founded without one of
+    /// the two. Only an operator can say which is to go on.
+    pub another_history: bool,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
     pub clock_is_slow: bool,
     /// Whether a rule has gone over its budget on some key since the node started. What follows from that key is then
@@ -39,6 +42,8 @@ pub struct Status {
     pub needs_founding: bool,
     /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
+    /// The replicas, of any shard, that this node knows to have been part of a working one.
+    pub remembers: Vec<NodeId>,
     /// The highest Raft term that this node has heard of, in any shard.
     pub highest_term: Term,
     /// The term and index of the last entry in this node's log of each Raft group.
@@ -68,12 +73,13 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 11] {
+    pub fn problems(&self) -> [(&'static str, u64); 12] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_low", self.disk_low.into()),
             ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),
+            ("another_history", self.another_history.into()),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),
             ("workflows_awaiting_version", self.awaiting_version.len() as u64),

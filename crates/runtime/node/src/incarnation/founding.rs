@@ -29,7 +29,7 @@ impl Lifecycle {
         self.is_stalled(now, groups) && self.peers.iter().all(ranks_lower)
     }
 
-    /// Whether every replica is there, and one of them waits for a majority that is not caught up.
+    /// Whether every replica is there, in one history, and one of them waits for a majority that is not caught up.
     fn is_stalled(&self, now: Time, groups: &GroupProgress) -> bool {
         let is_invited = |replica_index: usize| {
             self.is_serving()
@@ -41,6 +41,7 @@ impl Lifecycle {
             && self.peers.iter().all(|&(replica_index, _)| self.knows_this_replica(now, replica_index))
             && (self.is_waiting() || self.peers.iter().any(|&(replica_index, _)| is_stuck(replica_index)))
             && !self.sees_a_majority_caught_up(now, groups)
+            && self.all_have_one_history(groups)
     }
 
     fn sees_a_majority_caught_up(&self, now: Time, groups: &GroupProgress) -> bool {
@@ -82,8 +83,7 @@ impl Lifecycle {
         (self.heard[peer].obeyed, self.intent, self.heartbeat_at) = (asked, None, env.now);
         let was_running = !self.is_waiting();
         if was_running {
-            self.end_incarnation(disk);
-            self.offer_after(env, Incarnation::NONE);
+            self.stop(env, disk);
         }
         was_running
     }
@@ -98,9 +98,11 @@ impl Lifecycle {
     /// and each group in which one of them has a later log is delegated to it.
     pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
         let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
+        let founding = self.new_founding(env.now);
         if self.is_waiting() {
-            self.begin(env, disk);
+            self.begin(env, disk, founding);
         }
+        self.identity.founding = founding;
         self.identity.delegated = if planted(Bug::FounderDoesNotDelegate) { Default::default() } else { delegated };
         for &(replica_index, _) in &self.peers {
             let latest =

@@ -13,10 +13,12 @@
 
 mod founding;
 mod heartbeat;
+mod history;
 mod probation;
 
 use heartbeat::Heard;
 pub use heartbeat::{GroupProgress, PAUSE_THRESHOLD};
+pub use history::Founding;
 use probation::Witnesses;
 
 use crate::clocks::Clocks;
@@ -187,11 +189,18 @@ impl Lifecycle {
         self.save(disk);
     }
 
+    /// Ends the incarnation of a replica that runs, which then waits.
+    fn stop(&mut self, env: &mut Env, disk: &mut Disk) {
+        self.end_incarnation(disk);
+        self.offer_after(env, Incarnation::NONE);
+    }
+
     fn offer_after(&mut self, env: &mut Env, incarnation: Incarnation) {
         let offer = Incarnation::new(self.epoch_after(env, incarnation), env.random(), self.replica_index);
         (self.startup_state, self.heartbeat_at) = (StartupState::Waiting { offer }, env.now);
         self.heard.iter_mut().for_each(Heard::forget_echo);
-        (self.witnesses, self.intent) = (Witnesses::default(), None);
+        self.intent = None;
+        self.witnesses.have_seen_it_serve = false;
     }
 
     /// Chooses the epoch of a new incarnation. The clock only makes it likely to be later than those of incarnations
@@ -200,15 +209,16 @@ impl Lifecycle {
         (self.own().max(after).epoch() + 1).max((env.now.0 / SECOND).min(1 << 31))
     }
 
-    /// Begins the incarnation that this replica has offered, in which it must first catch up.
-    pub fn begin(&mut self, env: &mut Env, disk: &mut Disk) {
+    /// Begins the incarnation that this replica has offered, in which it must first catch up with the history of this
+    /// founding.
+    pub fn begin(&mut self, env: &mut Env, disk: &mut Disk, founding: Founding) {
         let offer = self.offer().expect("only a replica that waits begins an incarnation");
         assert!(
             offer > self.own() && offer.replica_index() == self.replica_index,
             "a replica's incarnations only rise"
         );
         (self.identity.incarnations[self.replica_index], self.identity.stage) = (offer, Stage::CatchingUp);
-        self.identity.delegated = Default::default();
+        (self.identity.delegated, self.identity.founding) = (Default::default(), founding);
         env.clocks.begin_incarnation(offer);
         self.publish(env, disk);
     }

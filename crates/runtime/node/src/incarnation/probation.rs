@@ -4,7 +4,10 @@
 //! to it before someone else is given a wrong answer. What such a *witness* remembers is in the header of its answer, as
 //! it is in every packet's: see [`crate::last_seen`].
 //!
-//! That is compared with the position at which the replica found its log. Every start logs something, so probations
+//! A replica that waits asks too, so that it offers an incarnation above any that is remembered. And each asks once more
+//! when it begins to serve, because only then does a witness learn its incarnation from the question.
+//!
+//! What is remembered is compared with the position at which the replica found its log. Every start logs something, so probations
 //! that crashes or pauses cut short would move that position past the evidence. It is therefore logged, and stands
 //! until some probation has been seen through.
 
@@ -29,7 +32,6 @@ const HINTS_OF_DEATH: u8 = 2;
 /// After the probation, a silent witness is asked this often, in case it was only cut off.
 const ASK_AGAIN_EVERY: Micros = SECOND;
 
-#[derive(Default)]
 pub(super) struct Witnesses {
     /// Tells an answer to this process from a late one to an earlier process.
     nonce: u32,
@@ -39,6 +41,8 @@ pub(super) struct Witnesses {
     round: u32,
     last_round: u32,
     ask_at: Time,
+    /// Whether the questions have been sent anew since the replica began to serve.
+    pub have_seen_it_serve: bool,
 }
 
 impl Witnesses {
@@ -48,7 +52,7 @@ impl Witnesses {
         // The host dials in this order. Gateways go first, and no run of dead neighbours may look like the list's end.
         let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());
         silent.sort_by_key(|&(node, _)| (env.shard_and_index(node).is_some(), shuffled(node)));
-        Witnesses { nonce, silent, round: 0, last_round: ROUNDS, ask_at: env.now }
+        Witnesses { nonce, silent, round: 0, last_round: ROUNDS, ask_at: env.now, have_seen_it_serve: false }
     }
 
     fn are_awaited(&self, shard: &[NodeId]) -> bool {
@@ -63,6 +67,10 @@ impl Witnesses {
 
 impl Lifecycle {
     pub fn ask_witnesses(&mut self, env: &mut Env, disk: &mut Disk) {
+        if self.is_serving() && !self.witnesses.have_seen_it_serve {
+            let nonce = self.witnesses.nonce.wrapping_add(1);
+            self.witnesses = Witnesses { have_seen_it_serve: true, ..Witnesses::new(env, nonce) };
+        }
         if env.now >= self.witnesses.next_timer() {
             let pause = if self.is_on_probation() { ROUND } else { ASK_AGAIN_EVERY };
             let Witnesses { nonce, silent, round, ask_at, .. } = &mut self.witnesses;

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::key::Hashes;
 use crate::clocks::ClockState;
+use crate::incarnation::Founding;
 use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
-use crate::{FactsRef, Position, Term};
+use crate::{FactsRef, Incarnation, NodeId, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub enum Record<'a> {
     },
     /// A record of the Raft group with this index.
     Group(u8, #[serde(borrow)] GroupRecord<'a>),
+    /// The latest incarnation that another replica, of any shard, is known to have had. See [`crate::last_seen`].
+    Witnessed(NodeId, Incarnation),
 }
 
 /// What a replica must remember of itself and its peers. See [`crate::incarnation`].
@@ -40,6 +43,7 @@ pub struct Identity {
     pub delegated: PerGroup<Option<(u8, LogEnd)>>,
     /// Where the log stood when the replica went on probation, if no process has seen that probation through since.
     pub probation_from: Option<Position>,
+    pub founding: Founding,
 }
 
 /// How far a replica is in its present incarnation.

@@ -4,13 +4,13 @@
 //! which any replica still has. The founder *delegates* a group to the peer that has that log. Every replica keeps its
 //! former log of a group until it has the new group's snapshot, in case those that were to give it are lost first.
 
-use super::{Member, StorageNode, progress_of};
+use super::{Member, StorageNode};
 use crate::Term;
 use crate::caller::Caller;
 use crate::consensus::{Group, Saved};
 use crate::crdt::CatchUp;
 use crate::env::Env;
-use crate::incarnation::GroupProgress;
+use crate::incarnation::{Founding, GroupProgress};
 use crate::sim_hooks::covered;
 use crate::storage::{GroupRecord, Record};
 use crate::wire::{Header, Heartbeat, LogEnd, PerGroup};
@@ -36,15 +36,18 @@ impl StorageNode {
             return;
         }
         let progress = self.group_progress();
-        self.lifecycle.review_intent(env.now, || progress_of(&self.members));
+        self.lifecycle.review_intent(env.now, || progress);
         if self.lifecycle.stop_if_asked(env, &mut self.disk, peer, &progress) {
             covered("stopped for a founding");
             env.notice("stops, because an operator has told a peer to found the shard");
             self.fall_silent(env, caller);
+        } else if self.lifecycle.stop_if_histories_differ(env, &mut self.disk, peer) {
+            env.notice("stops, because a peer has the data of another founding of the shard");
+            self.fall_silent(env, caller);
         } else if self.lifecycle.may_found() {
             self.found(env, caller, &progress);
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
-            self.begin_new_incarnation(env, delegated);
+            self.begin_new_incarnation(env, heartbeat.founding, delegated);
         }
     }
 
@@ -67,11 +70,11 @@ impl StorageNode {
     }
 
     /// Begins the incarnation that this replica has offered, and founds the groups that are delegated to it.
-    fn begin_new_incarnation(&mut self, env: &mut Env, delegated: PerGroup<Option<LogEnd>>) {
+    fn begin_new_incarnation(&mut self, env: &mut Env, founding: Founding, delegated: PerGroup<Option<LogEnd>>) {
         if delegated.iter().any(Option::is_some) {
             covered("group founded by a delegate");
         }
-        self.lifecycle.begin(env, &mut self.disk);
+        self.lifecycle.begin(env, &mut self.disk, founding);
         self.catch_up = Some(CatchUp::default());
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),

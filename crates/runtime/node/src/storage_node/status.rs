@@ -66,6 +66,8 @@ impl StorageNode {
         status.highest_term = self.lifecycle.identity.highest_term;
         status.log_ends = progress.log_ends[..env.groups].to_vec();
         status.data_missing = self.is_waiting();
+        status.another_history = self.lifecycle.has_another_history(now, &progress);
+        status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
         status.digest = replica.digest();
         status.quiescent &= status.ready
             && self.disk.is_idle()

@@ -48,6 +48,10 @@ fn what_the_sole_survivor_missed_is_forgotten_by_every_replica() {
     cluster.found(UNITS[2]);
     cluster.quiesce();
     cluster.restart_with(UNITS[0], old_disk);
+    cluster.wait(5 * SECOND);
+    assert!(cluster.status(UNITS[0]).another_history);
+    assert_eq!([cluster.ask("count u"), cluster.ask("count missed")], ["Units([1])", "Units([0])"]);
+    cluster.restart_with(UNITS[0], Data::default());
     cluster.quiesce();
     cluster.kill(UNITS[2]);
     cluster.wait(3 * SECOND);

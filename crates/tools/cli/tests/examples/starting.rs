@@ -220,7 +220,9 @@ fn shard_starts_again(role: &str) {
         fs::remove_file(fleet.path(&format!("m{machine}/anchors/{role}-{machine}"))).unwrap();
     }
     MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
-    assert_eq!(fleet.ok("init .").matches("was told to found").count(), 1);
+    let refusal = fleet.fails("init .");
+    assert!(refusal.contains("is not new") && !refusal.contains("was told to found"), "{refusal}");
+    fleet.ok(&format!("force-recover . {role}-1 --accept-loss"));
     fleet.await_health();
     draw_at_every_gateway("new");
 }

@@ -24,7 +24,9 @@ pub struct Stall {
     /// The replica that has the most. The replicas work this out themselves, and only that one obeys the command.
     pub founder: NodeId,
     /// No replica shows that the shard has ever had data.
-    pub is_blank: bool,
+    is_blank: bool,
+    /// Some node, of any shard or none, has known the shard to serve.
+    is_remembered: bool,
 }
 
 impl Stall {
@@ -32,7 +34,13 @@ impl Stall {
         let replicas = shard.iter().map(|&id| Some((id, answers[id as usize].as_ref().ok()?)));
         let replicas: Vec<_> = replicas.collect::<Option<_>>()?;
         let &(founder, _) = replicas.iter().find(|(_, status)| status.needs_founding)?;
-        Some(Stall { founder, is_blank: replicas.iter().all(|(_, status)| status.blank) })
+        let is_remembered = answers.iter().flatten().any(|status| shard.iter().any(|id| status.remembers.contains(id)));
+        Some(Stall { founder, is_blank: replicas.iter().all(|(_, status)| status.blank), is_remembered })
+    }
+
+    /// Whether nothing anywhere shows that the shard has had data, so that founding it loses nothing.
+    pub fn is_new(&self) -> bool {
+        self.is_blank && !self.is_remembered
     }
 }
 
@@ -70,7 +78,8 @@ impl<'a> Init<'a> {
             let (names, is_ours) = (survey.names(shard), shard.iter().any(|id| self.told.contains(id)));
             let ready = shard.iter().filter(|&&id| survey.says(id, |it| it.ready)).count();
             match Stall::of(shard, &survey.answers) {
-                Some(Stall { founder, is_blank: true }) => {
+                // Nodes do not answer at the same moment, so one may already remember what this command has founded.
+                Some(stall @ Stall { founder, is_blank, .. }) if stall.is_new() || is_blank && is_ours => {
                     self.told.insert(founder);
                     awaited = Some(survey.found(self.admin, founder, true));
                 }
@@ -130,7 +139,7 @@ impl Recovery {
         if has_told && !shard.is_empty() && shard.iter().all(|&id| survey.says(id, |it| !it.data_missing)) {
             return Ok(Step::Done);
         }
-        let Some(Stall { founder, is_blank }) = Stall::of(shard, &survey.answers) else {
+        let Some(stall @ Stall { founder, .. }) = Stall::of(shard, &survey.answers) else {
             ensure!(
                 has_told,
                 "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \
@@ -138,7 +147,7 @@ impl Recovery {
             );
             return Ok(Step::Await(format!("every replica of the shard of `{name}` to run and join it")));
         };
-        ensure!(!is_blank, "the shard of `{name}` has nothing to recover. `becalm init` starts it empty");
+        ensure!(!stall.is_new(), "the shard of `{name}` has nothing to recover. `becalm init` starts it empty");
         // Once the replicas have stopped, another of them may turn out to have the most.
         ensure!(
             has_told || founder == self.named,

@@ -96,7 +96,7 @@ pub struct Shard {
     pub has_majority: bool,
     /// The leader of each of its Raft groups, if that has one. A role with only lattices has no groups.
     pub leaders: Vec<Option<String>>,
-    /// All its replicas run and are blank, so it waits for `becalm init`.
+    /// All its replicas run and are blank, and no node remembers it, so it waits for `becalm init`.
     pub needs_init: bool,
     /// If all its replicas run, and no majority has its data: the replica from which forced recovery would lose least.
     pub recover_from: Option<String>,
@@ -243,8 +243,8 @@ impl Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
             leaders: (0..statuses().map(|status| status.groups).max().unwrap_or(0)).map(leader).collect(),
-            needs_init: stall.is_some_and(|it| it.is_blank),
-            recover_from: stall.filter(|it| !it.is_blank).map(|it| nodes[it.founder as usize].name.clone()),
+            needs_init: stall.is_some_and(|it| it.is_new()),
+            recover_from: stall.filter(|it| !it.is_new()).map(|it| nodes[it.founder as usize].name.clone()),
             lagging: replicas().filter(lags).map(name).collect(),
         }
     }

@@ -44,6 +44,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A node waits, because its data or its anchor is blank, old or damaged",
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
         ),
+        "another_history" => (
+            "A node waits, because its data and a peer's are from different foundings of the shard",
+            "Either may be the real one: `founded_at_seconds` in `--json` tells them apart. For each replica that has the \
+             wrong one, stop it, and mount the right volume, or move its data folder away and run `becalm prepare`.",
+        ),
         "clock_is_slow" => {
             ("A clock has all but stopped", "Fix that machine's clock. The node does not lead meanwhile.")
         }
@@ -102,6 +107,7 @@ mod tests {
             (Status { disk_slow: true, ..well() }, "what else uses it"),
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),
+            (Status { another_history: true, ..well() }, "move its data folder away"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),

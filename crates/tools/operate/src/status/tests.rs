@@ -49,7 +49,9 @@ fn mounting_is_advised_before_any_command() {
     let founder = blank().map(|it| Status { needs_founding: true, ..it });
     assert_eq!(advice([Err("down".into()), Err("down".into()), Ok(well())]), (false, false));
     assert_eq!(advice([blank(), Err("down".into()), Ok(well())]), (false, false));
-    assert_eq!(advice([founder, blank(), blank()]), (true, false));
+    assert_eq!(advice([founder.clone(), blank(), blank()]), (true, false));
+    let witness = blank().map(|it| Status { remembers: vec![2], ..it });
+    assert_eq!(advice([founder, witness, blank()]), (false, true));
     assert_eq!(advice([blank(), blank(), Ok(Status { needs_founding: true, ..well() })]), (false, true));
 }
 

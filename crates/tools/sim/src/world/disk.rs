@@ -18,6 +18,8 @@ pub struct Disk {
     /// The synced batches after the checkpoint.
     log: VecDeque<Vec<u8>>,
     pub anchor: Option<Anchor>,
+    /// Whether a fault has ever put older data in the place of this disk's.
+    pub has_gone_back: bool,
     unsynced: VecDeque<(Anchor, Vec<u8>)>,
     unfinished: Option<Checkpoint>,
 }

@@ -262,6 +262,7 @@ impl World<'_> {
         }
         self.recovery.insert(shard, Recovery::BadDisk(node));
         let disk = &mut self.machines[node as usize].disk;
+        disk.has_gone_back |= !matches!(damage, Damage::Empty);
         if restored {
             disk.anchor = None;
             self.counts.add("fault: anchor lost", 1);
@@ -295,7 +296,7 @@ impl World<'_> {
         self.crash(&mut self.random(Purpose::Fault, node.into()), node);
         let disk = &mut self.machines[node as usize].disk;
         disk.restore(backup);
-        disk.anchor = anchor;
+        (disk.anchor, disk.has_gone_back) = (anchor, true);
         self.start(node);
         Ok(())
     }

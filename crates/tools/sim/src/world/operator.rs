@@ -7,7 +7,7 @@ use becalm_node::{Input, NodeId, Run, Status, StuckCall, Time};
 use super::World;
 use super::inject::Recovery;
 use crate::Violation;
-use crate::random::Random;
+use crate::random::{Purpose, Random};
 use crate::release::Build;
 
 impl World<'_> {
@@ -40,6 +40,21 @@ impl World<'_> {
                 self.remark(format!("the operator founds the shard of node {node}"));
                 self.counts.add("operator: forced recovery", u64::from(!status.blank));
                 self.handle(node, Input::Found { after_term: after_term.unwrap_or_default() });
+            }
+        }
+    }
+
+    /// Takes away a backup that is older than a forced recovery. Any other data that waits for this is left waiting, and
+    /// so fails the run.
+    pub(super) fn replace_old_histories(&mut self) {
+        for node in self.nodes() {
+            if self.machines[node as usize].disk.has_gone_back && self.status(node).is_some_and(|it| it.another_history)
+            {
+                self.remark(format!("the operator takes away the data of node {node}"));
+                self.counts.add("operator: took away data of another history", 1);
+                self.crash(&mut self.random(Purpose::Start, node.into()), node);
+                self.machines[node as usize].disk.restore(Default::default());
+                self.start(node);
             }
         }
     }

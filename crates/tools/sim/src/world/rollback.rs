@@ -218,12 +218,13 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         let Some(memory) = memory else {
             machine.disk.restore(data);
-            machine.disk.anchor = anchor;
+            (machine.disk.anchor, machine.disk.has_gone_back) = (anchor, true);
             return self.start(id);
         };
         let Revived { node, disk, owed, doing } = memory.replay();
         assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
         (machine.node, machine.disk, machine.revived_in_a_step) = (Some(node), disk, doing);
+        machine.disk.has_gone_back = true;
         self.unaware = Some(Unaware { node: id, witnesses: witnesses.to_vec(), until: self.now + NEXT_HEARTBEAT });
         owed.into_iter().for_each(|local| self.later(id, self.now, local));
         self.wake(id, self.now);
