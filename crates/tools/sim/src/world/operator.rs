@@ -4,10 +4,10 @@ use std::iter::successors;
 
 use becalm_node::{Input, NodeId, Run, Status, StuckCall, Time};
 
-use super::World;
 use super::inject::Recovery;
+use super::{Purpose, World};
 use crate::Violation;
-use crate::random::{Purpose, Random};
+use crate::random::Random;
 use crate::release::Build;
 
 impl World<'_> {
