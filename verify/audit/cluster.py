@@ -69,15 +69,6 @@ class Node:
             return probe.connect_ex((self.door.hostname, self.door.port)) == 0
 
 
-def tcp_links():
-    def address(field):
-        return socket.inet_ntoa(bytes.fromhex(field[:8])[::-1])
-
-    with open("/proc/net/tcp") as table:
-        rows = [line.split() for line in table][1:]
-    return {(address(row[1]), address(row[2])) for row in rows if row[3] == "01"}
-
-
 class Cluster:
     def __init__(self, becalm, folder):
         self.becalm, self.folder = becalm, folder
@@ -114,16 +105,11 @@ class Cluster:
         return [name for name, node in self.nodes.items() if node.role in roles]
 
     def find_shards(self, role):
-        """Seen from outside, a shard is three nodes of a role that are connected to each other.
-
-        Fronts are connected to every node, so their shards are taken from `status`."""
-        links, names = tcp_links(), self.of(role)
-        shards = {tuple(b for b in names if a == b or (self.nodes[a].address, self.nodes[b].address) in links)
-                  for a in names}
-        if self.nodes[names[0]].is_front:
-            shards = {tuple(shard["replicas"]) for shard in self.status()["shards"] if shard["replicas"][0] in names}
-        if len(shards) * 3 != len(names) or any(len(shard) != 3 for shard in shards):
-            raise SystemExit(f"cannot tell the shards of {role} from its connections: {shards}")
+        """A replica that starts connects to every node, so the shards cannot be told from outside, and are taken from `status`."""
+        names = self.of(role)
+        shards = {tuple(shard["replicas"]) for shard in self.status()["shards"] if shard["replicas"][0] in names}
+        if sorted(sum(shards, ())) != sorted(names) or any(len(shard) != 3 for shard in shards):
+            raise SystemExit(f"`status` does not put each node of {role} in one shard of three: {shards}")
         return sorted(shards)
 
     def state(self, name):
