@@ -11,6 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 8080);
 /// Below the ports that systems lend to outgoing connections, so that a node can always take its own again.
 const FIRST_PORT: u16 = 17_000;
+/// A running cluster listens on this port at the first host of each block of 256 that it uses.
+const CLAIM_PORT: u16 = FIRST_PORT - 1;
+const BLOCKS_TRIED: usize = 64;
 const CORES_PER_SHARD: usize = 16;
 const MAX_NODES: usize = 1_000;
 
@@ -32,6 +35,12 @@ impl Sizes {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut asked: BTreeMap<_, _> = asked.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
         let had = |role: &str| before.map(|cluster| cluster.nodes.iter().filter(|node| node.has_role(role)).count());
+        // The cluster file is about to be written anew, and is the only record of how many nodes such a role has.
+        let is_gone = |node: &&Node| node.keeps_data() && !program.roles.iter().any(|role| node.has_role(&role.name));
+        if let Some(node) = before.iter().flat_map(|cluster| &cluster.nodes).find(is_gone) {
+            let role = node.role.to_lowercase();
+            bail!("this folder has the data of a program with the role `{role}`: undo the edit, or use another --dir");
+        }
         let mut sizes = Vec::new();
         for role in &program.roles {
             let (name, replicas) = (role.name.to_lowercase(), role.replicas);
@@ -79,19 +88,39 @@ pub struct Addresses {
     last: u32,
     /// Kept so that none is handed out twice.
     reserved: Vec<TcpListener>,
+    /// One for each block of hosts that is in use. They keep other clusters out, even while a node is down.
+    claims: Vec<TcpListener>,
 }
 
 impl Addresses {
     pub fn of(cluster: &str) -> Addresses {
         let [second, third, ..] = xxh3_64(cluster.as_bytes()).to_le_bytes();
-        Addresses { last: Ipv4Addr::new(127, 1 + second % 250, third, 0).into(), reserved: Vec::new() }
+        Addresses {
+            last: Ipv4Addr::new(127, 1 + second % 250, third, 0).into(),
+            reserved: Vec::new(),
+            claims: Vec::new(),
+        }
     }
 
     /// An address that nothing else has; or 127.0.0.1, where the system has only that.
     pub fn host(&mut self) -> IpAddr {
         self.last += if self.last % 256 == 254 { 3 } else { 1 };
+        if self.last % 256 == 1 {
+            self.claim_block();
+        }
         let own = Ipv4Addr::from(self.last);
         if TcpListener::bind((own, 0)).is_ok() { own.into() } else { Ipv4Addr::LOCALHOST.into() }
+    }
+
+    /// Moves on from the first host of a block to that of the next one which no running cluster has claimed. If the port
+    /// is in use in every block that is tried, something else listens on all addresses, and none can be claimed.
+    fn claim_block(&mut self) {
+        let mut blocks = (self.last..).step_by(256).take(BLOCKS_TRIED);
+        let claim = |first: u32| Some((first, TcpListener::bind((Ipv4Addr::from(first), CLAIM_PORT)).ok()?));
+        if let Some((first, claim)) = blocks.find_map(claim) {
+            self.last = first;
+            self.claims.push(claim);
+        }
     }
 
     pub fn port(&mut self, host: IpAddr) -> Result<SocketAddr> {
@@ -145,4 +174,21 @@ pub fn place(
     }
     addresses.release();
     Ok(cluster.validate()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clusters_that_run_at_once_have_different_hosts_although_their_names_choose_the_same() {
+        let name = format!("test-{}", std::process::id());
+        let mut clusters = [Addresses::of(&name), Addresses::of(&name)];
+        let [first, second] = clusters.each_mut().map(|addresses| {
+            let hosts: Vec<_> = (0..300).map(|_| addresses.host()).collect();
+            addresses.release();
+            hosts
+        });
+        assert!(first.iter().all(|host| !second.contains(host)));
+    }
 }

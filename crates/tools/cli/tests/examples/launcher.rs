@@ -125,6 +125,34 @@ fn only_the_first_start_makes_data_folders_even_if_it_is_interrupted() {
 }
 
 #[test]
+fn the_removal_of_a_role_is_refused_and_can_be_undone() {
+    let (folder, dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let write = |roles: &[&str]| {
+        let role = r#"
+            role ROLE by key: Text, replicas 3
+            state words_NAME at ROLE: Set<Text>
+            request put_NAME(key: Text, word: Text) = POST "/NAME/{key}"
+            request get_NAME(key: Text) = GET "/NAME/{key}"
+            put_NAME |> merge word into words_NAME[key] |> reply {}
+            get_NAME |> read words_NAME[key] as words |> reply so far { words }"#;
+        let text: String =
+            roles.iter().map(|it| role.replace("ROLE", it).replace("NAME", &it.to_lowercase())).collect();
+        fs::write(folder.path().join("sides.calm"), text).unwrap();
+    };
+    write(&["Left", "Right"]);
+    let mut cluster = Cluster::up(folder.path(), dir.path(), &[]);
+    Client(cluster.address).eventually(r#"POST /right/k {"word": "kept"}"#, json!({}));
+    cluster.stop("TERM");
+
+    write(&["Left"]);
+    let refusal = up_command(folder.path(), dir.path(), &[]).output().unwrap();
+    assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("with the role `right`"));
+    write(&["Left", "Right"]);
+    let cluster = Cluster::up(folder.path(), dir.path(), &[]);
+    Client(cluster.address).eventually("GET /right/k", json!({"words": ["kept"]}));
+}
+
+#[test]
 fn identities_of_two_types_are_two_deliveries_even_if_their_bytes_are_alike() {
     let folder = tempdir().unwrap();
     let program = r#"
