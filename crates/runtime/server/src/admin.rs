@@ -26,6 +26,8 @@ const WORKFLOWS_PER_PAGE: usize = 256;
 pub struct Admin {
     pub server: Server,
     guard: Guard,
+    /// The digests of the cluster's identity and of its replicas' addresses, for each status.
+    digests: (u64, u64),
 }
 
 /// The body of `POST /resolve`: the answer that the external service would have given.
@@ -64,7 +66,8 @@ impl Admin {
         let limits = Limits { connections: Admin::most_connections(), buffered_bytes: 4 << 20 };
         let server = Server::listen(setup.address(setup.node().admin_port), limits, registry, Source::Admin)?;
         let server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
-        Ok(Admin { server, guard: Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone()) })
+        let guard = Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone());
+        Ok(Admin { server, guard, digests: (setup.cluster_identity.digest(), setup.digest_of_addresses()) })
     }
 
     /// A hub has no node, and is ready as soon as it listens.
@@ -80,6 +83,7 @@ impl Admin {
         let status = |node: Option<&Node>| {
             let of_hub = || Status { ready: true, quiescent: true, ..Status::default() };
             let mut status = node.map_or_else(of_hub, |node| node.status(now));
+            (status.identity, status.addresses) = self.digests;
             status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
             let (cpu, peak_memory) = os::usage();
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);

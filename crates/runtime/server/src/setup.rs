@@ -108,6 +108,13 @@ impl NodeSetup {
         self.layout.shard_and_index(self.id).map_or(&[], |(shard, _)| self.layout.replicas(shard))
     }
 
+    /// Gateways and hubs are left out. They may be added while the cluster runs, and no request needs one to be dialed.
+    pub fn digest_of_addresses(&self) -> u64 {
+        let replicas = self.cluster.nodes.iter().filter(|node| node.keeps_data());
+        let endpoints: Vec<_> = replicas.map(|node| self.cluster.machine_of(node).endpoint(node.peer_port)).collect();
+        xxh3_64(endpoints.join(" ").as_bytes())
+    }
+
     pub fn address(&self, port: u16) -> SocketAddr {
         SocketAddr::new(self.ip, port)
     }
@@ -158,6 +165,12 @@ impl ClusterIdentity {
         let declarations: Vec<_> = code.chain(of_rules).collect();
         let fingerprint = xxh3_64(&serde_json::to_vec(&declarations).expect("plain data"));
         ClusterIdentity { fingerprint, declarations, ..ClusterIdentity::default() }
+    }
+
+    /// Two identities have the same digest unless one has an objection to the other.
+    pub fn digest(&self) -> u64 {
+        let compared = ClusterIdentity { declarations: Vec::new(), ..self.clone() };
+        xxh3_64(&serde_json::to_vec(&compared).expect("plain data"))
     }
 
     /// Says how `other` differs from this identity, if it does, in words that end a sentence about `other`.

@@ -31,6 +31,11 @@ pub struct Status {
     pub rules_stopped: bool,
     /// Whether this node leads a group that has no capacity for new workflows.
     pub full: bool,
+    /// A digest of what the node must have in common with all others, such as its program and its layout. The host fills
+    /// it in.
+    pub identity: u64,
+    /// A digest of where the node's cluster file says that the replicas are. The host fills it in.
+    pub addresses: u64,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
     /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.

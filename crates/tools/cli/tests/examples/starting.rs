@@ -3,6 +3,7 @@
 
 use std::fs;
 
+use becalm_cluster::{Cluster, Node};
 use serde_json::json;
 
 use crate::fleet::{Fleet, MACHINES, printed};
@@ -240,4 +241,25 @@ fn a_rolling_restart_goes_on_while_a_call_is_stuck() {
         fleet.start_all();
         fleet.ok("status . --ready --wait 60");
     }
+}
+
+#[test]
+fn init_does_not_found_a_shard_that_was_added_to_the_cluster_file() {
+    let fleet = Fleet::running();
+    let mut cluster = Cluster::parse(&fs::read_to_string(fleet.path("cluster.toml")).unwrap()).unwrap();
+    let added = cluster.nodes.iter().filter(|node| node.keeps_data()).zip(4..).map(|(node, number)| {
+        let (peer_port, admin_port) = (node.peer_port + 50, node.admin_port + 50);
+        Node { name: format!("desk-{number}"), peer_port, admin_port, ..node.clone() }
+    });
+    cluster.nodes.extend(added.collect::<Vec<_>>());
+    fs::write(fleet.path("cluster.toml"), cluster.to_toml()).unwrap();
+    fleet.ok("certs .");
+    MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+    wait_for(|| (fleet.status()["shards"][1]["needs_init"] == true).then_some(()));
+
+    assert!(fleet.fails("init .").contains("desk-4, desk-5, desk-6 and the other nodes differ"));
+    assert!(fleet.fails("status . --ready").contains("another program, layout or seed"));
+    // With the edited file the old replicas would refuse their data, and not start.
+    MACHINES.into_iter().for_each(|n| drop(fleet.ok(&format!("stop --dir m{n} --node desk-{n} --node gateway-{n}"))));
+    assert!(!fleet.fails("init . --wait 1").contains("was told to found"));
 }

@@ -15,6 +15,7 @@ use becalm_node::{NodeId, Status};
 use serde_json::json;
 
 use crate::admin::{Admin, Answer};
+use crate::status::odd_ones_out;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
@@ -70,6 +71,7 @@ impl<'a> Init<'a> {
     /// Looks once, and founds the shards that are blank. Returns what it waits for, or `None` if every shard serves.
     pub fn step(&mut self) -> Result<Option<String>> {
         let survey = Survey::take(self.admin);
+        survey.refuse_a_mixture()?;
         if let Some(absence) = survey.absence() {
             return Ok(Some(absence));
         }
@@ -80,6 +82,9 @@ impl<'a> Init<'a> {
             match Stall::of(shard, &survey.answers) {
                 // Nodes do not answer at the same moment, so one may already remember what this command has founded.
                 Some(stall @ Stall { founder, is_blank, .. }) if stall.is_new() || is_blank && is_ours => {
+                    if let Some(absence) = survey.silent_replica() {
+                        return Ok(Some(absence));
+                    }
                     self.told.insert(founder);
                     awaited = Some(survey.found(self.admin, founder, true));
                 }
@@ -133,6 +138,7 @@ enum Step {
 
 impl Recovery {
     fn next_step(&mut self, survey: &Survey) -> Result<Step> {
+        survey.refuse_a_mixture()?;
         let (name, has_told) = (survey.names(&[self.named]), self.had_data.is_some());
         let shard = survey.answers[self.named as usize].as_ref().map_or(&[][..], |status| &status.shard);
         // Its peers stop waiting only once the founder has synced the command, so a kill can no longer undo that.
@@ -194,6 +200,28 @@ impl<'a> Survey<'a> {
 
     fn names(&self, ids: &[NodeId]) -> String {
         ids.iter().map(|&id| &*self.cluster.nodes[id as usize].name).collect::<Vec<_>>().join(", ")
+    }
+
+    /// A blank node has no data to disagree with an edited cluster file, and would be founded in a shard that takes keys
+    /// from the others.
+    fn refuse_a_mixture(&self) -> Result<()> {
+        let odd = odd_ones_out(&self.answers, |status| status.identity);
+        ensure!(
+            odd.is_empty(),
+            "{} and the other nodes differ in their program, layout or seed, so nothing was founded. Nodes that keep data \
+             cannot be added to a cluster: undo that edit of the cluster file. Each node's log says what differs",
+            self.names(&odd)
+        );
+        Ok(())
+    }
+
+    /// Names any replica that did not answer. It may remember a shard that seems new, or have refused its data because
+    /// that shard was added to the cluster file.
+    fn silent_replica(&self) -> Option<String> {
+        let mut replicas = self.cluster.nodes.iter().zip(&self.answers).filter(|(node, _)| node.keeps_data());
+        replicas.find_map(|(node, answer)| {
+            Some(format!("every replica to answer (`{}`: {})", node.name, answer.as_ref().err()?))
+        })
     }
 
     /// Names a silent replica of a shard of which no majority answered. Such a shard may remember a higher term than any

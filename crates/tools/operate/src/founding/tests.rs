@@ -35,3 +35,10 @@ fn a_forced_recovery_does_not_accept_the_loss_of_a_disk_that_was_there_when_it_b
     let refusal = next_step(recovery, [founder(with_data()), waiting(), waiting()]).unwrap_err();
     assert!(refusal.to_string().contains("`store-2` has lost its data meanwhile"), "{refusal}");
 }
+
+#[test]
+fn nothing_is_founded_among_nodes_of_different_layouts() {
+    let recovery = &mut Recovery { named: 0, had_data: None };
+    let refusal = next_step(recovery, [founder(with_data()), waiting(), Status { identity: 1, ..waiting() }]);
+    assert!(refusal.unwrap_err().to_string().starts_with("store-3 and the other nodes differ"));
+}

@@ -1,6 +1,7 @@
 //! What the nodes' answers come to. As JSON it is `becalm status --json`.
 
 mod clocks;
+mod mixtures;
 mod problems;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -17,6 +18,7 @@ use crate::admin::Answer;
 use crate::founding::{self, Stall};
 use crate::key;
 pub use clocks::WrongClock;
+pub(crate) use mixtures::odd_ones_out;
 pub use problems::Problem;
 
 const HOT_KEYS_SHOWN: usize = 5;
@@ -26,8 +28,9 @@ type Numbers = BTreeMap<String, u64>;
 #[derive(Serialize)]
 pub struct Report {
     pub cluster: String,
-    /// Every node is ready, every Raft group has a leader, and no replica lags. So it is safe to stop one
-    /// replica of each shard.
+    /// Every node is ready, every Raft group has a leader, no replica lags, each shard has room to write
+    /// without any one replica, and all nodes have the same layout and addresses. So it is safe to stop one replica of
+    /// each shard.
     pub ready: bool,
     /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
@@ -94,6 +97,8 @@ pub struct Totals {
 pub struct Shard {
     pub replicas: Vec<String>,
     pub has_majority: bool,
+    /// Whether most of its replicas would have room on their disks for new writes, whichever one was stopped.
+    pub has_room_to_spare: bool,
     /// The leader of each of its Raft groups, if that has one. A role with only lattices has no groups.
     pub leaders: Vec<Option<String>>,
     /// All its replicas run and are blank, and no node remembers it, so it waits for `becalm init`.
@@ -151,8 +156,12 @@ impl Report {
 
         let shards: Vec<_> =
             founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
-        let ready = nodes.iter().all(|node| node.state == State::Ready) && shards.iter().all(Shard::is_healthy);
-        let problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
+        let mixture = mixtures::find(&nodes, answers);
+        let ready = nodes.iter().all(|node| node.state == State::Ready)
+            && shards.iter().all(Shard::is_healthy)
+            && mixture.is_none();
+        let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
+        problems.extend(mixture);
         Report {
             cluster: cluster.name.clone(),
             ready,
@@ -242,6 +251,7 @@ impl Shard {
         Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
+            has_room_to_spare: statuses().filter(|it| it.disk_low).count() < (ids.len() / 2).max(1),
             leaders: (0..statuses().map(|status| status.groups).max().unwrap_or(0)).map(leader).collect(),
             needs_init: stall.is_some_and(|it| it.is_new()),
             recover_from: stall.filter(|it| !it.is_new()).map(|it| nodes[it.founder as usize].name.clone()),
@@ -254,6 +264,6 @@ impl Shard {
     }
 
     fn is_healthy(&self) -> bool {
-        self.has_majority && !self.lacks_leader() && self.lagging.is_empty()
+        self.has_majority && self.has_room_to_spare && !self.lacks_leader() && self.lagging.is_empty()
     }
 }

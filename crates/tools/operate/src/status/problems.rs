@@ -5,7 +5,7 @@ use serde::Serialize;
 
 #[derive(Serialize)]
 pub struct Problem {
-    /// The name of the problem's metric, without `becalm_`.
+    /// The name of the problem's metric, without `becalm_`. A difference between nodes has no metric.
     pub name: &'static str,
     pub title: &'static str,
     pub advice: &'static str,

@@ -80,3 +80,28 @@ fn each_group_needs_a_leader() {
     let leaderless = "without a leader:\n  store-1, store-2, store-3 (group 1)";
     assert!(!short.ready && short.to_string().contains(leaderless), "{short}");
 }
+
+#[test]
+fn a_cluster_is_not_ready_while_its_nodes_have_different_layouts_or_addresses() {
+    for (odd, words) in [
+        (Status { identity: 1, ..well() }, "another program, layout or seed than most:\n  store-2"),
+        (Status { addresses: 1, ..well() }, "other addresses for the replicas than most:\n  store-2"),
+    ] {
+        let report = report([Ok(well()), Ok(odd), Ok(well())]);
+        assert!(!report.ready && report.to_string().contains(words), "{report}");
+    }
+}
+
+#[test]
+fn a_cluster_is_not_ready_if_stopping_a_replica_would_leave_no_majority_with_room_to_write() {
+    let report = report([Ok(well()), Ok(well()), Ok(Status { disk_low: true, ..well() })]);
+    assert!(!report.ready && report.to_string().contains("Free some space"), "{report}");
+
+    let five = |low: usize| {
+        let status = |id| Ok(Status { disk_low: id < low, shard: (0..5).collect(), ..well() });
+        let mut cluster = Cluster::parse(THREE_NODES).unwrap();
+        cluster.nodes.extend_from_within(..2);
+        Report::new(&cluster, &(0..5).map(status).collect::<Vec<_>>(), None, None).ready
+    };
+    assert_eq!([1, 2].map(five), [true, false]);
+}
