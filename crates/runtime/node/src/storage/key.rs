@@ -18,6 +18,10 @@ pub enum Space {
     Lattice,
     /// The state of the Raft groups.
     Group,
+    /// The frozen keys that are not listed in memory. Each is the same as its lattice's key but for the space.
+    Frozen,
+    /// A mark for each lattice key whose rules have yet to run, and that there was no memory to list.
+    RuleBacklog,
 }
 
 pub type Key = SmallVec<[u8; 96]>;
@@ -66,9 +70,13 @@ impl Keys {
         partition_of_hash(self.hash(key))
     }
 
+    pub fn hashes(self) -> Hashes {
+        self.first..self.end
+    }
+
     /// Whether a stored key is this shard's.
     pub fn owns(self, stored: &[u8]) -> bool {
-        (self.first..self.end).contains(&hash_of(stored).into())
+        self.hashes().contains(&hash_of(stored).into())
     }
 
     pub fn digest(self, key: &[u8], value: &[u8]) -> u64 {
@@ -109,6 +117,13 @@ fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
     key.extend_from_slice(&hash.to_be_bytes());
     key.extend_from_slice(&table.to_be_bytes());
     key.extend_from_slice(name);
+    key
+}
+
+/// The key of another space that has the same hash, table and name.
+pub fn in_space(space: Space, key: &[u8]) -> Key {
+    let mut key = Key::from_slice(key);
+    key[0] = space as u8;
     key
 }
 

@@ -160,6 +160,8 @@ impl Report {
         let ready = nodes.iter().all(|node| node.state == State::Ready)
             && shards.iter().all(Shard::is_healthy)
             && mixture.is_none();
+        // If another replica were stopped, and lost its disk, it could not catch up from one that cannot be read.
+        let ready = ready && answered().all(|(_, status)| !status.disk_unreadable);
         let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         problems.extend(mixture);
         Report {
