@@ -25,7 +25,8 @@ connection would have passed for a death; and that a run of dead neighbours coul
 back the position of a founder that was not on probation, which could then be taken for rolled back until its founding was synced.
 
 ## Test
-In `node/tests/protocols/rollback.rs`, from `a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it` on. The reproduction on real processes no longer shows the bug.
+In `node/tests/protocols/rollback.rs`, from `a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it` on. The reproduction on real processes no longer shows the bug. Nor does it with three hubs,
+all of them paused: the replica was then exposed 0.66 s after its start. The audit told shards apart by their connections, and now takes them from `status`.
 
 ## Cost
 These are reasoned, and not measured on real machines.
