@@ -13,8 +13,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{Disk, Meta, Record};
-use crate::{Bytes, Incarnation, NodeId, Position};
+use crate::{Incarnation, NodeId, Position};
 
 /// How far a replica's log is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -58,8 +57,8 @@ impl RollbackDetector {
     }
 
     /// Takes what the last checkpoint had. Only replicas are in it, and their ids never change.
-    pub fn recover(&mut self, disk: &Disk) {
-        for (node, seen) in disk.meta::<Vec<(NodeId, LastSeen)>>(Meta::LastSeen).unwrap_or_default() {
+    pub fn recover(&mut self, checkpoint: Vec<(NodeId, LastSeen)>) {
+        for (node, seen) in checkpoint {
             self.seen[node as usize] = seen;
         }
     }
@@ -69,16 +68,15 @@ impl RollbackDetector {
         self.unlogged.remove(&node);
     }
 
-    pub fn log(&mut self, disk: &mut Disk) {
-        for node in std::mem::take(&mut self.unlogged).into_iter().filter(|&node| node != self.own) {
-            disk.log(&Record::Witnessed(node, self.seen[node as usize].incarnation));
-        }
+    /// Gives the incarnations that have been learnt since the last call, which must then be logged.
+    pub fn take_unlogged(&mut self) -> impl Iterator<Item = (NodeId, Incarnation)> {
+        let others = std::mem::take(&mut self.unlogged).into_iter().filter(|&node| node != self.own);
+        others.map(|node| (node, self.seen[node as usize].incarnation))
     }
 
-    pub fn checkpoint(&self) -> (Bytes, Bytes) {
-        let others =
-            (0..).zip(&self.seen).filter(|&(node, seen)| node != self.own && seen.incarnation != Incarnation::NONE);
-        Meta::LastSeen.entry(&others.collect::<Vec<(NodeId, _)>>())
+    pub fn checkpoint(&self) -> Vec<(NodeId, LastSeen)> {
+        let all = (0..).zip(self.seen.iter().copied());
+        all.filter(|&(node, seen)| node != self.own && seen.incarnation != Incarnation::NONE).collect()
     }
 
     /// The replicas that are known to have had an incarnation.

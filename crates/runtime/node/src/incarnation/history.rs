@@ -5,24 +5,11 @@
 //! must stay out. It may also be the real data, if the shard was founded by mistake, so it is not dropped either: the
 //! replica waits, and says so, until an operator chooses.
 
-use serde::{Deserialize, Serialize};
-
 use super::{GroupProgress, Lifecycle};
 use crate::env::Env;
 use crate::storage::Disk;
-use crate::wire::MAX_REPLICAS;
+use crate::wire::Founding;
 use crate::{Incarnation, SECOND, Time};
-
-/// The last founding in the past of a replica's data. Replicas that share one share a *history*.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Founding {
-    /// When it was, by the founder's clock. With the nonce, this tells it from every other.
-    pub seconds: u64,
-    nonce: u64,
-    /// A digest of the data that each peer had stopped with, by replica index. A position in its log would not do, since
-    /// a rollback uses those again.
-    present: [Option<u64>; MAX_REPLICAS],
-}
 
 /// What a replica says of its data.
 #[derive(Clone, Copy)]
@@ -32,12 +19,6 @@ struct Data {
     is_blank: bool,
     founding: Founding,
     digest: Option<u64>,
-}
-
-impl Founding {
-    fn is(&self, other: &Founding) -> bool {
-        (self.seconds, self.nonce) == (other.seconds, other.nonce)
-    }
 }
 
 impl Lifecycle {

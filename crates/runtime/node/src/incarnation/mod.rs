@@ -18,7 +18,6 @@ mod probation;
 
 use heartbeat::Heard;
 pub use heartbeat::{GroupProgress, PAUSE_THRESHOLD};
-pub use history::Founding;
 use probation::Witnesses;
 
 use crate::clocks::Clocks;
@@ -26,7 +25,7 @@ use crate::env::Env;
 use crate::last_seen::{LastSeen, LogProgress};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::{Disk, Identity, Record, Stage};
-use crate::wire::{Header, MAX_REPLICAS};
+use crate::wire::{Founding, Header, MAX_REPLICAS};
 use crate::{Anchor, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
 
 pub struct Lifecycle {

@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key::Hashes;
 use crate::clocks::ClockState;
-use crate::incarnation::Founding;
-use crate::wire::{Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
+use crate::wire::{Founding, Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
 use crate::{FactsRef, Incarnation, NodeId, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.

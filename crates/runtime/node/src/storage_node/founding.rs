@@ -10,10 +10,10 @@ use crate::caller::Caller;
 use crate::consensus::{Group, Saved};
 use crate::crdt::CatchUp;
 use crate::env::Env;
-use crate::incarnation::{Founding, GroupProgress};
+use crate::incarnation::GroupProgress;
 use crate::sim_hooks::covered;
 use crate::storage::{GroupRecord, Record};
-use crate::wire::{Header, Heartbeat, LogEnd, PerGroup};
+use crate::wire::{Founding, Header, Heartbeat, LogEnd, PerGroup};
 
 impl StorageNode {
     /// Handles the operator's command. The shard is founded once every peer has stopped.
