@@ -1,6 +1,7 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
+use super::locks::News;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
 use crate::consensus::Name;
@@ -23,6 +24,8 @@ pub struct WaitHistory {
 const MANY_FAILURES: u32 = 16;
 /// A read or a merge that takes longer than this is waiting for a frozen key, or for a shard that is down.
 const TIME_TO_READ: Micros = 3 * SECOND;
+
+const MOST_BYTES_LISTED: usize = 1000;
 
 impl WaitHistory {
     pub(super) fn new(now: Time, is_long: bool) -> WaitHistory {
@@ -69,7 +72,7 @@ impl Workflow {
     }
 
     /// An estimate of the work that it takes to replay the workflow.
-    pub(super) fn work_estimate(&self) -> usize {
+    pub fn work_estimate(&self) -> usize {
         self.journal.bytes + self.body.memory_estimate()
     }
 
@@ -91,7 +94,7 @@ impl Workflow {
     pub fn suspend(&self, cx: &mut Context, shared: &mut SchedulerState, journal: Option<&[u8]>) {
         assert!(self.may_be_suspended(cx.env.now) && self.journal.suspended == journal.is_none());
         self.stop_work(cx);
-        self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key()));
+        self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key(), News::Nothing));
         if let Some(journal) = journal {
             covered("workflow suspended");
             let reminder = Reminder {
@@ -179,8 +182,8 @@ impl Workflow {
         WorkflowSummary {
             workflow: self.id.0,
             version: self.version,
-            key: hex(key),
-            identity: hex(identity),
+            key: abridged(key),
+            identity: abridged(identity),
             waits_for,
             holds: self.obligations.holds().count(),
             calls: self
@@ -194,6 +197,11 @@ impl Workflow {
             stuck_call,
         }
     }
+}
+
+/// The hex of a key or an identity, cut short if it is long. Clients choose them, and a page of a listing is sent whole.
+fn abridged(bytes: &[u8]) -> String {
+    if bytes.len() > MOST_BYTES_LISTED { hex(&bytes[..MOST_BYTES_LISTED]) + "..." } else { hex(bytes) }
 }
 
 impl ReplayedWorkflow {
