@@ -120,7 +120,7 @@ impl Server {
     /// Closes an idle connection, and returns whether there was one.
     fn close_an_idle_connection(&mut self, now: Time) -> bool {
         let idle = self.eviction.for_connections.candidate(now, &self.connections, |_| true);
-        idle.map(|connection_id| self.close(connection_id)).is_some()
+        idle.map(|connection_id| self.dismiss(connection_id)).is_some()
     }
 
     /// Accounts for a session that a connection has just begun, and finds room for it or turns it away.
@@ -136,10 +136,9 @@ impl Server {
         while self.session_bytes > self.limits.session_bytes {
             let may_go = |it: &Connection| it.charged_for_session > 0 && it.key != newcomer;
             let Some(idle) = self.eviction.for_sessions.candidate(now, &self.connections, may_go) else {
-                self.connections[connection_id].turn_away(now);
-                return self.close(connection_id);
+                return self.dismiss(connection_id);
             };
-            self.close(idle);
+            self.dismiss(idle);
         }
     }
 }

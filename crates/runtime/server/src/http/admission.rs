@@ -14,6 +14,8 @@ use crate::os::tcp;
 
 /// The most work between two looks at the answers that have come. A request and a short read are each one unit.
 pub const WORK_PER_ITERATION: usize = 256;
+/// So are this many frames of HTTP/2, or small records of TLS.
+pub const FRAMES_PER_UNIT: usize = 4;
 
 /// An entry of the queue.
 pub enum Work {
@@ -118,6 +120,7 @@ impl Server {
             response
         });
         let (is_uploading, is_http2) = (connection.is_uploading(), connection.http2.is_some());
+        let decrypting = connection.socket.take_records() / FRAMES_PER_UNIT;
         if !is_uploading && !is_http2 && connection.has_work() {
             // The next request of a pipeline waits for the next iteration, so that one client cannot fill this one.
             self.ready.push(connection_id);
@@ -130,7 +133,7 @@ impl Server {
             // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
             self.enqueue(if turn.expired { now } else { turn.since }, connection_id);
         }
-        requests.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 }
+        decrypting.max(requests.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 })
     }
 }
 

@@ -222,7 +222,7 @@ impl Connection {
         self.socket.session_bytes() + if self.http2.is_some() { http2::SESSION_BYTES } else { 0 }
     }
 
-    /// Tells a client that has begun HTTP/2 that there is no room for it, before the connection is closed.
+    /// Tells a client of HTTP/2 which of its requests were never read, before the connection is closed.
     pub fn turn_away(&mut self, now: Time) {
         if let Some(http2) = &mut self.http2 {
             http2.turn_away();
@@ -254,7 +254,8 @@ impl Connection {
     pub fn is_overdue(&self, now: Time) -> bool {
         if let Some(http2) = &self.http2 {
             let is_blocked = http2.blocked_since.is_some_and(|since| now > since + TRANSFER_LIMIT);
-            return is_blocked || now > http2.last_request + IDLE_LIMIT && !http2.owes_an_answer();
+            let limit = IDLE_LIMIT + if http2.streams().table.len() > 0 { TRANSFER_LIMIT } else { 0 };
+            return is_blocked || now > http2.last_request + limit && !http2.owes_an_answer();
         }
         let limit = match self.state {
             State::Handling(_) => return false,

@@ -74,6 +74,7 @@ impl Server {
                 continue;
             };
             let outcome = http2.receive(now, since, socket, &mut self.buffers.input);
+            let has_input = http2.has_input(socket);
             self.busy_until = self.busy_until.max(http2.busy_until());
             let (rank, work) = (http2.rank(now), 1 + outcome.as_ref().map_or(0, |news| news.work));
             *(if expired && overdue < WORK_PER_ITERATION / 4 { &mut overdue } else { &mut done }) += work;
@@ -87,7 +88,10 @@ impl Server {
             self.flush_later(connection_id);
             self.review(now, connection_id, outcome);
             // What is left in the socket may be as old. Once that is too old, it must not go first at every turn.
-            self.enqueue(if expired { now } else { since }, connection_id);
+            // What is left to send waits for the flush, and until then another turn would do nothing.
+            if has_input {
+                self.enqueue(if expired { now } else { since }, connection_id);
+            }
         }
     }
 
@@ -142,7 +146,7 @@ impl Server {
             self.buffered_bytes = self.buffered_bytes - connection.held + connection.measure(now);
             self.flush_later(connection_id);
         } else {
-            self.close(connection_id);
+            self.dismiss(connection_id);
         }
     }
 

@@ -2,10 +2,13 @@
 
 mod admission;
 mod client;
+mod fairness;
 mod http2;
+mod idle;
 mod interop;
 mod memory;
 mod neighbours;
+mod random;
 mod tls;
 
 use std::io::{ErrorKind, Read, Write};

@@ -19,6 +19,10 @@ const HANDSHAKE_RECORD: u8 = 22;
 const RECORD_HEADER: usize = 5;
 /// The most that a session takes between records: its keys or its handshake's state, and 4 KiB to read into.
 const SESSION_BYTES: usize = 12 << 10;
+/// A record that has no data may change the keys, which costs as much as this many records that have some.
+const RECORDS_PER_KEY_CHANGE: usize = 8;
+/// Decrypting this much padding costs as much as a record.
+const PADDING_PER_RECORD: usize = 64;
 
 pub struct Transport {
     socket: Socket,
@@ -35,6 +39,8 @@ struct Tls {
     /// What has been received since the handshake ended or a record last gave anything, all of which rustls may keep.
     unfinished: usize,
     record: Record,
+    /// See [`Transport::take_records`].
+    records: usize,
 }
 
 /// How far the current record has come, which rustls does not tell.
@@ -86,6 +92,12 @@ impl Transport {
         buffer[..length].copy_from_slice(&tls.unread[..length]);
         tls.unread = tls.unread[length..].to_vec();
         Ok(&buffer[..length])
+    }
+
+    /// What decrypting has cost since the last call, as a number of small records. The reader cannot tell that from the
+    /// data, since a client can make each byte of it cost as much as a request.
+    pub fn take_records(&mut self) -> usize {
+        self.tls.as_mut().map_or(0, |tls| std::mem::take(&mut tls.records))
     }
 
     /// Sends what it can, and keeps the rest for [`Transport::flush`].
@@ -171,7 +183,7 @@ impl Tls {
     fn new(config: Arc<ServerConfig>) -> io::Result<Tls> {
         let mut session = ServerConnection::new(config).map_err(io::Error::other)?;
         session.set_buffer_limit(None);
-        Ok(Tls { session, unread: Vec::new(), unfinished: 0, record: Record::default() })
+        Ok(Tls { session, unread: Vec::new(), unfinished: 0, record: Record::default(), records: 0 })
     }
 
     /// Gives rustls one record at a time, so as to know how much it is left holding.
@@ -180,6 +192,7 @@ impl Tls {
             let (piece, was_handshaking, before) =
                 (self.record.take(&mut wire), self.session.is_handshaking(), self.unread.len());
             self.feed(piece)?;
+            self.records += self.record.cost(self.unread.len() - before);
             let has_finished = self.unread.len() > before || was_handshaking && !self.session.is_handshaking();
             self.unfinished = if has_finished { 0 } else { self.unfinished + piece.len() };
             if has_finished {
@@ -221,11 +234,25 @@ impl Record {
     fn take<'a>(&mut self, wire: &mut &'a [u8]) -> &'a [u8] {
         self.header.iter_mut().skip(self.received).zip(*wire).for_each(|(byte, &received)| *byte = received);
         // While the header is incomplete this is wrong, but is still more than `wire` has.
-        let missing = RECORD_HEADER + usize::from(u16::from_be_bytes([self.header[3], self.header[4]])) - self.received;
+        let missing = RECORD_HEADER + self.length() - self.received;
         let (piece, rest) = wire.split_at(missing.min(wire.len()));
         self.received = if piece.len() == missing { 0 } else { self.received + piece.len() };
         *wire = rest;
         piece
+    }
+
+    fn length(&self) -> usize {
+        u16::from_be_bytes([self.header[3], self.header[4]]).into()
+    }
+
+    /// How many small records this one counts as, if it has just ended and has given so many bytes of `data`.
+    fn cost(&self, data: usize) -> usize {
+        let padding = self.length().saturating_sub(data) / PADDING_PER_RECORD;
+        match (self.received, data) {
+            (1.., _) => 0,
+            (0, 0) => RECORDS_PER_KEY_CHANGE + padding,
+            (0, _) => 1 + padding,
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use std::io;
 
 use becalm_node::{SECOND, Time};
 
-use super::admission::WORK_PER_ITERATION;
+use super::admission::{FRAMES_PER_UNIT, WORK_PER_ITERATION};
 use super::connection::Activity;
 use super::transport::Transport;
 use debt::Debt;
@@ -39,7 +39,6 @@ const READ: usize = 16 << 10;
 /// A connection with fewer streams than this in the queue is served as soon as one of HTTP/1.1 is.
 const FEW_STREAMS: usize = 64;
 /// Serving a request, which is one unit of work, costs about as much as each of these.
-const FRAMES_PER_UNIT: usize = 4;
 const WIRE_BYTES_PER_UNIT: usize = 256;
 const DECODED_BYTES_PER_UNIT: usize = 1 << 10;
 /// A SETTINGS frame can make the server visit every open stream, so it counts as this many frames.
@@ -93,7 +92,7 @@ impl Http2 {
         &mut self.protocol.streams
     }
 
-    /// Ends a connection that has only just begun, and tells its client that none of its requests was read.
+    /// Ends the connection at once, and tells its client which of its requests were never read.
     pub fn turn_away(&mut self) {
         self.protocol.fail(ErrorCode::NoError);
     }
@@ -122,6 +121,7 @@ impl Http2 {
         if rest.len() < length && !self.protocol.is_within_block() {
             self.last_progress = now;
         }
+        let frames = frames.max(socket.take_records());
         let decoded = std::mem::take(&mut self.protocol.decoded) / DECODED_BYTES_PER_UNIT;
         news.work = (frames / FRAMES_PER_UNIT).max((length - rest.len()) / WIRE_BYTES_PER_UNIT).max(decoded);
         self.input = rest.to_vec();
@@ -177,8 +177,12 @@ impl Http2 {
     pub fn has_work(&self, socket: &Transport) -> bool {
         match socket.has_unsent() {
             true => socket.can_flush(),
-            false => socket.is_readable() || self.is_behind || self.streams().can_send(),
+            false => self.has_input(socket) || self.streams().can_send(),
         }
+    }
+
+    pub fn has_input(&self, socket: &Transport) -> bool {
+        socket.is_readable() || self.is_behind
     }
 
     /// How far back this connection stands: 0 if it has few streams queued, one more for each doubling, and last of all

@@ -189,7 +189,7 @@ impl Client {
         assert_eq!(self.answer(rig, stream), "GET /still ");
     }
 
-    fn receive(&mut self) {
+    pub fn receive(&mut self) {
         let mut wire = Vec::new();
         self.is_closed |= !self.socket.read_to_end(&mut wire).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
         let mut wire = &wire[..];
