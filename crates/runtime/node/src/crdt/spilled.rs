@@ -39,7 +39,7 @@ impl SpilledKeys {
     /// Removes and returns the next keys, of about `budget` bytes in all. There may be none in this look.
     pub fn take(&mut self, keys: Keys, cache: &mut Cache, budget: usize) -> Vec<Bytes> {
         let last_bucket = keys.bucket_of_hash(self.next_hash as u32) + keys.buckets().div_ceil(LOOKS_IN_A_LAP);
-        let (marks, end) = cache.scan_rule_backlog(self.next_hash..keys.start_of(last_bucket), budget);
+        let (marks, end) = cache.scan_hashes(Space::RuleBacklog, self.next_hash..keys.start_of(last_bucket), budget);
         self.next_hash = if end < keys.start_of(keys.buckets()) { end } else { keys.start_of(0) };
         self.count -= marks.len();
         marks.iter().for_each(|(mark, _)| cache.put(mark, &[]));
