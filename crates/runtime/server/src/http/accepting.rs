@@ -19,7 +19,7 @@ use super::connection::Connection;
 use super::ids::ConnectionKey;
 use super::parse::Parser;
 use super::transport::Transport;
-use crate::net::{self, Socket};
+use crate::net::Socket;
 use crate::os::tcp;
 
 impl Server {
@@ -47,7 +47,7 @@ impl Server {
         } else if self.next_accept == Time::MAX {
             return;
         }
-        let ((length, most), has_time) = (tcp::backlog(&self.listener), self.queue.is_empty());
+        let ((length, most), has_time) = (tcp::backlog(&self.listener), !self.has_queued_work());
         if length == 0 {
             self.backlog_since = Time::MAX;
         }
@@ -65,8 +65,8 @@ impl Server {
     /// Listens again once all that was accepted has been served or refused.
     fn resume_listening(&mut self, now: Time, refusing_since: Time) {
         (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
-        let has_caught_up = self.queue.is_empty() || now >= refusing_since + LONGEST_WAIT;
-        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(net::BACKLOG).is_ok() {
+        let has_caught_up = !self.has_queued_work() || now >= refusing_since + LONGEST_WAIT;
+        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
             self.refusing_since = None;
         }
     }

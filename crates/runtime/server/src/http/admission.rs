@@ -69,6 +69,8 @@ impl Server {
             let key = connection.key;
             if let Some(http2) = &connection.http2 {
                 self.unread.push(since, http2.rank(self.last_iteration), key);
+            } else if connection.socket.is_handshaking() {
+                self.handshakes.push(since, 0, key);
             } else {
                 let work = if connection.is_uploading() { Work::Upload(key) } else { Work::Serve(key) };
                 self.push(since, work);
@@ -80,8 +82,34 @@ impl Server {
         self.queue.push(since, work.class(), work);
     }
 
-    pub(super) fn serve_queue(&mut self, now: Time, handler: &mut Handler) {
-        let (most, mut done, mut refused) = (self.limits.work_per_iteration, 0, 0);
+    /// Whether anything waits for its turn.
+    pub(super) fn has_queued_work(&self) -> bool {
+        !self.queue.is_empty() || !self.handshakes.is_empty()
+    }
+
+    /// Handshakes and all other work each have half of an iteration, and whatever the other leaves. In one queue, a crowd
+    /// of newcomers would take nearly all of it, since each costs as much as dozens of requests.
+    pub(super) fn serve_queues(&mut self, now: Time, handler: &mut Handler) {
+        let most = self.limits.work_per_iteration;
+        let mut done = self.serve_handshakes(now, most / 2, handler).min(most / 2);
+        done += self.serve_queue(now, most - done, handler);
+        self.serve_handshakes(now, most.saturating_sub(done), handler);
+    }
+
+    /// Like [`Server::serve_queue`], for the connections that have yet to finish a handshake.
+    fn serve_handshakes(&mut self, now: Time, most: usize, handler: &mut Handler) -> usize {
+        let mut done = 0;
+        while done < most
+            && let Some(turn) = self.handshakes.next_turn(now)
+        {
+            done += self.serve(now, turn, SHORT_READ, handler);
+        }
+        done
+    }
+
+    /// Gives turns until they have cost at least `most` units of work, and returns how many they cost.
+    fn serve_queue(&mut self, now: Time, most: usize, handler: &mut Handler) -> usize {
+        let (mut done, mut refused) = (0, 0);
         while done < most
             && let Some(Turn { since, item, expired }) =
                 next_turn(&mut self.queue, now, refused < REFUSALS_PER_ITERATION)
@@ -96,6 +124,7 @@ impl Server {
                 Work::Streams(item) => self.serve_streams(now, Turn { since, item, expired }, most - done, handler),
             };
         }
+        done
     }
 
     /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was: a TLS

@@ -213,12 +213,6 @@ impl Connection {
         blame(now, self.buffers_start(), self.buffered).saturating_add(of_streams.unwrap_or(0))
     }
 
-    /// When the connection's earliest transfer began, or `None` if it holds no memory.
-    pub fn holding_since(&self) -> Option<Time> {
-        let of_streams = self.http2.as_ref().and_then(|http2| http2.streams().table.first_start());
-        of_streams.into_iter().chain((self.buffered > 0).then(|| self.buffers_start())).min().filter(|_| self.held > 0)
-    }
-
     /// A busy connection of HTTP/2 may always be part of the way through a frame, but not through the same one.
     fn buffers_start(&self) -> Time {
         let of_frames = |http2: &Http2| http2.blocked_since.unwrap_or(http2.last_progress.max(self.buffered_since));

@@ -33,25 +33,30 @@ pub struct IdleSearch {
     pub next_search: Time,
 }
 
-/// A connection that was among the worst at the last search. It is spared if it has moved on `since`.
+/// A connection that was among the worst at the last search. It is spared if it has moved on.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     blame: u64,
     connection_id: usize,
+    /// Since when it has been idle, if that is what it was chosen for.
     since: Time,
 }
 
 impl Eviction {
     /// The id of the connection to close for its memory; `None` only if none holds any.
     pub fn candidate_for_memory(&mut self, now: Time, connections: &Slab<Connection>) -> Option<usize> {
-        let remembered = take_worst(&mut self.for_memory, connections, Connection::holding_since);
+        // Blame only grows while the memory is kept, so a connection with less has let some go, and is judged anew.
+        let is_unchanged = |it: &Candidate, connection: &Connection| connection.blame(now) >= it.blame;
+        let remembered = take_worst(&mut self.for_memory, connections, is_unchanged);
         remembered.filter(|_| now < self.next_memory_search).or_else(|| {
-            let judge = |(connection_id, connection): (usize, &Connection)| {
-                Some(Candidate { since: connection.holding_since()?, blame: connection.blame(now), connection_id })
+            let judge = |(connection_id, connection): (usize, &Connection)| Candidate {
+                blame: connection.blame(now),
+                connection_id,
+                since: now,
             };
-            self.for_memory = shortlist(connections.iter().filter_map(judge).collect());
+            self.for_memory = shortlist(connections.iter().map(judge).collect());
             self.next_memory_search = now + SEARCH_EVERY;
-            take_worst(&mut self.for_memory, connections, Connection::holding_since)
+            take_worst(&mut self.for_memory, connections, is_unchanged)
         })
     }
 
@@ -69,14 +74,16 @@ impl IdleSearch {
         connections: &Slab<Connection>,
         may_go: impl Fn(&Connection) -> bool,
     ) -> Option<usize> {
-        let idle_since = |connection: &Connection| connection.idle_since(now).filter(|_| may_go(connection));
-        take_worst(&mut self.found, connections, idle_since).or_else(|| {
+        let is_unchanged = |it: &Candidate, connection: &Connection| {
+            connection.idle_since(now) == Some(it.since) && may_go(connection)
+        };
+        take_worst(&mut self.found, connections, is_unchanged).or_else(|| {
             if now < self.next_search {
                 return None;
             }
             self.found = shortlist(rank_idle(now, connections.iter().filter(|(_, connection)| may_go(connection))));
             self.next_search = now + SEARCH_EVERY;
-            take_worst(&mut self.found, connections, idle_since)
+            take_worst(&mut self.found, connections, is_unchanged)
         })
     }
 }
@@ -113,8 +120,9 @@ fn shortlist(mut candidates: Vec<Candidate>) -> Vec<Candidate> {
 fn take_worst(
     candidates: &mut Vec<Candidate>,
     connections: &Slab<Connection>,
-    since: impl Fn(&Connection) -> Option<Time>,
+    is_unchanged: impl Fn(&Candidate, &Connection) -> bool,
 ) -> Option<usize> {
-    let unchanged = |it: &Candidate| connections.get(it.connection_id).and_then(&since) == Some(it.since);
+    let unchanged =
+        |it: &Candidate| connections.get(it.connection_id).is_some_and(|connection| is_unchanged(it, connection));
     std::iter::from_fn(|| candidates.pop()).find(unchanged).map(|candidate| candidate.connection_id)
 }

@@ -99,3 +99,51 @@ fn frames_run_up_the_same_debt_however_they_are_split() {
         assert_eq!(rig.server.connections[0].http2.as_ref().unwrap().rank(rig.now) > 0, pings == 220);
     }
 }
+
+#[test]
+fn a_crowd_of_handshakes_and_the_connections_that_are_open_do_not_keep_each_other_waiting() {
+    let (mut rig, roots) = with_certificate(Rig { now: Time(100 * SECOND), ..Rig::new(1000, 16 << 20) });
+    let mut regular = Client::new(&rig).over_tls(&roots, &TLS13, "h2");
+    regular.assert_served(&mut rig);
+    let mut crowd = Vec::from_iter((0..100).map(|_| Client::new(&rig).over_tls(&roots, &TLS13, "h2")));
+    crowd.iter_mut().for_each(Client::send);
+    rig.run_until(|rig| rig.server.connections.len() == 1 + crowd.len());
+    rig.now += MILLISECOND;
+    rig.iterate();
+
+    (0..60).for_each(|_| _ = regular.get("/"));
+    let sessions = rig.server.session_bytes();
+    let iterations = iterations_until_served(&mut rig, &mut [regular]);
+    assert!(iterations < 4, "the requests waited for {iterations} iterations");
+    assert!(rig.server.session_bytes() > sessions, "no handshake began meanwhile");
+}
+
+/// Those who connect and hang up cost no request, and so never make the server look busy.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_server_with_a_small_part_of_each_iteration_has_a_small_backlog_to_take_in() {
+    let rig = rig();
+    let limits = Limits { work_per_iteration: 16, ..rig.server.limits };
+    let server = Server::listen(([127, 0, 0, 1], 0).into(), limits, rig.poll.registry(), Source::Admin).unwrap();
+    assert!(crate::os::tcp::backlog(&server.listener).1 <= 2 * WORK_PER_ITERATION);
+}
+
+#[test]
+fn a_balancer_that_has_let_go_of_its_memory_is_not_closed_for_having_held_it() {
+    let mut rig = rig();
+    let [mut balancer, mut worse, mut next] = [(); 3].map(|()| connected(&mut rig));
+    waiting(&mut rig, &mut balancer, 1);
+    let (upload, _) = (balancer.begin_post(&"x".repeat(12_000)), worse.begin_post(&"x".repeat(16_000)));
+    [&mut balancer, &mut worse].into_iter().for_each(|client| client.catch_up(&mut rig));
+    rig.server.limits.buffered_bytes = 20_000;
+    worse.until(&mut rig, |client, _| !client.resets.is_empty());
+
+    balancer.reset(upload);
+    balancer.output.push(0);
+    balancer.until(&mut rig, |_, rig| rig.server.buffered_bytes() < 100);
+    worse.begin_post(&"x".repeat(12_000));
+    worse.catch_up(&mut rig);
+    next.begin_post(&"x".repeat(12_000));
+    next.catch_up(&mut rig);
+    assert_eq!(rig.server.take_abandoned().count(), 0, "the client that waits was cut off");
+}
