@@ -473,3 +473,15 @@ By a reviewer who wrote none of it, from the diff of the tests, the simulator, t
 
 The simulator gives every attempt a new id, where the server reuses them. That hid [a crash](runs.md) from it. And `a_full_key_says_so_…` waited 2.5 s for what
 the documents promise after one, which hid that it took two. It now waits 1.1 s.
+
+## A review of the gateway's own HTTP/2, and of how it accepts connections
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `a_response_reaches_only_the_client_that_asked` looks at the connection's id, and not at part of the request's | Obsolete | Yes. It fails when the check of the request's id is taken out. |
+| `planted.rs` passes over `NewcomerInheritsRpc` in its main loop | New | Yes, by reading. Its own test requires that it is caught. |
+| `frames_are_counted_however_they_are_split` is deleted | Obsolete | **It was not**: its replacement checks requests, and not what frames are charged. **Tightened** by `frames_run_up_the_same_debt_however_they_are_split`, which fails if `SETTINGS` counts as 250 frames and not 256. |
+| The other test of debt, and `odd_requests_are_treated_as_over_http1` | Obsolete | Yes. The figures and the fields are the same. |
+| Three tests replace `a_busy_server_accepts_one_connection_…` and `attempts_to_connect_are_ignored_…` | Yes. They asserted that clients are kept waiting. | Yes, by reading. All 100 newcomers must be answered in time, and all 300 of a backlog served, where one of each was looked at. |
+| A new gateway is not ready at 0.4 s and is at 0.6 s, where it was 14 s and 16 s | Yes. It asserted the long wait. | Yes, and it now has to serve a request too. |
+| A gateway that knows of no leader is looked at after 0.4 s, and not 1 s | Obsolete, since it is ready after 0.5 s | Yes. It fails when the need for a leader is taken out. |
+| The HTTP tests' server listens on a port that it names | Needed, to keep the port while it does not listen | No assertion changed. |

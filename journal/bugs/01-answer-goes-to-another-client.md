@@ -23,3 +23,7 @@ Keeping the bits disjoint would also have passed the reproduction, but leaves a 
 
 ## Cost
 An insertion and a removal in a hash table for each request, and two more lookups at the node. That is reasoned to be under 0.1 µs, and was not measured. No format or protocol changed.
+
+## Review
+An independent review read the server's ids and the node's two checks, and found no way for an answer to reach another request. It added
+`every_stream_gets_its_own_answer_within_the_windows_and_nothing_is_left_behind`, in which three connections open, reset and answer streams at random, and each body names its stream. That passed for 300 seeds, and `cargo test` runs 20.

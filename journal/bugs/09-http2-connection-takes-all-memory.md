@@ -41,3 +41,18 @@ The earlier tests of HTTP/2 pass on the new code. It is also tested against `h2`
 ## Cost
 A response's headers are some 30 bytes longer, since none comes from a table. Speed was not measured. The server is lenient where strictness would need memory of ended streams, or could end a balancer's connection:
 it ignores frames for streams that it does not know, and the client's overrunning of a window.
+
+## Review
+An independent review read all of `http2/` and `transport.rs` against RFC 9113 and RFC 7541. It found no panic, no wrong answer and no uncounted memory.
+- The HPACK decoder agreed with Python's `hpack` on 40,465 random blocks, of which 3,683 were broken.
+- Random conversations in clear text, TLS 1.2 and TLS 1.3 kept within every window and left nothing behind (`tests/random.rs`).
+- curl 7.88 and Node's client, which both use nghttp2, worked with and without TLS, and Node's also with trailers, padding, small windows, no table, and a drain. Twenty slow downloads of 2 MiB at once, with 32 MiB allowed, had nine reset.
+- Through HAProxy 2.6's own HTTP/2 front, some long answers to `Expect: 100-continue` were cut off. That also happens when it speaks HTTP/1.1 to the server, so it is not this code's doing.
+
+It found three flaws here, each now fixed, with a test that failed before.
+- A long download took every turn at reading until it was flushed, so other connections went unread for as long as it lasted (`a_long_download_does_not_keep_other_connections_unread`).
+- The limit of five idle minutes cut off a request that had just begun (`a_request_that_begins_just_before_the_idle_limit_has_its_full_time`).
+- Idle connections were closed without `GOAWAY`, so a client could not tell whether a request that crossed the close had been read (`an_idle_connection_is_told_which_request_was_its_last_whatever_it_is_closed_for`). That costs one more write.
+
+The server is more lenient than RFC 9113 asks, which harms only the client that errs. It drops frames for streams that were never opened, and does not check that `SETTINGS` comes first, the form of `PRIORITY` or `GOAWAY`,
+or that a change of settings overflows a window. No suite of conformance, such as h2spec, was run.

@@ -31,3 +31,12 @@ The `surge` and `flood` of `bench/resilience.py` have not been run since the fix
 ## Cost
 Throughput: while the shoppers came, the busy connections got 31,000 answers a second, where they had got 65,000. A flood of new connections now takes up to half of a gateway's work from the connections that it has.
 Availability: an overloaded gateway refuses every new connection for up to 0.9 s at a time, a balancer's included. A gateway that gets no CPU at all still lets its backlog overflow, which nothing in the process can prevent.
+
+## Review
+An independent review found two flaws that this fix had brought. Both are fixed, with tests that failed before.
+- Handshakes of TLS joined the queue of requests, 128 in an iteration that can serve eight. Requests on an open connection waited 11 iterations behind 100 newcomers. Handshakes now have their own queue, and half of an iteration
+  when others want the rest (`a_crowd_of_handshakes_and_the_connections_that_are_open_do_not_keep_each_other_waiting`).
+- Taking in the whole backlog applied to the admin port too, where 4,000 connections that had hung up made one iteration last 111 ms. Its backlog is now 512 (`a_server_with_a_small_part_of_each_iteration_has_a_small_backlog_to_take_in`).
+  So a smaller burst than before makes that port refuse connections for a moment.
+
+The public port still takes in up to twice its backlog in one iteration, and connections that have hung up never make it look overloaded. On a front that is the shard's thread. What a steady flood of them does to the shard was not measured.

@@ -28,3 +28,7 @@ So the relative showed only with a scripted balancer. HAProxy 2.6 stopped sendin
 
 ## Cost
 None beyond that of the design.
+
+## Review
+An independent review looked for a way in which one client of a balancer could still end its connection, by reading every error that does so, and found none. It did not send bad headers through HAProxy again.
+[The review of the whole design](09-http2-connection-takes-all-memory.md#review) has the rest.

@@ -17,3 +17,8 @@ A relative: after a read of over 4 KiB, a TLS connection was charged for that re
 ## Cost
 None was found in the end. The first version visited every stream in each search for a victim. When 2,000 connections kept a gateway with 1 GiB full of stalled streams, that took all of its core, and an honest request 81 ms.
 Each connection now keeps a running sum. The same attack takes 19% of the core and leaves honest requests at 1 ms, and the process levels off at 260 MB. That was measured once, and has no test.
+
+## Review
+An independent review found that a later change, which finds the blame without visiting the streams, had brought this back in a narrow case. A connection on the list of the worst was spared only if its earliest stream had changed.
+So a balancer with one client waiting stayed on the list after it had freed its memory, and was closed for one byte. It is now spared whenever its blame has fallen.
+`a_balancer_that_has_let_go_of_its_memory_is_not_closed_for_having_held_it` failed before that.

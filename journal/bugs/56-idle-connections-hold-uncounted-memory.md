@@ -17,3 +17,6 @@ A TLS session is made at the client's first byte, and its buffer is shrunk after
 ## Cost
 Availability: a gateway with 128 MiB keeps at most 5,400 TLS connections, where it took 16,384 and did not count them. It keeps 6,500 of HTTP/2 in clear text, where it kept about 480.
 Sessions are in the node's account, so very many of them leave requests as little as half of it.
+
+## Review
+An independent review read what each connection keeps, and found nothing uncounted. Its random conversations end with both accounts at zero. It did not weigh a process again.

@@ -14,3 +14,8 @@ A turn is also charged by what it decodes, and stops after 256 KiB. The rest of 
 
 ## Cost
 Reasoned: a connection whose requests have over 1 KiB of headers has fewer of them read in an iteration, in proportion.
+
+## Review
+An independent review found the same flaw one layer down: the records of TLS were charged only by the data in them. A client that changed its keys before each byte made each byte cost 5 µs, and one iteration over 20 ms,
+with either version of HTTP. Each record is now charged as a frame, one without data as eight, and padding by its size. Over HTTP/2 they also run up the connection's debt.
+`small_records_and_changes_of_key_are_charged_for_over_http2` and `changes_of_key_are_charged_for_over_http1` failed before that. The charge for padding has no test.

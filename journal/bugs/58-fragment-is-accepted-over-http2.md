@@ -14,3 +14,6 @@ The server reads `:path` itself, and gives 400 for a fragment, a space, a contro
 
 ## Cost
 None beyond that of the design.
+
+## Review
+An independent review compared, by reading, what the two versions accept as a target, a method and a header. It found no target that HTTP/2 runs and HTTP/1.1 refuses for its fragment.

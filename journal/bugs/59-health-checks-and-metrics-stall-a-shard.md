@@ -16,3 +16,6 @@ That the page is rendered only once has no test of its own. In both reproduction
 
 ## Cost
 Reasoned: during a flood of the admin port, an operator's request waits for more iterations. A flood of `/metrics` can still cost one status in each iteration.
+
+## Review
+An independent review found that a flood of connections, and not of requests, still got past the admin port's limit. [That is fixed](53-busy-gateway-answers-late.md#review).

@@ -14,3 +14,6 @@ They may have an eighth of the files at most, and that is set aside at the start
 
 ## Cost
 Reasoned: clients and calls have up to an eighth fewer files. With a low limit, a flood of strangers displaces a real peer's unfinished handshake sooner. Open links are not touched.
+
+## Review
+An independent review read the change and found no flaw. It tried no new attack.

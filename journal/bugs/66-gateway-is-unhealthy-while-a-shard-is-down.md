@@ -14,3 +14,6 @@ It waits for half a second, which lets it hear from the shards that are up, and 
 
 ## Cost
 Reasoned: in a cluster so large that reaching every shard takes over half a second, a gateway is ready before it has. Its first requests for the others then wait for a connection.
+
+## Review
+An independent review read the change and found no flaw. It tried no new attack.

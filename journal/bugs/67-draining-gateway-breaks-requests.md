@@ -16,3 +16,6 @@ A request that is still on its way when the connection closes is broken all the 
 
 ## Cost
 One more system call for each idle connection, once in a drain.
+
+## Review
+An independent review read the change and found no flaw. It tried no new attack.

@@ -15,3 +15,6 @@ A request is blamed only for itself and the older requests of its key, which is 
 
 ## Cost
 Reasoned: an eviction sorts the requests, where it only made a heap of them. It still frees an eighth of their memory at once.
+
+## Review
+An independent review read the change and found no flaw. It tried no new attack.
