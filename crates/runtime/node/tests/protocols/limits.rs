@@ -251,3 +251,13 @@ fn a_read_starts_again_when_a_replica_that_it_has_read_loses_its_disk() {
     cluster.cut_links.clear();
     assert_eq!([cluster.answer(ship), cluster.ask("read k")], ["open abc"; 2]);
 }
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a majority is enough to say `full`")]
+fn a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.cut_off.insert(SETS[0]);
+    assert_eq!(cluster.ask("add k d"), "Full", "a majority is enough to say `full`");
+}

@@ -1,5 +1,7 @@
 //! Calls that must be retried soon, because a shopper may have been charged and is still without an order.
 
+use std::collections::BTreeSet;
+
 use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS, GATE};
@@ -59,15 +61,14 @@ fn an_old_saved_reading_gives_way_to_a_later_one_that_a_peer_passes_on() {
 }
 
 /// A program that only calls out.
-static MAILING: Program = role(
-    1,
-    &[(0, 1, |cx, event| {
-        let (url, body) = (String::new(), event.into());
-        let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
-        let call = Op::Call { call, retry_seconds: 1000, resolves: |status, _| status == 200 };
-        Box::pin(async move { show(cx.perform(1, call).await) })
-    })],
-);
+static MAILING: Program = role(1, &[(0, 1, mail)]);
+
+fn mail(cx: Cx, event: &[u8]) -> Flow {
+    let (url, body) = (String::new(), event.into());
+    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    let call = Op::Call { call, retry_seconds: 1000, resolves: |status, _| status == 200 };
+    Box::pin(async move { show(cx.perform(1, call).await) })
+}
 
 /// Looks that achieve nothing are held to 2,000 a second, at which these would take 15 s.
 #[test]
@@ -101,4 +102,35 @@ fn calls_that_waited_through_an_outage_are_retried_as_fast_as_they_succeed() {
     };
     // The harness answers each call from within the flush that made it, which takes a deep stack.
     std::thread::Builder::new().stack_size(256 << 20).spawn(test).unwrap().join().unwrap();
+}
+
+/// Its workflows hold so much that 3,000 of them take as long to look at as some 200,000 small ones would.
+static LABORIOUS: Program = role(
+    1,
+    &[(0, 1, |cx, event| {
+        cx.may_hold(7 << 20);
+        count_work(7 << 20);
+        mail(cx, event)
+    })],
+);
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "some calls wait for over a minute")]
+fn every_call_is_retried_within_a_minute_while_its_service_is_down() {
+    const CALLS: usize = 3000;
+    let mut cluster = Cluster::tuned(|tuning| *tuning = Tuning { bucket_bits: 8, ..Tuning::default() });
+    (cluster.edited, cluster.stuck) = (Some(&LABORIOUS), Some("k"));
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    for n in 0..CALLS {
+        let id = cluster.send(&format!("buy k{n}"));
+        cluster.run_until(|cluster| cluster.figure(FLOWS[0], "workflows") as usize > n);
+        cluster.input(GATE, Input::HungUp { id });
+    }
+    cluster.wait(60 * SECOND);
+    assert_eq!(cluster.figure(FLOWS[0], "workflows_suspended"), CALLS as u64);
+    cluster.calls.clear();
+    cluster.wait(65 * SECOND);
+    assert_eq!(BTreeSet::from_iter(&cluster.calls).len(), CALLS, "some calls wait for over a minute");
 }
