@@ -1,4 +1,4 @@
-# 4. A rolled-back replica never asked the nodes that remembered it
+# 04. A rolled-back replica never asked the nodes that remembered it
 
 ## How it showed
 One cart replica was put back from an image, data and anchor together, while the other replica that had the last add was down. The gateway that had been
