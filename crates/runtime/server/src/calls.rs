@@ -297,6 +297,24 @@ mod tests {
     }
 
     #[test]
+    fn a_service_whose_responses_stall_leaves_room_for_those_of_another() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        let mut respond = |id, service, bytes| {
+            let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
+            calls.start(id, "key".into(), Call { service, ..call }).unwrap();
+            let (mut stream, _) = listener.accept().unwrap();
+            stream.read_exact(&mut [0; 4]).unwrap();
+            write!(stream, "HTTP/1.1 200 \r\nContent-Length: {MAX_RESPONSE}\r\n\r\n").unwrap();
+            let _ = stream.write_all(&vec![0; bytes]);
+            stream
+        };
+        let _stalled = [0, 1].map(|id| respond(id, "stalling", MAX_RESPONSE - 1));
+        assert!(matches!(reports.recv(), Ok(Report::Called(0 | 1, None))), "the budget has room for only one");
+        let _answered = respond(2, "healthy", MAX_RESPONSE);
+        assert!(reports.recv() == Ok(Report::Called(2, Some((200, vec![0; MAX_RESPONSE])))), "it was given up");
+    }
+
+    #[test]
     fn an_abandoned_call_keeps_no_port() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();

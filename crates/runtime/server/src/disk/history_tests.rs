@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use becalm_node::{Anchor, Incarnation, Position};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::tests::{options, scratch, snapshot};
 use super::writers::Changes;
@@ -181,6 +182,48 @@ fn a_log_that_lacks_only_what_the_checkpoint_covers_is_trusted() {
             machine.run(|node| _ = node.commit(1, 10));
         }
     }
+}
+
+/// Checkpoints lag behind the log by any amount, so they fall anywhere in a segment, and segments are used again.
+#[test]
+fn sound_data_is_trusted_wherever_checkpoints_and_restarts_fall() {
+    for seed in 0..20u64 {
+        let mut draws = (0u64..).map(|count| xxh3_64_with_seed(&count.to_le_bytes(), seed));
+        let mut below = |bound| draws.next().unwrap() % bound;
+        let (machine, mut last, mut checkpoint) = (Machine::new("a"), Position(0), Position(0));
+        for _run in 0..12 {
+            machine.run(|node| {
+                assert_eq!((node.last, node.anchor.map_or(Position(0), |it| it.position)), (last, last), "seed {seed}");
+                for _step in 0..below(8) {
+                    last = node.commit(below(4), [0, 10, 3000, 7000][below(4) as usize]).last;
+                    if checkpoint < last && below(2) == 0 {
+                        checkpoint += 1 + below(last.0 - checkpoint.0);
+                        node.disk.checkpoint(Checkpoint(checkpoint));
+                        node.wait_for(DiskEvent::Checkpointed(checkpoint));
+                        node.disk.handle_event(DiskEvent::Checkpointed(checkpoint));
+                    }
+                }
+            });
+        }
+        assert!(!machine.path("data/damaged").exists(), "seed {seed}");
+    }
+}
+
+/// The label would let that data be deleted.
+#[test]
+fn data_that_no_anchor_speaks_for_does_not_inherit_the_label_of_data_that_was_moved_away() {
+    let (machine, other) = (Machine::new("a"), Machine::new("b"));
+    [&machine, &other].iter().for_each(|machine| machine.run(|node| _ = node.commit(3, 10).checkpoint()));
+    fs::remove_file(machine.path("data/identity")).unwrap();
+    machine.assert_sets_aside();
+    assert!(machine.path("data/damaged/1/incarnation").exists());
+
+    for part in ["log", "store"] {
+        fs::remove_dir_all(machine.path("data/damaged/1").join(part)).unwrap();
+        replace(&other.path("data").join(part), &machine.path("data").join(part));
+    }
+    machine.assert_sets_aside();
+    assert!(!machine.path("data/damaged/1/incarnation").exists(), "it is labelled as another incarnation's");
 }
 
 #[test]
