@@ -8,7 +8,7 @@ use crate::{NodeId, Term, Version};
 pub struct Status {
     /// Whether the node is ready. A replica is when it counts towards majorities, and has drawn level with its shard since
     /// it started. A gateway is once it has heard from a majority of every shard, and of a leader in each group; or
-    /// after 15 s, if that holds for some shard; but not while it is cut off from every replica. A front is ready when
+    /// after 0.5 s, if that holds for some shard; but not while it is cut off from every replica. A front is ready when
     /// both hold. No node is while it drains.
     pub ready: bool,
     /// Whether the node has been told to stop, and is finishing its work.
@@ -91,7 +91,7 @@ impl Status {
     }
 }
 
-/// An external call that has gone unresolved for over a minute.
+/// An external call that has gone unresolved for over a minute, or that is not being sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StuckCall {
     pub workflow: u64,
@@ -100,6 +100,8 @@ pub struct StuckCall {
     /// Whether retries have stopped, because no two reachable clocks can say that the call is young. They go on if a
     /// replica comes back whose clock can; otherwise an operator must resolve it.
     pub expired: bool,
+    /// Whether the call is not being sent, because both its address and its secret have changed since its request began.
+    pub withheld: bool,
 }
 
 /// A part of the list of a leader's workflows. One that moves meanwhile may be missed, or be listed twice.
