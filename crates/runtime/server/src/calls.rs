@@ -2,19 +2,18 @@
 //! many there may be.
 
 mod connection;
+mod responses;
 
 use std::collections::HashMap;
 use std::error::Error;
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_node::flow_control::BYTES_PER_PLACE;
 use becalm_node::{Call, CallId};
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::{Bytes, Incoming};
+use http_body_util::Full;
+use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -25,11 +24,11 @@ use tokio::sync::oneshot;
 use crate::mailbox::{Mailbox, Report};
 use crate::{net, os};
 use connection::{Abrupt, Upload};
+use responses::Responses;
 
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
-const MAX_RESPONSE: usize = 256 << 10;
 
 type Client = hyper_util::client::legacy::Client<HttpsConnector<Abrupt>, Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
@@ -46,9 +45,7 @@ struct CallsState {
     remote: Client,
     /// A way to abandon each call that is in flight, which is to drop it.
     in_flight: Mutex<HashMap<CallId, oneshot::Sender<()>>>,
-    /// The bytes of the responses that have come only in part, and how many there may be.
-    received: AtomicUsize,
-    most_received: usize,
+    responses: Responses,
     mailbox: Mailbox,
     last_warning: Mutex<Option<Instant>>,
 }
@@ -59,8 +56,7 @@ impl Calls {
             local: client(own_ip.is_loopback().then_some(own_ip)),
             remote: client(None),
             in_flight: Mutex::default(),
-            received: AtomicUsize::new(0),
-            most_received: MAX_RESPONSE.max(max_calls * BYTES_PER_PLACE / 4),
+            responses: Responses::new(max_calls),
             mailbox,
             last_warning: Mutex::new(None),
         };
@@ -113,21 +109,7 @@ impl CallsState {
         let _upload = Upload::of(&mut request);
         let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
         let response = if is_local { &self.local } else { &self.remote }.request(request).await?;
-        Ok((response.status().as_u16(), self.receive(response.into_body()).await?))
-    }
-
-    /// Reads a response's body. When too many long ones are under way, this one is given up, which makes room for the
-    /// others. Its call is retried like any that got no answer.
-    async fn receive(&self, body: Incoming) -> Result<Vec<u8>, Failure> {
-        let (mut body, mut so_far) =
-            (Limited::new(body, MAX_RESPONSE), Received { bytes: Vec::new(), counted: 0, total: &self.received });
-        while let Some(frame) = body.frame().await {
-            let total = so_far.extend(frame?.data_ref().map_or(&[], |data| data));
-            if total > self.most_received && so_far.bytes.len() > BYTES_PER_PLACE {
-                return Err("too many long responses are coming at once".into());
-            }
-        }
-        Ok(std::mem::take(&mut so_far.bytes))
+        Ok((response.status().as_u16(), self.responses.receive(call.service, response.into_body()).await?))
     }
 
     /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
@@ -138,28 +120,6 @@ impl CallsState {
             let cause = std::iter::successors(Some(failure), |&error| error.source()).last().unwrap_or(failure);
             tracing::warn!(%cause, "an external call got no answer");
         }
-    }
-}
-
-/// The part of a response that has come. It counts towards `total` until it is dropped.
-struct Received<'a> {
-    bytes: Vec<u8>,
-    counted: usize,
-    total: &'a AtomicUsize,
-}
-
-impl Received<'_> {
-    /// Returns the new total.
-    fn extend(&mut self, more: &[u8]) -> usize {
-        self.bytes.extend(more);
-        self.counted += more.len();
-        self.total.fetch_add(more.len(), Relaxed) + more.len()
-    }
-}
-
-impl Drop for Received<'_> {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.counted, Relaxed);
     }
 }
 
@@ -204,6 +164,7 @@ mod tests {
 
     use socket2::{Domain, Socket, Type};
 
+    use super::responses::MAX_RESPONSE;
     use super::*;
 
     fn calls() -> (Calls, Receiver<Report>) {

@@ -38,6 +38,11 @@ impl Aside {
         let folder = self.room_for(&parts)?;
         tracing::error!(%reason, aside = %folder.display(), "setting damaged data aside, and starting empty");
         create_folder(&folder)?;
+        if present(&folder)?.is_empty() {
+            // A label that is still here is of data that has gone.
+            unless_missing(fs::remove_file(folder.join(LABEL)))?;
+            sync(&folder)?;
+        }
         // The wrong volume may be mounted, so the anchor speaks for this data only if its segment is there.
         if let Some(found) = anchor
             && found.patch.segment.path(&self.data.join("log")).try_exists()?
