@@ -473,3 +473,18 @@ By a reviewer who wrote none of it, from the diff of the tests, the simulator, t
 
 The simulator gives every attempt a new id, where the server reuses them. That hid [a crash](runs.md) from it. And `a_full_key_says_so_…` waited 2.5 s for what
 the documents promise after one, which hid that it took two. It now waits 1.1 s.
+
+## An eleventh review: the disk, draining and pinned programs
+By someone who wrote none of these changes.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `a_damaged_log_…` expects a refusal where a later segment has records | Yes. It required those records to be deleted. | Stricter. It has the same faults at the same offsets, the same exact position for the last segment, and no file may change in a refusal. |
+| `a_log_that_does_not_join_its_checkpoint_…` expects damage | Yes, likewise | Stricter: three wrong checkpoints for one, and the log must still be whole afterwards. |
+| Data is looked for in `damaged/1/` | Obsolete | Yes. |
+| The fuzz target `log` accepts a refusal after damage | Obsolete | Yes for a sound log. After any damage, even to the anchor alone, it cannot tell a needless refusal, and the case ends there. The first row pins when a refusal is right. |
+| The crash tests can hold a compaction and fail reads; two new tests wait for the lock, and for the first compaction | New | Yes. No assertion changed. |
+| The fixes for slow disks, frozen keys and calls in flight | | They changed no existing test, and only added some. |
+| The generator's untimed requests pass over a gateway that refuses connections | Yes. It counted a 503 that no node gave. | Yes. It is the timed requests' rule, and applies only if nothing was processed and another gateway is up. A 503 or a lost answer still counts. |
+| The two tests of draining have the machine to themselves | Probably: a starved node may refuse. But the one failure [left no log](bugs/flaky-drain-tests.md), so its cause is not proved. | The workload, faults and limits are the same. The machine is quieter, so **a race in draining that needs a busy one is less likely to show**. No test holds two clusters, so the lock cannot deadlock. |
+| Five seeds run on copies of three examples, in `sim-tests/pinned` | Obsolete | Yes. The copies are the old examples to the byte, under a comment. The planted bug is still caught. The four seeds of overload pass on the edited examples too, so the copies hide no failure. |

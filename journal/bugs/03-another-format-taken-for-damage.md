@@ -23,3 +23,6 @@ the anchors changed in contents or in time, but for the time of the empty `lock`
 
 ## Cost
 A change of format needs a new cluster. A disk that is damaged again and again keeps a copy each time. The fix itself changes no format.
+
+## Review
+An independent review read the paths that refuse a folder and set data aside, and ran their tests. It found nothing.

@@ -22,3 +22,8 @@ In `server/src/disk/history_tests.rs`, these fail without the fix: `a_backup_of_
 
 ## Cost
 The format changes: the names of segments, the anchor, and one more entry in each checkpoint. A checkpoint passes through the log's thread, so it may wait for one sync (reasoned, not measured).
+
+## Review
+An independent review read the chain against power cuts, failed rolls, recycled segments and old anchors, and found no way for sound data to be refused.
+It added `sound_data_is_trusted_wherever_checkpoints_and_restarts_fall`, which passed: 240 runs, with checkpoints that lag by any amount and segments that are used again.
+By reading, the store is opened before the chain is judged, and the library then deletes the tables that its manifest does not list. So after a backup has been copied over a folder, what is set aside lacks the newer tables.

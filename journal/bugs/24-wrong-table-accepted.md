@@ -18,3 +18,6 @@ its recorded sum and without.
 
 ## Cost
 Every table is read once more after it is written, normally from the page cache. This was not measured. The store has a new file, `sums`, which is never synced.
+
+## Review
+An independent review read how sums are recorded, for a way to condemn a sound table: a stale entry, a table that is deleted meanwhile, a short read. It found none, and ran the existing tests.

@@ -17,3 +17,6 @@ The first design made the node unready. Review showed that a balancer could then
 
 ## Cost
 A rolling restart does not go on while a disk has such a table. A pass of the scrubber can take twice as long meanwhile (reasoned).
+
+## Review
+An independent review read how suspects are saved and cleared, and ran the existing tests. It found nothing.

@@ -17,3 +17,6 @@ Without the fix it finds sound data set aside.
 
 ## Cost
 None expected, since the library's own lock already made these changes take turns. It relies on where lsm-tree 3.1.10 calls its filter, and that version is pinned.
+
+## Review
+An independent review read the gate for deadlocks with `undo`, and for a change of the manifest that does not hold it, and ran the crash tests. It found nothing. It did not read the library's side again.

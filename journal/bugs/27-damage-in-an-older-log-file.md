@@ -18,3 +18,7 @@ every offset also checks that no file was changed.
 
 ## Cost
 A replica with such damage starts empty, where it used to keep its store and the start of its log. So it has more to fetch, and offers nothing to a forced recovery. This is reasoned, not measured.
+
+## Review
+An independent review found no crash that leaves a valid record in a segment off the chain, by reading and with the test that it added for [17](17-backup-copied-over-a-folder.md).
+It also checked [the tests that changed](../test-changes.md).

@@ -14,3 +14,6 @@ Such a file is left as it is until the first commit, which a waiting replica nev
 
 ## Cost
 One write and one sync move from a blank node's start to its first commit.
+
+## Review
+An independent review read the first write to a blank or foreign anchor, with a full disk and a crash at each step, and ran the existing tests. It found nothing.

@@ -22,3 +22,7 @@ Data with no label, or from before a founding, is still left to the operator, on
 
 ## Cost
 On a disk that is more than about a third full, there is no copy left for a post-mortem. The format changes by a field in the logged identity, and a flag in heartbeats.
+
+## Review
+An independent review of the code found that a label outlived its data, if an operator moved that away or a crash interrupted its deletion. The next data to be set aside went into the same folder, and
+if no anchor spoke for it, it had the old label and could be deleted. The label is now removed first. `data_that_no_anchor_speaks_for_does_not_inherit_the_label_of_data_that_was_moved_away` failed before that.

@@ -14,3 +14,6 @@ After such an error, or an early end of a file, the node looks at each table tha
 
 ## Cost
 None.
+
+## Review
+An independent review read which errors of a compaction now count as damage, and ran the existing tests. It found nothing.

@@ -14,3 +14,6 @@ It falls back on `/proc/self/exe`, which is the binary that is running. It does 
 
 ## Cost
 After such a restart `ps` gives the process the short name `exe`. Its command line is unchanged.
+
+## Review
+An independent review read the restart, including a second one from the replaced binary, and ran the existing test. It found nothing.

@@ -20,3 +20,6 @@ again and again. So a backlog now needs the same 5 s of recovery as slow syncs.
 
 ## Cost
 Checkouts are still refused for the first 3 s. A leader whose disk cannot keep up with an overload now hands over, if a peer's can. That is reasoned and not measured.
+
+## Review
+An independent review read it for leaders that trade places, and ran the simulator's overload seeds. It found nothing.

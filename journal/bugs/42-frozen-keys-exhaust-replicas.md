@@ -19,3 +19,8 @@ The three tests in `node/tests/protocols/spilled_keys.rs`. With spilling switche
 ## Cost
 The format changed. Among more than 2,000 keys that stay frozen, an orphan that has been spilled may wait 8 s for its turn, and a second more for each 3,000 or so that are spilled.
 A request for a spilled key reads one more entry of the store, and every request makes one more lookup in a hash table. That is reasoned and not measured.
+
+## Review
+An independent review read it for a key that is forgotten, miscounted or unmuted across a checkpoint, a replay and a later fence, and found none.
+The simulator's usual settings leave room for 2,000 keys in memory. So the review ran it once with room for none: 2,000 seeds of Quillmart, and the usual seeds of the auction and the seats.
+They passed, and Quillmart's both spilled keys and thawed orphans.

@@ -22,3 +22,14 @@ And with no cap, an outage could have outlasted its cause by minutes.
 ## Cost
 After several elections have failed in a row, the next may begin up to 19 s later. A disk that was slow and then hangs is noticed later than one that was prompt.
 Syncs of much over 3 s can still keep a shard without a leader, but no checkout could be answered in time at that speed.
+
+## Review
+An independent review of the code found two bugs that the third part of the fix had caused. Each has a test in `troubled_disks.rs` that failed, passes with the old fixed second, and passes now.
+
+- **A leader whose syncs took over a second kept its place, if its peers' took 60 ms.** All were *slow*, equals never trade places, and it no longer counted as hanging. Heartbeats now say how long the last sync was waited for.
+  A leader that waits over a second gives way to a peer that waits less than a quarter as long, once that has been so for a second
+  (`a_leader_whose_syncs_take_over_a_second_gives_way_to_peers_that_are_only_a_little_slow`). `a_leader_keeps_its_place_under_load_among_disks_that_are_about_as_slow` guards the other side.
+- **A hang of a minute excused two minutes of the next.** Meanwhile a follower kept in place a leader that could commit nothing. A wait now counts only up to the time at which it was taken for a hang
+  (`a_follower_whose_disk_hangs_again_after_a_long_hang_soon_falls_silent`).
+
+The first adds a field to heartbeats.

@@ -14,3 +14,6 @@ The log is trimmed at every tick, before the disk is looked at. Only applied ent
 
 ## Cost
 None.
+
+## Review
+An independent review read it for an entry that is trimmed while Raft or a checkpoint still needs it. It found none, since only applied entries go.

@@ -18,3 +18,6 @@ The first design always kept the log of two round trips. A review on paper showe
 
 ## Cost
 A copy that is held up while more than three budgets of log are written, which is 192 MiB at the default `memory`, begins again. One that is always slower than the writes never ends, as before.
+
+## Review
+An independent review read what a follower does when the ceiling has trimmed the log that its copy needs, and ran the existing tests. It found nothing.

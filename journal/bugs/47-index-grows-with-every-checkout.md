@@ -22,3 +22,7 @@ and is expected to fail. The store of 16 million keys now takes 9 KB.
 ## Cost
 Little or none is expected while the index fits, which was not measured. Beyond that, in one run on a busy machine with the store in memory, finding a key took 11 µs instead of 5, and missing one
 12 µs instead of 0.4. A store that is also larger than the page cache pays a read from the disk for a new key, in each level that is not resident.
+
+## Review
+An independent review asked whether the library's index, which paged tables now depend on, can hide a key. It added `a_paged_table_gives_every_key_or_reports_damage_wherever_it_has_rotted`,
+which flips bytes throughout an index of several partitions, and passed.

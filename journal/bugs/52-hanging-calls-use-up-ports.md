@@ -17,3 +17,6 @@ A node has at most as many calls in flight as half of the machine's ports, so on
 ## Cost
 With the usual range of ports, one service can have 11,292 calls in flight from a node, where it had 16,000. A wider `net.ipv4.ip_local_port_range` gives the rest back.
 Nodes that share a machine and call the same address still share its ports.
+
+## Review
+An independent review read the limit and ran its test. It found nothing, and did not rerun the reproduction.

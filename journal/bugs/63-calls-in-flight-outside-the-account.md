@@ -21,3 +21,7 @@ A call that ends while its connection is waiting to write cuts that connection (
 
 ## Cost
 Fewer large calls are in flight at once: about 250 of 1 MB at the default `memory`. Quillmart's are small, and count as before.
+
+## Review
+An independent review found that all services shared the one budget of responses. So one service whose responses stalled halfway made every long response of another be given up.
+Each service can now count on an equal share (`server/src/calls/responses.rs`), and together they may hold up to twice the budget. `a_service_whose_responses_stall_leaves_room_for_those_of_another` failed before that.
