@@ -19,7 +19,7 @@ use super::connection::Connection;
 use super::ids::ConnectionKey;
 use super::parse::Parser;
 use super::transport::Transport;
-use crate::net::{self, Socket};
+use crate::net::Socket;
 use crate::os::tcp;
 
 impl Server {
@@ -47,7 +47,7 @@ impl Server {
         } else if self.next_accept == Time::MAX {
             return;
         }
-        let ((length, most), has_time) = (tcp::backlog(&self.listener), self.queue.is_empty());
+        let ((length, most), has_time) = (tcp::backlog(&self.listener), !self.has_queued_work());
         if length == 0 {
             self.backlog_since = Time::MAX;
         }
@@ -65,8 +65,8 @@ impl Server {
     /// Listens again once all that was accepted has been served or refused.
     fn resume_listening(&mut self, now: Time, refusing_since: Time) {
         (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
-        let has_caught_up = self.queue.is_empty() || now >= refusing_since + LONGEST_WAIT;
-        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(net::BACKLOG).is_ok() {
+        let has_caught_up = !self.has_queued_work() || now >= refusing_since + LONGEST_WAIT;
+        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
             self.refusing_since = None;
         }
     }
@@ -120,7 +120,7 @@ impl Server {
     /// Closes an idle connection, and returns whether there was one.
     fn close_an_idle_connection(&mut self, now: Time) -> bool {
         let idle = self.eviction.for_connections.candidate(now, &self.connections, |_| true);
-        idle.map(|connection_id| self.close(connection_id)).is_some()
+        idle.map(|connection_id| self.dismiss(connection_id)).is_some()
     }
 
     /// Accounts for a session that a connection has just begun, and finds room for it or turns it away.
@@ -136,10 +136,9 @@ impl Server {
         while self.session_bytes > self.limits.session_bytes {
             let may_go = |it: &Connection| it.charged_for_session > 0 && it.key != newcomer;
             let Some(idle) = self.eviction.for_sessions.candidate(now, &self.connections, may_go) else {
-                self.connections[connection_id].turn_away(now);
-                return self.close(connection_id);
+                return self.dismiss(connection_id);
             };
-            self.close(idle);
+            self.dismiss(idle);
         }
     }
 }

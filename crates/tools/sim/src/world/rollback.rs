@@ -50,6 +50,7 @@ pub enum Step {
     Called(CallId, Option<(u16, Vec<u8>)>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
+    LeaveNumbers(u64),
 }
 
 /// A process as it was after the last step of its recording.
@@ -135,6 +136,7 @@ impl Step {
                 node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })
             }
             Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
+            Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }
 }
@@ -218,12 +220,13 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         let Some(memory) = memory else {
             machine.disk.restore(data);
-            machine.disk.anchor = anchor;
+            (machine.disk.anchor, machine.disk.has_gone_back) = (anchor, true);
             return self.start(id);
         };
         let Revived { node, disk, owed, doing } = memory.replay();
         assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
         (machine.node, machine.disk, machine.revived_in_a_step) = (Some(node), disk, doing);
+        machine.disk.has_gone_back = true;
         self.unaware = Some(Unaware { node: id, witnesses: witnesses.to_vec(), until: self.now + NEXT_HEARTBEAT });
         owed.into_iter().for_each(|local| self.later(id, self.now, local));
         self.wake(id, self.now);
