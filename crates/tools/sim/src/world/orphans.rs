@@ -21,11 +21,11 @@ impl World<'_> {
             Trace::Began { run, op: Op::Seal { table, key }, .. } => {
                 self.sealing.entry(*run).or_default().push((*table, key.clone()))
             }
+            // The workflow goes on at the successor, and its keys are checked when it finishes there.
+            Trace::Finished { run } if self.sealing.contains_key(run) && self.gave_up_behind_a_successor(*run) => {}
             Trace::Finished { run } => {
                 let keys = self.sealing.remove(run).unwrap_or_default();
-                if let Some((_, key)) = keys.iter().find(|key| self.is_left_frozen(key))
-                    && !self.gave_up_behind_a_successor(*run)
-                {
+                if let Some((_, key)) = keys.iter().find(|key| self.is_left_frozen(key)) {
                     let detail = format!("{} is over, and {key:?} is frozen at every replica", name(*run));
                     self.violation = Some(Violation::new("no hold is left", detail));
                 }
