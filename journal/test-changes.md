@@ -485,3 +485,8 @@ the documents promise after one, which hid that it took two. It now waits 1.1 s.
 | A new gateway is not ready at 0.4 s and is at 0.6 s, where it was 14 s and 16 s | Yes. It asserted the long wait. | Yes, and it now has to serve a request too. |
 | A gateway that knows of no leader is looked at after 0.4 s, and not 1 s | Obsolete, since it is ready after 0.5 s | Yes. It fails when the need for a leader is taken out. |
 | The HTTP tests' server listens on a port that it names | Needed, to keep the port while it does not listen | No assertion changed. |
+
+## Seals that give up at a deposed leader
+One run of `quillmart` broke "no hold is left" with no fault of the runtime. A leader that had been asleep ended a workflow's seal as `Unavailable`, which was never committed, while its successor went on
+with that workflow and held the cart. The check excused that ending, but forgot the workflow's keys, and so blamed the next workflow that found the cart busy. It now keeps those keys, and checks them
+when the workflow finishes at the successor, which it did not do before. The same schedule then passes. Later changes to the runtime have moved that seed, so no seed pins it.
