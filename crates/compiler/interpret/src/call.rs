@@ -51,7 +51,8 @@ impl ExternalCall {
 
 /// Whether a server could take a segment of the path for `.` or `..`.
 fn has_dot_segment(url: &str) -> bool {
-    let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase().replace("%2E", ".");
+    let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase();
+    let path = path.replace("%2E", ".").replace("%3B", ";");
     path.split(['/', '\\']).any(|segment| matches!(segment.split(';').next(), Some("." | "..")))
 }
 

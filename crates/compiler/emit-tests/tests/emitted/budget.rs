@@ -110,8 +110,9 @@ fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms(
     {
         assert_eq!(status(bad), 422, "{bad:?}");
     }
-    assert_eq!(status(["a", "b", "0", ".."]), 422);
-    for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", "..;"]] {
+    // A proxy that decodes the path gives the server behind it a real `;`.
+    assert_eq!(["..", "..;", ".;x"].map(|d| status(["a", "b", "0", d])), [422; 3]);
+    for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", ";.."]] {
         assert_eq!(status(good), 200, "{good:?}");
     }
 }
