@@ -225,7 +225,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     ) -> Result<bool, Violation> {
         let mut errored = false;
         for performed in steps {
-            let Performed { step, op, outcome, began, ended } = *performed;
+            let Performed { step, op, outcome, began, ended, .. } = *performed;
             let span = Span { run: Some(run), began, ended };
             let expected = event.next().clone();
             let action = match (&expected, event.step()) {

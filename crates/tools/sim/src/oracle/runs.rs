@@ -65,6 +65,8 @@ pub struct Performed<'h> {
     pub outcome: Option<&'h Outcome>,
     pub began: Moment,
     pub ended: Moment,
+    /// Whether it is a seal that ended `Sealed` after another seal of its key had, in its process and while it waited.
+    shares_an_outcome: bool,
 }
 
 /// See [`Entry::EndedAgain`]. It comes before all else that its process does for the workflow.
@@ -80,7 +82,11 @@ impl<'h> Admission<'h> {
     }
 }
 
-impl Performed<'_> {
+impl<'h> Performed<'h> {
+    fn begin(step: StepId, op: &'h Op, moment: Moment) -> Self {
+        Performed { step, op, outcome: None, began: moment, ended: NEVER, shares_an_outcome: false }
+    }
+
     pub fn reads(&self) -> bool {
         matches!(self.op, Op::Read { .. } | Op::LeaderRead { .. })
     }
@@ -98,6 +104,7 @@ impl Performed<'_> {
         match self.op {
             Op::Seal { table, .. } if fenced_at_once.contains(table) => false,
             // A seal that waits for another's lock ends without an intent.
+            Op::Seal { .. } if self.shares_an_outcome => false,
             Op::Seal { .. } => self.outcome.is_some_and(|it| !matches!(it, Outcome::Busy | Outcome::Unavailable)),
             // So does a merge whose check finds no room.
             Op::Merge { .. } if self.outcome == Some(&Outcome::Full) => false,
@@ -124,6 +131,7 @@ impl<'h> Runs<'h> {
         let mut runs = Runs { attempts, workflows, settled, liveness_requests: NEVER..NEVER, end: history.len() };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
+        let mut last_found_sealed = BTreeMap::new();
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
                 Entry::Asked { attempt, http, release, .. } => {
@@ -133,7 +141,7 @@ impl<'h> Runs<'h> {
                     _ = runs.attempts.entry(*attempt).and_modify(|it| it.reply = Some(reply))
                 }
                 Entry::Traced(process, Trace::Began { run, step, op }) => {
-                    let begun = Performed { step: *step, op, outcome: None, began: moment, ended: NEVER };
+                    let begun = Performed::begin(*step, op, moment);
                     performed.entry(*run).or_default().push((*process, begun));
                 }
                 Entry::Traced(process, Trace::Ended { run, step, outcome }) => {
@@ -142,6 +150,10 @@ impl<'h> Runs<'h> {
                         return Err(Violation::new("a step ends once", format!("@{moment}, of {}", name(*run))));
                     };
                     (last.outcome, last.ended) = (Some(outcome), moment);
+                    if let (Op::Seal { table, key }, Outcome::Sealed) = (last.op, outcome) {
+                        last.shares_an_outcome =
+                            last_found_sealed.insert((process, table, key), moment) > Some(last.began);
+                    }
                 }
                 Entry::Traced(_, Trace::Admitted { run, step, version, key, identity, event }) => {
                     let workflow =
@@ -341,6 +353,22 @@ mod tests {
         assert!(passes(seal(1, FENCED_AT_ONCE)));
         assert!(!passes(seal(1, FENCED_AT_ONCE + 1)));
         assert!(!passes(vec![take(1, 1), ended(1, Outcome::Done)]));
+    }
+
+    #[test]
+    fn a_workflow_that_is_not_admitted_may_find_a_key_sealed_only_behind_another() {
+        const OTHER: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 2 };
+        let begin = |run| Trace::Began { run, step: 1, op: Op::Seal { table: 0, key: Bytes::default() } };
+        let end = |run| Trace::Ended { run, step: 1, outcome: Outcome::Sealed };
+        let passes = |traces: [Trace; 4]| {
+            let (key, identity, event) = Default::default();
+            let admitted = Trace::Admitted { run: OTHER, step: 0, version: 0, key, identity, event };
+            let traces = [admitted].into_iter().chain(traces);
+            Runs::of(&traces.map(|it| (0, Entry::Traced(Process { node: 0, starts: 0 }, it))).collect(), &[]).is_ok()
+        };
+        assert!(passes([begin(OTHER), begin(RUN), end(OTHER), end(RUN)]));
+        assert!(!passes([begin(OTHER), begin(RUN), end(RUN), end(OTHER)]));
+        assert!(!passes([begin(OTHER), end(OTHER), begin(RUN), end(RUN)]));
     }
 
     /// A leader takes 1 unit at step 1, which is logged. It is then resumed from a VM image that was made during that
