@@ -505,3 +505,4 @@ By someone who wrote none of these changes.
 One run of `quillmart` broke "no hold is left" with no fault of the runtime. A leader that had been asleep ended a workflow's seal as `Unavailable`, which was never committed, while its successor went on
 with that workflow and held the cart. The check excused that ending, but forgot the workflow's keys, and so blamed the next workflow that found the cart busy. It now keeps those keys, and checks them
 when the workflow finishes at the successor, which it did not do before. The same schedule then passes. Later changes to the runtime have moved that seed, so no seed pins it.
+Someone else read the change. It is as strict: the keys are now checked at the workflow's real end, and a key that stays frozen at quiescence still fails the run.
