@@ -11,6 +11,9 @@ A replica that is catching up answers pings but no merges, so it never counted a
 Under a limit, every send of a merge keeps to the replicas that are present (`caller/recipients.rs`). A forward names them, and the coordinator keeps within them. A replica is absent if it is silent, or says that it is not serving.
 A gateway that uses a coordinator hears from no other replica, so each packet's header now says which of the sender's peers are absent. The absent are pinged, and are sent the merge again once they answer.
 
+**What is left.** If only the link between a gateway and one replica is cut, its peers report nothing, and a gateway that uses a coordinator finds out only when it first goes round that. Its merges into a full key then get 504 for a second.
+The check of the promises met this once in 160,000 attempts. `a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut` shows it, and is expected to fail.
+
 ## Test
 In `protocols/limits.rs`: `a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away` and `a_gateway_is_told_full_while_a_replica_catches_up`. Both failed before.
 

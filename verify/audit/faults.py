@@ -388,7 +388,19 @@ class Faults:
                 while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
                     time.sleep(0.2)
             c.troubles += [f"{name} could not be recovered" for name in survivors]
+            self.reopen_keys_in_doubt()
             self.heal(2.2)
+
+    def reopen_keys_in_doubt(self):
+        """Carts that were frozen at a forced recovery wait for an operator. Nothing was forgotten here, so none was paid for."""
+        c = self.cluster
+        with c.change("carts in doubt reopened"):
+            c.revive(list(c.down))
+            for _ in range(15):
+                time.sleep(1)
+                for row in c.workflows() or []:
+                    if row["waits_for"] == "operator" and not row["identity"]:
+                        c.command("cancel", row["node"], row["workflow"])
 
     DECK = [quiet, relay_of_kills, relay_of_pauses, minority, one_way, crossed, replicas_apart, only_carts, no_stock,
             no_majority, blackout, blackout_with_one_off, random_faults, packet_loss, empty_disk, new_machine, old_disk,

@@ -170,6 +170,12 @@ pub enum Outcome {
     /// The keys that have no room for a workflow's merge. The runtime asks for this itself, and no flow is given it.
     FullKeys(Vec<Bytes>),
     Reduced(Vec<Reduced>),
+    /// The key is frozen under this token, from before a forced recovery. No flow is given this either.
+    InDoubt {
+        table: TableId,
+        key: Bytes,
+        token: u64,
+    },
 }
 
 /// Turns a key's facts into the encoding of its value.

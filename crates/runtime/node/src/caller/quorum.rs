@@ -7,7 +7,7 @@
 //! data. So a key never has more facts than its limit times its replicas.
 
 use super::peers::Peers;
-use super::{Merger, RESEND_DELAY, Responder, SubRequestStatus};
+use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, Suppliers, ToReplica};
@@ -27,6 +27,8 @@ pub struct Quorum {
     facts: Facts,
     /// The latest open phase that any replica has reported.
     open: Phase,
+    /// The greatest phase that a probe has found.
+    probed: Phase,
     /// The latest incarnations that any reply has named. A vote from an earlier incarnation counts for nothing.
     incarnations: Incarnations,
     /// The incarnations that this node had heard of when the exchange began.
@@ -77,12 +79,7 @@ pub enum Stage {
         phase: Phase,
         payload: Bytes,
     },
-    /// Before a key is reopened by anyone but its holder, a majority is asked whether it is sealed. A replica that missed
-    /// a commit must stay frozen, or it could give a late merge its second acknowledgement. A workflow keeps its lock
-    /// until a majority has its commit, and one that commits after this token was chosen has a greater one.
-    Probe {
-        token: FencingToken,
-    },
+    Probe(Probe),
     /// Some replica has said that the key is sealed. That is told only once a majority knows it, or a later read could
     /// find the key open. `outcome` is `None` for a read, which gives the sealed value.
     Sealed {
@@ -101,6 +98,7 @@ impl Quorum {
             stage,
             facts,
             open: Default::default(),
+            probed: Phase::default(),
             incarnations,
             first_incarnations: incarnations,
             round: 0,
@@ -311,13 +309,14 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe { .. }) => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
-            (FromReplica::Stored(_), Stage::Probe { .. }) => self.votes |= voter,
-            // This is a late reply to the probe.
-            (FromReplica::Stored(phase), Stage::SealDecision { phase: decided, .. }) if phase < *decided => {}
+            (FromReplica::Stored(phase), Stage::Probe(_)) => {
+                self.probed = self.probed.max(phase);
+                self.votes |= voter;
+            }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
@@ -426,11 +425,7 @@ impl Quorum {
                     || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: std::mem::take(payload) };
                 return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
             }
-            Stage::Probe { token } if enough => {
-                (self.stage, self.votes) =
-                    (Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() }, 0);
-                self.send(env, correlation_id, u8::MAX);
-            }
+            Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
             Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
             Stage::Fence { token }
                 if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
@@ -469,6 +464,28 @@ impl Quorum {
             _ => {}
         }
         self.wait(env, correlation_id)
+    }
+
+    /// Acts on a majority's replies to a probe. What follows is a new round, in which its late replies do not count.
+    fn judge_probe(&mut self, env: &mut Env, correlation_id: CorrelationId, probe: Probe) -> SubRequestStatus {
+        let (token, all_have_answered) =
+            (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
+        self.stage = match (probe.purpose, probe.doubt(self.probed)) {
+            (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
+                return SubRequestStatus::Done(Outcome::Busy);
+            }
+            (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
+            (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
+            (_, Some(FencingToken(token))) => {
+                covered("key in doubt");
+                return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
+            }
+            (Purpose::Fence, None) => Stage::Fence { token },
+            (Purpose::Reopen, None) => Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() },
+        };
+        (self.votes, self.round) = (0, self.round + 1);
+        self.send(env, correlation_id, u8::MAX);
+        SubRequestStatus::Waiting
     }
 
     fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {

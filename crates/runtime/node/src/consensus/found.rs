@@ -1,7 +1,8 @@
 //! Founding a Raft group, for a new shard or for one that has lost most of its members. Only an operator may, since the
 //! founder can lack entries that the lost members had committed.
 
-use super::{Group, Membership, Saved};
+use super::{Change, Group, Membership, Saved};
+use crate::Term;
 use crate::bytes::{decode, encode};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
@@ -24,10 +25,11 @@ impl Group {
             disk.log(&Record::Group(index, record.clone()));
             saved.replay(disk, record);
         };
+        let had_a_log = saved.former.is_some() || saved.log.end().1 > 0;
         if saved.former.is_some() {
             covered("group founded from a former log");
             log(&mut saved, GroupRecord::Restore);
-        } else if saved.log.end().1 == 0 {
+        } else if !had_a_log {
             let resident = encode(&saved.resident).into();
             log(
                 &mut saved,
@@ -46,6 +48,11 @@ impl Group {
             [Membership::Add(lifecycle.own().0)].into_iter().chain(others.map(Membership::Remove)).collect();
         for change in changes {
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: true, data: &encode(&change) };
+            log(&mut saved, GroupRecord::Entry(entry));
+        }
+        if had_a_log {
+            let data = &encode(&Change::Forced(Term(term)));
+            let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: false, data };
             log(&mut saved, GroupRecord::Entry(entry));
         }
         let hard_state = RaftHardState { term, vote: 0, commit: saved.log.end().1 };

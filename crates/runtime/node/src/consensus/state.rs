@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::bytes::decode_all;
 use crate::storage::Cache;
 use crate::wire::{OperationId, Watermark};
-use crate::{Bytes, GroupId, OperationNumber, WorkflowId};
+use crate::{Bytes, GroupId, OperationNumber, Term, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
@@ -25,6 +25,8 @@ pub enum Change<'a> {
     Watermark(GroupId, Watermark),
     Suspended(u64),
     Calendar(CalendarState),
+    /// A forced recovery has founded the group again, in this term.
+    Forced(Term),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -36,6 +38,8 @@ pub struct Resident {
     /// How many workflows have left memory for the store.
     pub suspended: u64,
     pub calendar: CalendarState,
+    /// The term of the last forced recovery, or 0. What leaders did before it may be forgotten.
+    pub forced_in: Term,
 }
 
 /// Where the group's calendar stands.
@@ -75,6 +79,7 @@ impl Resident {
                 Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
                 Change::Suspended(size) => self.suspended = size,
                 Change::Calendar(state) => self.calendar = state,
+                Change::Forced(term) => self.forced_in = term,
             }
         }
     }

@@ -27,6 +27,11 @@ impl Numbers {
         Numbers { term, last: term.0 << TERM_SHIFT | index }
     }
 
+    /// A number above all those of earlier terms, and below all those of this one.
+    pub fn start_of(term: Term) -> u64 {
+        term.0.saturating_mul(1 << TERM_SHIFT)
+    }
+
     pub fn last(&self) -> u64 {
         self.last
     }

@@ -143,6 +143,24 @@ fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
     }
 }
 
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the link has been cut for two seconds")]
+fn a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut() {
+    for cut in SETS {
+        let mut cluster = with_a_full_key();
+        cluster.coordinators = true;
+        cluster.start(GATE);
+        cluster.quiesce();
+        cluster.cut_from_gateway.insert(cut);
+        for _ in 0..20 {
+            assert_eq!(cluster.ask("add j a"), "Done");
+            cluster.wait(100 * MILLISECOND);
+        }
+        assert_eq!(cluster.ask("add k d"), "Full", "the link has been cut for two seconds");
+    }
+}
+
 #[test]
 fn a_gateway_is_told_full_while_a_replica_catches_up() {
     for [loser, slow, _] in ROTATIONS {

@@ -64,8 +64,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Build with `--keep` and the version that admitted them, or end them with `becalm workflows` and `cancel`.",
         ),
         "errored_workflows" => (
-            "Workflows have errored after an external call",
-            "`becalm workflows` lists their calls' keys. Undo or accept each call with its service, then `becalm cancel`.",
+            "Workflows have errored after an external call, or keys are in doubt after a forced recovery",
+            "`becalm workflows` lists them. Undo or accept each call with its service, then `becalm cancel`.",
         ),
         "rules_stopped" => (
             "A rule is over its budget, so some derived facts are missing",

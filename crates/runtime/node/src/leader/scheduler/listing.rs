@@ -8,7 +8,7 @@ use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::suspended::MAX_REPORTED;
-use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowPage, metered};
+use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowPage, metered};
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
 const LACK_SHOWN_FOR: Micros = 5 * SECOND;
@@ -23,7 +23,7 @@ impl Scheduler {
         let waiting_for = |what| troubled.values().filter(move |it| it.waits_for == what).map(|it| it.workflow);
         let unreadable = self.unreadable.iter().map(|id| id.0);
         status.awaiting_version.extend(waiting_for(WaitsFor::Program).chain(unreadable));
-        status.errored.extend(waiting_for(WaitsFor::Operator));
+        status.errored.extend(waiting_for(WaitsFor::Operator).chain(self.thaws.in_doubt.keys().map(|token| token.0)));
         let lacked = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.lacks_version = status.lacks_version.or(lacked);
         status.stuck_calls.extend(troubled.into_values().filter_map(|it| it.stuck_call));
@@ -55,7 +55,11 @@ impl Scheduler {
         }
         let mut rest: Vec<_> = self.running.values().filter(|it| it.id.0 >= from && !it.journal.suspended).collect();
         rest.sort_unstable_by_key(|workflow| workflow.id);
-        let workflows = rest.iter().take(limit).map(|workflow| workflow.summary(cx.env, now)).collect();
-        WorkflowPage { workflows, next: rest.get(limit).map(|workflow| workflow.id.0) }
+        let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, now));
+        let mut workflows = Vec::from_iter(in_memory.chain(self.thaws.summaries(WorkflowId(from)).take(limit + 1)));
+        workflows.sort_unstable_by_key(|summary| summary.workflow);
+        let next = workflows.get(limit).map(|summary| summary.workflow);
+        workflows.truncate(limit);
+        WorkflowPage { workflows, next }
     }
 }

@@ -1,6 +1,10 @@
 //! Thaws: reopening a key that some replica has frozen, and that no workflow holds.
 //!
-//! Either a leader fenced it and never committed the intent, or that replica missed a decision.
+//! Either a leader fenced it and never committed the intent, or that replica missed a decision. But if the key was frozen
+//! before a forced recovery, its workflow may be forgotten, and may have paid for it. It is then *in doubt*: it is listed
+//! like a workflow that waits for an operator, under its token, and only cancelling that reopens it.
+
+use std::collections::BTreeMap;
 
 use super::Scheduler;
 use crate::caller::{Owner, Work};
@@ -8,18 +12,43 @@ use crate::consensus::journal::Fence;
 use crate::env::{Env, HashMap};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
+use crate::leader::workflow::abridged;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, FencingToken, Outcome, TableId, WorkflowId};
+use crate::{Bytes, FencingToken, Outcome, TableId, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// The thaws under way, by token; and their keys.
 pub struct Thaws {
     by_token: HashMap<WorkflowId, Fence>,
     keys: HashMap<(TableId, Bytes), ()>,
+    /// The keys in doubt, by the token that froze them. Nothing is stored, because every probe finds that again.
+    pub in_doubt: BTreeMap<WorkflowId, (TableId, Bytes)>,
 }
 
 impl Thaws {
     pub fn new(env: &Env) -> Thaws {
-        Thaws { by_token: env.new_map(), keys: env.new_map() }
+        Thaws { by_token: env.new_map(), keys: env.new_map(), in_doubt: BTreeMap::new() }
+    }
+
+    pub fn note_doubt(&mut self, outcome: &Outcome) {
+        if let Outcome::InDoubt { table, key, token } = outcome {
+            self.in_doubt.insert(WorkflowId(*token), (*table, key.clone()));
+        }
+    }
+
+    /// The keys in doubt from this token on, as an operator is shown them.
+    pub fn summaries(&self, from: WorkflowId) -> impl Iterator<Item = WorkflowSummary> {
+        self.in_doubt.range(from..).map(|(token, (_, key))| WorkflowSummary {
+            workflow: token.0,
+            version: 0,
+            key: abridged(key),
+            identity: String::new(),
+            waits_for: WaitsFor::Operator,
+            holds: 1,
+            suspended: false,
+            calls: Vec::new(),
+            may_be_cancelled: true,
+            stuck_call: None,
+        })
     }
 }
 
@@ -36,13 +65,33 @@ impl Scheduler {
     }
 
     pub fn reopen(&mut self, cx: &mut Context, fence: Fence) {
+        self.reopen_unless_doubted(cx, fence, self.shared.doubted_below);
+    }
+
+    /// Reopens the key that is in doubt under this token, if any. That token is below those of all later holds.
+    pub(super) fn end_doubt(&mut self, cx: &mut Context, token: WorkflowId) {
+        if let Some((table, key)) = self.thaws.in_doubt.get(&token).cloned() {
+            covered("key in doubt reopened by an operator");
+            self.reopen_unless_doubted(cx, Fence { table, key, token: FencingToken(token.0) }, FencingToken::default());
+        }
+    }
+
+    fn reopen_unless_doubted(&mut self, cx: &mut Context, fence: Fence, doubted_below: FencingToken) {
         let number = WorkflowId(fence.token.0);
-        cx.caller.begin(cx.env, Owner::Thaw(number), Work::reopen(cx.env, fence.table, fence.key.clone(), fence.token));
+        cx.caller.begin(
+            cx.env,
+            Owner::Thaw(number),
+            Work::reopen(cx.env, fence.table, fence.key.clone(), fence.token, doubted_below),
+        );
         self.thaws.by_token.insert(number, fence);
     }
 
     pub(super) fn end_thaw(&mut self, number: WorkflowId, outcome: Outcome) {
-        covered(if outcome == Outcome::Done { "orphan thawed" } else { "sealed key not thawed" });
-        self.thaws.by_token.remove(&number).into_iter().for_each(|fence| _ = self.thaws.keys.remove(&fence.lock_key()));
+        let Some(lock_key) = self.thaws.by_token.remove(&number).map(|fence| fence.lock_key()) else { return };
+        self.thaws.keys.remove(&lock_key);
+        if let Outcome::Done | Outcome::Sealed = outcome {
+            covered(if outcome == Outcome::Done { "orphan thawed" } else { "sealed key not thawed" });
+            self.thaws.in_doubt.retain(|_, doubted| *doubted != lock_key);
+        }
     }
 }

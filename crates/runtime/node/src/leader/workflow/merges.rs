@@ -21,13 +21,20 @@ impl Workflow {
         self.state = State::Checking { step, rpc, merge: Box::new(merge) };
     }
 
-    /// Handles the outcome of the step's RPC, which ends the step unless it was a check that found some room.
-    pub fn rpc_done(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
+    /// The outcome of the pending step, given that of its RPC, which left out any keys that were found full.
+    pub(super) fn with_full_keys(&self, outcome: Outcome) -> Outcome {
+        match &self.obligations.pending {
+            Some((_, Intent::Op { full_keys, .. })) if !full_keys.is_empty() && outcome == Outcome::Done => {
+                Outcome::Full
+            }
+            _ => outcome,
+        }
+    }
+
+    /// Ends the step if no key has room, and otherwise journals the merge.
+    pub(super) fn checked(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
         let State::Checking { step, ref merge, .. } = self.state else {
-            let is_partly_full =
-                matches!(&self.obligations.pending, Some((_, Intent::Op { full_keys, .. })) if !full_keys.is_empty());
-            let outcome = if is_partly_full && outcome == Outcome::Done { Outcome::Full } else { outcome };
-            return self.end_step(cx, shared, outcome);
+            unreachable!("only a workflow that has asked is answered")
         };
         let full_keys = if let Outcome::FullKeys(keys) = outcome { keys } else { Vec::new() };
         if matches!(&**merge, Op::Merge { writes, .. } if !writes.is_empty() && writes.len() == full_keys.len()) {

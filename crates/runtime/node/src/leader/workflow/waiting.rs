@@ -126,6 +126,7 @@ impl Workflow {
             self.state,
             State::Working { .. }
                 | State::Checking { .. }
+                | State::Confirming { .. }
                 | State::Queued { .. }
                 | State::Watching { .. }
                 | State::Blocked
@@ -200,7 +201,7 @@ impl Workflow {
 }
 
 /// The hex of a key or an identity, cut short if it is long. Clients choose them, and a page of a listing is sent whole.
-fn abridged(bytes: &[u8]) -> String {
+pub fn abridged(bytes: &[u8]) -> String {
     if bytes.len() > MOST_BYTES_LISTED { hex(&bytes[..MOST_BYTES_LISTED]) + "..." } else { hex(bytes) }
 }
 

@@ -1,0 +1,128 @@
+//! A forced recovery forgets workflows, or the ends of their journals. The keys that they held may have been paid for.
+
+use std::collections::BTreeSet;
+
+use becalm_node::{Input, NodeId, SECOND, WaitsFor};
+
+use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::stocked;
+
+const SURVIVOR: NodeId = FLOWS[2];
+
+/// Loses the disks of all but the survivor, which has been cut off, and founds the shard from that.
+fn recover(cluster: &mut Cluster) {
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.clear();
+    cluster.cut_links.clear();
+    cluster.stuck = None;
+    cluster.found(SURVIVOR);
+    cluster.wait(10 * SECOND);
+}
+
+fn charges(cluster: &Cluster) -> usize {
+    BTreeSet::from_iter(&cluster.calls).len()
+}
+
+/// Cancels the one thing that waits for an operator.
+fn cancel_what_is_listed(cluster: &mut Cluster) {
+    let leader = cluster.leader(FLOWS);
+    let [workflow] = cluster.status(leader).errored[..] else { panic!("{:?}", cluster.workflows(leader)) };
+    let listed = cluster.workflows(leader).into_iter().find(|it| it.workflow == workflow).unwrap();
+    assert!(listed.waits_for == WaitsFor::Operator && listed.may_be_cancelled && listed.key == "6b");
+    cluster.input(leader, Input::Cancel { workflow });
+    cluster.wait(5 * SECOND);
+}
+
+/// A checkout of `k` has made its call, and the survivor has heard nothing of it.
+fn with_a_forgotten_checkout() -> Cluster {
+    let mut cluster = stocked(2);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster
+}
+
+/// A checkout of `k` holds its seal and waits for its take, which is the last that the survivor hears.
+fn with_a_journal_that_ends_at_the_take(units: usize) -> Cluster {
+    let mut cluster = stocked(units);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster
+}
+
+#[test]
+fn a_key_that_a_forgotten_workflow_held_stays_frozen_and_is_listed() {
+    let mut cluster = with_a_forgotten_checkout();
+    recover(&mut cluster);
+    assert_eq!(["add k b", "buy k 2", "buy j 1"].map(|it| cluster.ask(it)), ["504", "504", "sealed "]);
+    assert_eq!(charges(&cluster), 2);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(10 * SECOND);
+    assert_eq!((cluster.status(cluster.leader(FLOWS)).errored.len(), charges(&cluster)), (1, 2));
+}
+
+#[test]
+fn once_an_operator_has_reopened_it_the_same_request_is_charged_under_the_same_key() {
+    let mut cluster = with_a_forgotten_checkout();
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cancel_what_is_listed(&mut cluster);
+    assert_eq!((cluster.ask("buy k 1"), charges(&cluster)), ("sealed a".into(), 1));
+    assert!(cluster.status(cluster.leader(FLOWS)).errored.is_empty());
+}
+
+#[test]
+fn a_workflow_that_was_only_interrupted_goes_on() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(1);
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    cluster.quiesce();
+    assert!(cluster.status(cluster.leader(FLOWS)).errored.is_empty());
+}
+
+#[test]
+fn a_workflow_that_may_have_paid_in_what_was_forgotten_does_not_reopen_its_key() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(1);
+    cluster.stuck = Some("k");
+    cluster.cut_links.clear();
+    cluster.wait(SECOND);
+    assert_eq!(charges(&cluster), 1);
+    cluster.cut_off.extend(UNITS);
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.remove(&SURVIVOR);
+    cluster.found(SURVIVOR);
+    cluster.wait(10 * SECOND);
+    cluster.cut_off.clear();
+    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["Unavailable", "504"]);
+    cancel_what_is_listed(&mut cluster);
+    assert_eq!(cluster.ask("add k b"), "Done");
+}
+
+#[test]
+fn a_workflow_whose_release_was_forgotten_does_not_commit_over_later_adds() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(1);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("add k b"), "Done", "the take has given up");
+    recover(&mut cluster);
+    assert_eq!((cluster.ask("read k"), charges(&cluster)), ("open ab".into(), 0));
+    cancel_what_is_listed(&mut cluster);
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the key of a forgotten workflow is open")]
+fn a_key_stays_frozen_when_every_replica_of_its_workflow_is_lost() {
+    let mut cluster = with_a_forgotten_checkout();
+    cluster.cut_off.clear();
+    FLOWS.into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
+    cluster.run_until(|cluster| FLOWS.into_iter().any(|node| cluster.status(node).needs_founding));
+    cluster.found(FLOWS.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap());
+    cluster.wait(10 * SECOND);
+    cluster.ask("buy k 2");
+    assert_eq!(charges(&cluster), 1, "the key of a forgotten workflow is open");
+}

@@ -1,0 +1,28 @@
+# 22. Forced recovery reopened a paid cart
+
+**Part of this is still open.**
+
+## How it showed
+A checkout had sealed its cart and been charged when two Checkout disks were lost. The third replica had been down. After `force-recover`, the shard thawed the cart unasked, `status` was healthy, and the next checkout charged it again.
+
+## Cause
+A leader takes a frozen key that none of its workflows holds for an orphan. After a forced recovery its workflow may merely be forgotten.
+
+## Fix
+A founding of a group that had a log records its term in the group's state. A key is *in doubt* if a probe of a majority finds it frozen under a token from before that term (`caller/probe.rs`).
+
+- A thaw does not reopen such a key, and a new seal probes before it fences, since a fence would erase the evidence. The seal waits and does not give up, because it may be the forgotten request, sent again.
+- The key is listed as waiting for an operator, and `cancel` lifts exactly that freeze, which is below any later hold.
+- An inherited workflow that has made no call may have paid in what was forgotten, so its release leaves the key in doubt.
+- It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
+
+**What is left.** A founding from replicas that are all blank looks like `init` to the node, so it doubts nothing. A take or a read that follows a call can still come out otherwise than the forgotten one.
+And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left. Only the first has a test.
+
+## Test
+`protocols/forgotten_holds.rs`. Four tests failed before, and one shows that a workflow which was only interrupted still goes on. The last is expected to fail.
+The audit's `force_recover` now reopens the carts that are listed, as the manual asks.
+
+## Cost
+The format changes. After a forced recovery, every seal of that shard takes two more hops, for ever. A cart whose checkout was in flight, and is rejected before its payment, needs an operator even if nothing was lost.
+An inherited workflow with a seal waits for every replica of its key. These are reasoned, and not measured.
