@@ -13,7 +13,7 @@ A founding of a group that had a log records its term in the group's state. A ke
 
 - A thaw does not reopen such a key, and a new seal probes before it fences, since a fence would erase the evidence. The seal waits and does not give up, because it may be the forgotten request, sent again.
 - The key is listed as waiting for an operator, and `cancel` lifts exactly that freeze, which is below any later hold.
-- An inherited workflow that has made no call may have paid in what was forgotten, so its release leaves the key in doubt.
+- An inherited workflow that has made no call may have paid in what was forgotten, so its release waits for the operator too. At first it answered and left the key frozen, and the simulator rightly objected.
 - It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
 
 **What is left.** A founding from replicas that are all blank looks like `init` to the node, so it doubts nothing. A take or a read that follows a call can still come out otherwise than the forgotten one.

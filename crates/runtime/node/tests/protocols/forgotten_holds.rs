@@ -97,9 +97,9 @@ fn a_workflow_that_may_have_paid_in_what_was_forgotten_does_not_reopen_its_key()
     cluster.found(SURVIVOR);
     cluster.wait(10 * SECOND);
     cluster.cut_off.clear();
-    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["Unavailable", "504"]);
+    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["504"; 2]);
     cancel_what_is_listed(&mut cluster);
-    assert_eq!(cluster.ask("add k b"), "Done");
+    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["Unavailable", "Done"]);
 }
 
 #[test]

@@ -22,11 +22,13 @@ pub struct Thaws {
     keys: HashMap<(TableId, Bytes), ()>,
     /// The keys in doubt, by the token that froze them. Nothing is stored, because every probe finds that again.
     pub in_doubt: BTreeMap<WorkflowId, (TableId, Bytes)>,
+    /// The settlements that were to reopen a key in doubt. Each is over only when an operator has done so.
+    pub awaiting_operator: Vec<((TableId, Bytes), Owner)>,
 }
 
 impl Thaws {
     pub fn new(env: &Env) -> Thaws {
-        Thaws { by_token: env.new_map(), keys: env.new_map(), in_doubt: BTreeMap::new() }
+        Thaws { by_token: env.new_map(), keys: env.new_map(), in_doubt: BTreeMap::new(), awaiting_operator: Vec::new() }
     }
 
     pub fn note_doubt(&mut self, outcome: &Outcome) {
@@ -86,12 +88,14 @@ impl Scheduler {
         self.thaws.by_token.insert(number, fence);
     }
 
-    pub(super) fn end_thaw(&mut self, number: WorkflowId, outcome: Outcome) {
+    pub(super) fn end_thaw(&mut self, cx: &mut Context, number: WorkflowId, outcome: Outcome) {
         let Some(lock_key) = self.thaws.by_token.remove(&number).map(|fence| fence.lock_key()) else { return };
         self.thaws.keys.remove(&lock_key);
         if let Outcome::Done | Outcome::Sealed = outcome {
             covered(if outcome == Outcome::Done { "orphan thawed" } else { "sealed key not thawed" });
             self.thaws.in_doubt.retain(|_, doubted| *doubted != lock_key);
+            let reopened = Vec::from_iter(self.thaws.awaiting_operator.extract_if(.., |it| it.0 == lock_key));
+            reopened.into_iter().for_each(|(_, settlement)| self.rpc_done(cx, settlement, Outcome::Done));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What a workflow does about seals from before a forced recovery, which may have forgotten the end of any journal.
 //!
 //! A workflow that was inherited with a seal, and had made no call, may since have paid or have released the key. So it
-//! confirms that it still holds the key before it pays or commits, and its release leaves the key for an operator to reopen.
+//! confirms that it still holds the key before it pays or commits, and its release waits for an operator to reopen it.
 //! After a call it needs neither, since the service's answer decides what follows, and that is given again.
 
 use super::{Body, SchedulerState, State, Workflow};
