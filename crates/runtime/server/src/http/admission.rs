@@ -14,6 +14,8 @@ use crate::os::tcp;
 
 /// The most work between two looks at the answers that have come. A request and a short read are each one unit.
 pub const WORK_PER_ITERATION: usize = 256;
+/// So are this many frames of HTTP/2, or small records of TLS.
+pub const FRAMES_PER_UNIT: usize = 4;
 
 /// An entry of the queue.
 pub enum Work {
@@ -67,6 +69,8 @@ impl Server {
             let key = connection.key;
             if let Some(http2) = &connection.http2 {
                 self.unread.push(since, http2.rank(self.last_iteration), key);
+            } else if connection.socket.is_handshaking() {
+                self.handshakes.push(since, 0, key);
             } else {
                 let work = if connection.is_uploading() { Work::Upload(key) } else { Work::Serve(key) };
                 self.push(since, work);
@@ -78,8 +82,34 @@ impl Server {
         self.queue.push(since, work.class(), work);
     }
 
-    pub(super) fn serve_queue(&mut self, now: Time, handler: &mut Handler) {
-        let (most, mut done, mut refused) = (self.limits.work_per_iteration, 0, 0);
+    /// Whether anything waits for its turn.
+    pub(super) fn has_queued_work(&self) -> bool {
+        !self.queue.is_empty() || !self.handshakes.is_empty()
+    }
+
+    /// Handshakes and all other work each have half of an iteration, and whatever the other leaves. In one queue, a crowd
+    /// of newcomers would take nearly all of it, since each costs as much as dozens of requests.
+    pub(super) fn serve_queues(&mut self, now: Time, handler: &mut Handler) {
+        let most = self.limits.work_per_iteration;
+        let mut done = self.serve_handshakes(now, most / 2, handler).min(most / 2);
+        done += self.serve_queue(now, most - done, handler);
+        self.serve_handshakes(now, most.saturating_sub(done), handler);
+    }
+
+    /// Like [`Server::serve_queue`], for the connections that have yet to finish a handshake.
+    fn serve_handshakes(&mut self, now: Time, most: usize, handler: &mut Handler) -> usize {
+        let mut done = 0;
+        while done < most
+            && let Some(turn) = self.handshakes.next_turn(now)
+        {
+            done += self.serve(now, turn, SHORT_READ, handler);
+        }
+        done
+    }
+
+    /// Gives turns until they have cost at least `most` units of work, and returns how many they cost.
+    fn serve_queue(&mut self, now: Time, most: usize, handler: &mut Handler) -> usize {
+        let (mut done, mut refused) = (0, 0);
         while done < most
             && let Some(Turn { since, item, expired }) =
                 next_turn(&mut self.queue, now, refused < REFUSALS_PER_ITERATION)
@@ -94,6 +124,7 @@ impl Server {
                 Work::Streams(item) => self.serve_streams(now, Turn { since, item, expired }, most - done, handler),
             };
         }
+        done
     }
 
     /// Gives a connection its turn, in which it may read `limit` bytes. Returns how much work that was: a TLS
@@ -118,6 +149,7 @@ impl Server {
             response
         });
         let (is_uploading, is_http2) = (connection.is_uploading(), connection.http2.is_some());
+        let decrypting = connection.socket.take_records() / FRAMES_PER_UNIT;
         if !is_uploading && !is_http2 && connection.has_work() {
             // The next request of a pipeline waits for the next iteration, so that one client cannot fill this one.
             self.ready.push(connection_id);
@@ -130,7 +162,7 @@ impl Server {
             // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
             self.enqueue(if turn.expired { now } else { turn.since }, connection_id);
         }
-        requests.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 }
+        decrypting.max(requests.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 })
     }
 }
 

@@ -5,7 +5,7 @@ use serde::Serialize;
 
 #[derive(Serialize)]
 pub struct Problem {
-    /// The name of the problem's metric, without `becalm_`.
+    /// The name of the problem's metric, without `becalm_`. A difference between nodes has no metric.
     pub name: &'static str,
     pub title: &'static str,
     pub advice: &'static str,
@@ -47,6 +47,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         "data_missing" => (
             "A node waits, because its data or its anchor is blank, old or damaged",
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
+        ),
+        "another_history" => (
+            "A node waits, because its data and a peer's are from different foundings of the shard",
+            "Either may be the real one: `founded_at_seconds` in `--json` tells them apart. For each replica that has the \
+             wrong one, stop it, and mount the right volume, or move its data folder away and run `becalm prepare`.",
         ),
         "snapshot_restarts" => (
             "A node that is catching up has had to begin again, because it fell behind the writes",
@@ -112,6 +117,7 @@ mod tests {
             (Status { disk_slow: true, ..well() }, "what else uses it"),
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),
+            (Status { another_history: true, ..well() }, "move its data folder away"),
             (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
