@@ -9,20 +9,27 @@ A checkout had sealed its cart and been charged when two Checkout disks were los
 A leader takes a frozen key that none of its workflows holds for an orphan. After a forced recovery its workflow may merely be forgotten.
 
 ## Fix
-A founding of a group that had a log records its term in the group's state. A key is *in doubt* if a probe of a majority finds it frozen under a token from before that term (`caller/probe.rs`).
+A forced recovery of a group records its term in the group's state. A key is *in doubt* if a probe of a majority finds it frozen under a token from before that term (`caller/probe.rs`).
 
 - A thaw does not reopen such a key, and a new seal probes before it fences, since a fence would erase the evidence. The seal waits and does not give up, because it may be the forgotten request, sent again.
 - The key is listed as waiting for an operator, and `cancel` lifts exactly that freeze, which is below any later hold.
 - An inherited workflow that has made no call may have paid in what was forgotten, so its release leaves the key in doubt.
 - It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
 
-**What is left.** A founding from replicas that are all blank looks like `init` to the node, so it doubts nothing. A take or a read that follows a call can still come out otherwise than the forgotten one.
-And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left. Only the first has a test.
+**What is left.** A take or a read that follows a call can still come out otherwise than the forgotten one.
+And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left. Neither has a test. The review below found a third.
 
 ## Test
-`protocols/forgotten_holds.rs`. Four tests failed before, and one shows that a workflow which was only interrupted still goes on. The last is expected to fail.
+`protocols/forgotten_holds.rs`. Five tests failed before, and one shows that a workflow which was only interrupted still goes on.
 The audit's `force_recover` now reopens the carts that are listed, as the manual asks.
 
 ## Cost
 The format changes. After a forced recovery, every seal of that shard takes two more hops, for ever. A cart whose checkout was in flight, and is rejected before its payment, needs an operator even if nothing was lost.
 An inherited workflow with a seal waits for every replica of its key. These are reasoned, and not measured.
+
+## Review
+Someone who had not written the fix read it, and scripted what they suspected.
+
+- **A shard that was lost whole still reopened paid carts,** since its blank replicas could not tell that from `init`. The command knows, and now says so (`Input::Found::is_new`).
+- **A deposed leader's log may end in an intent that was never committed,** and a founding from it commits that. The workflow then counted as having made its call, or its decision, and confirmed nothing. Its successor had
+  released the key, so it erased an acknowledged add, or paid for a cart that another request had bought. The three tests in `protocols/uncommitted_intents.rs` show this, and are expected to fail.

@@ -176,7 +176,7 @@ fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
         return Response::problem(409, "conflict", "This node's shard does not need to be founded in this way.");
     };
     tracing::warn!(after_term, only_if_blank, "an operator asked to found the shard from this node");
-    node.handle(now, Input::Found { after_term: Term(after_term) });
+    node.handle(now, Input::Found { after_term: Term(after_term), is_new: only_if_blank });
     Response::json(200, &b"{}"[..])
 }
 

@@ -17,8 +17,16 @@ const TERMS_SKIPPED: u64 = 1 << 10;
 
 impl Group {
     /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
-    /// added as they begin their new incarnations, and get the state as a snapshot.
-    pub fn found(env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle, index: u8, mut saved: Saved) -> Group {
+    /// added as they begin their new incarnations, and get the state as a snapshot. Unless the shard `is_new`, the group
+    /// records that it may have forgotten something, even if no log is left to show that.
+    pub fn found(
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &Lifecycle,
+        index: u8,
+        mut saved: Saved,
+        is_new: bool,
+    ) -> Group {
         let former_term = saved.former.as_ref().map_or(0, |former| former.log.hard_state.term);
         let term = saved.log.hard_state.term.max(former_term).max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let mut log = |saved: &mut Saved, record: GroupRecord| {
@@ -50,7 +58,7 @@ impl Group {
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: true, data: &encode(&change) };
             log(&mut saved, GroupRecord::Entry(entry));
         }
-        if had_a_log {
+        if had_a_log || !is_new {
             let data = &encode(&Change::Forced(Term(term)));
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: false, data };
             log(&mut saved, GroupRecord::Entry(entry));

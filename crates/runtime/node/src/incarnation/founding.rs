@@ -49,8 +49,9 @@ impl Lifecycle {
     }
 
     /// Begins to ask the peers to stop. A repeated command keeps the nonce, so that slow peers can still echo it.
-    pub fn intend_to_found(&mut self, env: &mut Env) {
+    pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool) {
         self.intent.get_or_insert(env.random());
+        self.founds_a_new_shard = is_new;
         self.heartbeat_at = env.now;
     }
 

@@ -17,10 +17,10 @@ use crate::wire::{Founding, Header, Heartbeat, LogEnd, PerGroup};
 
 impl StorageNode {
     /// Handles the operator's command. The shard is founded once every peer has stopped.
-    pub fn intend_to_found(&mut self, env: &mut Env, after_term: Term) {
+    pub fn intend_to_found(&mut self, env: &mut Env, after_term: Term, is_new: bool) {
         if self.lifecycle.needs_founding(env.now, &self.group_progress()) {
             self.lifecycle.handle_term(&mut self.disk, after_term);
-            self.lifecycle.intend_to_found(env);
+            self.lifecycle.intend_to_found(env, is_new);
         }
     }
 
@@ -55,13 +55,14 @@ impl StorageNode {
     fn found(&mut self, env: &mut Env, caller: &mut Caller, progress: &GroupProgress) {
         covered("shard founded");
         env.notice("founds its shard, from its own data alone");
+        let is_new = self.lifecycle.founds_a_new_shard;
         self.lifecycle.found(env, &mut self.disk, progress);
         self.catch_up = None;
         self.replica.frozen.mute_all();
         let delegated = self.lifecycle.identity.delegated;
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
-            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
+            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, is_new),
         });
         for group in 0..env.groups as u8 {
             caller.cancel_workflows(env, group);
@@ -78,7 +79,7 @@ impl StorageNode {
         self.lifecycle.begin(env, &mut self.disk, founding);
         self.catch_up = Some(CatchUp::default());
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
-            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
+            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, false),
             None => this.empty_member(env, index, saved),
         });
     }

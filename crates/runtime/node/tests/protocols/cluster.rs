@@ -168,7 +168,8 @@ impl Cluster {
     /// Gives the command once, and does not wait for what comes of it.
     pub fn ask_to_found(&mut self, node: NodeId) {
         let after_term = self.nodes.keys().map(|&node| self.status(node).highest_term).max().unwrap();
-        self.input(node, Input::Found { after_term });
+        let is_new = self.nodes.keys().all(|&other| !self.status(other).remembers.contains(&node));
+        self.input(node, Input::Found { after_term, is_new });
     }
 
     pub fn start(&mut self, node: NodeId) {

@@ -113,9 +113,7 @@ fn a_workflow_whose_release_was_forgotten_does_not_commit_over_later_adds() {
     assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the key of a forgotten workflow is open")]
 fn a_key_stays_frozen_when_every_replica_of_its_workflow_is_lost() {
     let mut cluster = with_a_forgotten_checkout();
     cluster.cut_off.clear();

@@ -69,7 +69,7 @@ fn a_group_that_could_still_recover_is_not_founded_again() {
     cluster.start(UNITS[2]);
     cluster.wait(5 * SECOND);
     assert!(!cluster.status(UNITS[2]).needs_founding);
-    cluster.input(UNITS[2], Input::Found { after_term: Term(0) });
+    cluster.input(UNITS[2], Input::Found { after_term: Term(0), is_new: false });
     cluster.wait(5 * SECOND);
     cluster.start(UNITS[1]);
     cluster.quiesce();

@@ -192,3 +192,24 @@ fn a_checkpoint_keeps_how_far_another_shard_had_got() {
     cut_the_power(&mut cluster, images);
     assert_eq!(cluster.ask("read k"), "503");
 }
+
+/// No node that knows better answers the old volume, so it serves. A new gateway hears from it first.
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "an old seal has erased an acknowledged add")]
+fn a_caller_does_not_spread_the_seal_of_an_old_volume() {
+    let (mut cluster, [volume, _]) = lose_a_seal();
+    recover_and_add(&mut cluster);
+    let (old, others) = (SETS[0], [&SETS[1..], &FLOWS, &UNITS].concat());
+    cluster.kill(GATE);
+    cluster.disconnect(&others, &[old, GATE]);
+    mount(&mut cluster, old, volume);
+    cluster.start(GATE);
+    cluster.wait(SECOND);
+    let read = cluster.send("read k");
+    cluster.wait(SECOND / 2);
+    cluster.cut_links.clear();
+    cluster.answer(read);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("read k"), "open ab", "an old seal has erased an acknowledged add");
+}

@@ -12,7 +12,7 @@ static SCHEMA: Schema =
 static THAWING_SETS: Program = role(0, &[]);
 static OPTIMISED_FLOWS: Program = role(1, &[(0, 1, try_out)]);
 
-const fn role(role: RoleId, workflows: &'static [(StepId, Version, WorkflowFn)]) -> Program {
+pub const fn role(role: RoleId, workflows: &'static [(StepId, Version, WorkflowFn)]) -> Program {
     let part = Part::Role { role, route: |_, _| unreachable!("it is no front"), workflows, folds: &[], rules: &[] };
     Program { schema: &SCHEMA, part, earlier: &[] }
 }

@@ -39,7 +39,7 @@ impl World<'_> {
                 let after_term = self.nodes().filter_map(|node| Some(self.status(node)?.highest_term)).max();
                 self.remark(format!("the operator founds the shard of node {node}"));
                 self.counts.add("operator: forced recovery", u64::from(!status.blank));
-                self.handle(node, Input::Found { after_term: after_term.unwrap_or_default() });
+                self.handle(node, Input::Found { after_term: after_term.unwrap_or_default(), is_new: status.blank });
             }
         }
     }

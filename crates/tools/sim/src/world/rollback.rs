@@ -46,7 +46,7 @@ pub enum Step {
     Synced(Position),
     Checkpointed,
     DiskFailed,
-    Found(Term),
+    Found(Term, bool),
     Called(CallId, Option<(u16, Vec<u8>)>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
@@ -99,7 +99,7 @@ impl Step {
             Input::Synced(position) => Step::Synced(*position),
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
-            Input::Found { after_term } => Step::Found(*after_term),
+            Input::Found { after_term, is_new } => Step::Found(*after_term, *is_new),
             Input::Called { id, response } => Step::Called(*id, response.clone()),
             Input::Resolve { workflow, idempotency_key, status, body } => {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
@@ -130,7 +130,7 @@ impl Step {
             }
             Step::Checkpointed => node.handle(now, Input::Checkpointed),
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
-            Step::Found(after_term) => node.handle(now, Input::Found { after_term }),
+            Step::Found(after_term, is_new) => node.handle(now, Input::Found { after_term, is_new }),
             Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
             Step::Resolve(workflow, idempotency_key, status, body) => {
                 node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })

@@ -1,0 +1,101 @@
+//! A forced recovery commits all of the survivor's log. If the survivor is a deposed leader, that log may end in an
+//! intent which was never committed, and which its successors went on to contradict.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, Data, FLOWS, GATE, UNITS};
+use crate::program::show;
+use crate::rewrites::{optimised, role};
+use crate::stocked;
+
+const DEPOSED: NodeId = FLOWS[0];
+static ABRUPT: Program = role(1, &[(0, 1, seal_for_good)]);
+
+/// Fences before its admission is committed, and commits the seal with no call.
+fn seal_for_good(cx: Cx, event: &[u8]) -> Flow {
+    let seal = Op::Seal { table: 0, key: event.into() };
+    Box::pin(async move {
+        cx.schedule(Schedule { fence_at_once: true, ..Schedule::default() });
+        let sealed_value = cx.perform(1, seal).await;
+        if let Outcome::SealedValue(_) = sealed_value {
+            cx.schedule(Schedule { answer_with_decision: true, ..Schedule::default() });
+            cx.perform(2, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
+        }
+        show(sealed_value)
+    })
+}
+
+fn cut_off_from_its_peers(cluster: &mut Cluster) {
+    assert_eq!(cluster.leader(FLOWS), DEPOSED);
+    cluster.disconnect(&[DEPOSED], &FLOWS[1..]);
+    cluster.disconnect(&FLOWS[1..], &[DEPOSED]);
+}
+
+fn recover_from_the_deposed_leader(cluster: &mut Cluster) {
+    FLOWS[1..].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_links.clear();
+    cluster.start(DEPOSED);
+    cluster.found(DEPOSED);
+    cluster.wait(10 * SECOND);
+}
+
+/// Only the deposed leader hears of the take, and logs the call. Its successor gives up, and releases the key.
+fn with_an_uncommitted_call() -> Cluster {
+    let mut cluster = stocked(2);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.disconnect(&FLOWS, &UNITS);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cut_off_from_its_peers(&mut cluster);
+    cluster.deliver_lost(DEPOSED, cluster.leader(UNITS));
+    cluster.kill(DEPOSED);
+    cluster.wait(5 * SECOND);
+    cluster.cut_links.clear();
+    assert_eq!((cluster.answer(buy), cluster.ask("add k b")), ("Unavailable".into(), "Done".into()));
+    cluster
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a commit has erased an acknowledged add")]
+fn a_call_that_was_never_committed_does_not_lead_to_a_commit_over_later_adds() {
+    let mut cluster = with_an_uncommitted_call();
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the key is paid for twice")]
+fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought() {
+    let mut cluster = with_an_uncommitted_call();
+    assert_eq!(cluster.ask("buy k 2"), "sealed ab");
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(cluster.calls.len(), 1, "the key is paid for twice");
+}
+
+/// The deposed leader admits a request, fences, and logs its decision, and its peers hear nothing of it.
+fn with_an_uncommitted_decision() -> Cluster {
+    let mut cluster = optimised(|_| {});
+    cluster.edited = Some(&ABRUPT);
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    cluster.wait(3 * SECOND);
+    cut_off_from_its_peers(&mut cluster);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 10);
+    cluster.kill(DEPOSED);
+    cluster.start(GATE);
+    cluster
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a commit has erased an acknowledged add")]
+fn a_decision_that_was_never_committed_does_not_seal_over_later_adds() {
+    let mut cluster = with_an_uncommitted_decision();
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("add k b"), "Done", "the successor has thawed the key");
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
+}
