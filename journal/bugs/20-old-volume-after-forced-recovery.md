@@ -16,7 +16,7 @@ A digest is used and not a position, since a rollback uses positions again. A re
 would have been let in later. So the digest counts only while the founder still keeps that place vacant.
 
 An old volume that starts with its anchor while no node that knows better answers is a rollback like any other, and [the same assumption](04-rolled-back-replica-never-asks.md)
-covers it. It serves until one does, and a caller that has heard of no later incarnation could meanwhile take its seal and write that back to the others.
+covers it. It serves until one does. A caller that has heard of no later incarnation may meanwhile take its seal, but it names its supplier when it writes that back, and the others refuse it.
 
 ## Test
 The first five tests in `node/tests/protocols/history.rs`; four of them fail without the fix. `what_the_sole_survivor_missed_is_forgotten_by_every_replica` used to expect an old disk to

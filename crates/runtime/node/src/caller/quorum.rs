@@ -6,6 +6,8 @@
 //! limit, but only copies what its *suppliers* have said that they hold, and is refused once one of them has lost its
 //! data. So a key never has more facts than its limit times its replicas.
 
+use std::mem::replace;
+
 use super::peers::Peers;
 use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
@@ -40,7 +42,7 @@ pub struct Quorum {
     asked: u8,
     /// The replicas that may be sent a merge which is not forced.
     allowed: u8,
-    /// The replicas that a read or a fence has its facts from, or on whose word a merge is forced.
+    /// The replicas that a read or a fence has its facts from, or on whose word a merge is forced or a seal written back.
     suppliers: u8,
     votes: u8,
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
@@ -85,6 +87,8 @@ pub enum Stage {
     Sealed {
         payload: Bytes,
         outcome: Option<Box<Outcome>>,
+        /// The stage and the facts to go back to, if that replica turns out to have ended.
+        before: Box<(Stage, Facts)>,
     },
 }
 
@@ -234,7 +238,7 @@ impl Quorum {
                 ToReplica::SealDecision { phase: *phase, sealed_value: facts, payload }
             }
             Stage::Sealed { payload, .. } => {
-                ToReplica::SealDecision { phase: Phase::SEALED, sealed_value: facts, payload }
+                ToReplica::WriteSealBack { sealed_value: facts, payload, suppliers: self.suppliers() }
             }
         }
     }
@@ -348,9 +352,9 @@ impl Quorum {
             Stage::Merge { .. } | Stage::Fence { .. } => Some(Outcome::Sealed),
             _ => None,
         };
-        self.stage = Stage::Sealed { payload: payload.into(), outcome: outcome.map(Box::new) };
-        (self.facts, self.votes, self.flagged, self.frozen) = (facts.to_facts(), voter, 0, 0);
-        self.suppliers = 0;
+        let before = Box::new((replace(&mut self.stage, Stage::Read), replace(&mut self.facts, facts.to_facts())));
+        self.stage = Stage::Sealed { payload: payload.into(), outcome: outcome.map(Box::new), before };
+        (self.votes, self.suppliers, self.flagged, self.frozen) = (voter, voter, 0, 0);
     }
 
     /// Sends a merge again, past any limit, on the word of these replicas that they have all of its paths.
@@ -362,6 +366,9 @@ impl Quorum {
     /// Begins a new round without what a supplier that has ended had said, since no replica would take that from it now.
     fn start_again(&mut self, env: &mut Env, correlation_id: CorrelationId) {
         covered("exchange started again");
+        if let Stage::Sealed { before, .. } = &mut self.stage {
+            (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
+        }
         (self.stage, self.facts) = match self.stage {
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
@@ -421,7 +428,7 @@ impl Quorum {
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
         let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
         match self.stage {
-            Stage::Sealed { ref mut payload, ref mut outcome } if enough => {
+            Stage::Sealed { ref mut payload, ref mut outcome, .. } if enough => {
                 let read =
                     || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: std::mem::take(payload) };
                 return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));

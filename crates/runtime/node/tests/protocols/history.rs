@@ -194,9 +194,7 @@ fn a_checkpoint_keeps_how_far_another_shard_had_got() {
 }
 
 /// No node that knows better answers the old volume, so it serves. A new gateway hears from it first.
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "an old seal has erased an acknowledged add")]
 fn a_caller_does_not_spread_the_seal_of_an_old_volume() {
     let (mut cluster, [volume, _]) = lose_a_seal();
     recover_and_add(&mut cluster);
