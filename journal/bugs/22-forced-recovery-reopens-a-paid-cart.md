@@ -17,7 +17,7 @@ A forced recovery of a group records its term in the group's state. A key is *in
 - It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
 
 **What is left.** A take or a read that follows a call can still come out otherwise than the forgotten one.
-And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left. Neither has a test. The review below found a third.
+And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left. Neither has a test.
 
 ## Test
 `protocols/forgotten_holds.rs`. Five tests failed before, and one shows that a workflow which was only interrupted still goes on.
@@ -32,4 +32,8 @@ Someone who had not written the fix read it, and scripted what they suspected.
 
 - **A shard that was lost whole still reopened paid carts,** since its blank replicas could not tell that from `init`. The command knows, and now says so (`Input::Found::is_new`).
 - **A deposed leader's log may end in an intent that was never committed,** and a founding from it commits that. The workflow then counted as having made its call, or its decision, and confirmed nothing. Its successor had
-  released the key, so it erased an acknowledged add, or paid for a cart that another request had bought. The three tests in `protocols/uncommitted_intents.rs` show this, and are expected to fail.
+  released the key, so it erased an acknowledged add, or paid for a cart that another request had bought. Three tests in `protocols/uncommitted_intents.rs` showed this.
+
+  A founding now names the journals that have entries past its commit index (`Change::ForcedJournal`), and such a workflow confirms its seals before it goes on with its call or commit. If one is lost, the call waits to be
+  resolved by hand, and the commit is withdrawn and waits to be cancelled. So a checkout whose call was the survivor's last news, and whose commit was forgotten, now needs an operator.
+  A commit that finds its key sealed still takes that for its own work, so it gives its stored answer even if another request sealed the key. That has no test.

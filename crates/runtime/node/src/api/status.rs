@@ -109,7 +109,8 @@ pub struct StuckCall {
     pub idempotency_key: String,
     pub seconds: u64,
     /// Whether retries have stopped, because no two reachable clocks can say that the call is young. They go on if a
-    /// replica comes back whose clock can; otherwise an operator must resolve it.
+    /// replica comes back whose clock can; otherwise an operator must resolve it. So it is too if its workflow has lost a
+    /// seal in a forced recovery.
     pub expired: bool,
     /// Whether the call is not being sent, because both its address and its secret have changed since its request began.
     pub withheld: bool,

@@ -1,9 +1,11 @@
 //! Founding a Raft group, for a new shard or for one that has lost most of its members. Only an operator may, since the
 //! founder can lack entries that the lost members had committed.
 
-use super::{Change, Group, Membership, Saved};
+use std::collections::BTreeSet;
+
+use super::{Change, Group, Log, Membership, Saved};
 use crate::Term;
-use crate::bytes::{decode, encode};
+use crate::bytes::{decode, decode_all, encode};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::covered;
@@ -59,7 +61,7 @@ impl Group {
             log(&mut saved, GroupRecord::Entry(entry));
         }
         if had_a_log || !is_new {
-            let data = &encode(&Change::Forced(Term(term)));
+            let data = &record_of_recovery(&saved.log, Term(term));
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: false, data };
             log(&mut saved, GroupRecord::Entry(entry));
         }
@@ -76,4 +78,14 @@ impl Group {
     pub fn into_saved(mut self) -> Saved {
         Saved { log: std::mem::take(self.raft.mut_store()), resident: self.resident, former: self.former }
     }
+}
+
+/// The entry that tells later leaders of a forced recovery, and of the journals to which it commits something.
+fn record_of_recovery(log: &Log, term: Term) -> Vec<u8> {
+    let uncommitted =
+        log.unapplied().map(RaftEntry::of).filter(|it| it.index > log.hard_state.commit && !it.membership);
+    let workflow = |change| if let Change::Journal(workflow, _) = change { Some(workflow) } else { None };
+    let workflows = BTreeSet::from_iter(uncommitted.flat_map(|entry| decode_all(entry.data)).filter_map(workflow));
+    let changes = [Change::Forced(term)].into_iter().chain(workflows.into_iter().map(Change::ForcedJournal));
+    changes.flat_map(|change| encode(&change)).collect()
 }

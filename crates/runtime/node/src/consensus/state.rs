@@ -4,7 +4,7 @@
 //! and read nothing, a thousand takes from one counter are one write, and applying an entry twice to stored keys does
 //! no harm, which is what lets a snapshot be copied while the group goes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ pub enum Change<'a> {
     Calendar(CalendarState),
     /// A forced recovery has founded the group again, in this term.
     Forced(Term),
+    /// That recovery has committed a part of this workflow's journal which may not have been committed before.
+    ForcedJournal(WorkflowId),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -40,6 +42,8 @@ pub struct Resident {
     pub calendar: CalendarState,
     /// The term of the last forced recovery, or 0. What leaders did before it may be forgotten.
     pub forced_in: Term,
+    /// The workflows whose last intents may be a deposed leader's, which its successors have contradicted.
+    pub forced_journals: BTreeSet<WorkflowId>,
 }
 
 /// Where the group's calendar stands.
@@ -74,12 +78,18 @@ impl Resident {
                 Change::Journal(workflow, entries) => {
                     self.journals.entry(workflow).or_default().extend_from_slice(entries)
                 }
-                Change::End(workflow) => _ = self.journals.remove(&workflow),
+                Change::End(workflow) => {
+                    self.journals.remove(&workflow);
+                    self.forced_journals.remove(&workflow);
+                }
                 Change::Dedup(operation_id, dedup_record) => self.dedup_records.set(operation_id, dedup_record),
                 Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
                 Change::Suspended(size) => self.suspended = size,
                 Change::Calendar(state) => self.calendar = state,
                 Change::Forced(term) => self.forced_in = term,
+                Change::ForcedJournal(workflow) => {
+                    self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
+                }
             }
         }
     }

@@ -3,7 +3,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, Data, FLOWS, GATE, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::program::show;
 use crate::rewrites::{optimised, role};
 use crate::stocked;
@@ -55,23 +55,29 @@ fn with_an_uncommitted_call() -> Cluster {
     cluster
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a commit has erased an acknowledged add")]
 fn a_call_that_was_never_committed_does_not_lead_to_a_commit_over_later_adds() {
     let mut cluster = with_an_uncommitted_call();
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the key is paid for twice")]
 fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought() {
     let mut cluster = with_an_uncommitted_call();
     assert_eq!(cluster.ask("buy k 2"), "sealed ab");
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.calls.len(), 1, "the key is paid for twice");
+    // Neither a long wait nor another leader makes the call, and an operator can end it.
+    cluster.wait(40 * SECOND);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(10 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    let call = cluster.status(leader).stuck_calls.remove(0);
+    assert!(call.expired && cluster.calls.len() == 1);
+    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "sealed ab");
 }
 
 /// The deposed leader admits a request, fences, and logs its decision, and its peers hear nothing of it.
@@ -89,13 +95,28 @@ fn with_an_uncommitted_decision() -> Cluster {
     cluster
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a commit has erased an acknowledged add")]
 fn a_decision_that_was_never_committed_does_not_seal_over_later_adds() {
     let mut cluster = with_an_uncommitted_decision();
     cluster.wait(10 * SECOND);
     assert_eq!(cluster.ask("add k b"), "Done", "the successor has thawed the key");
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    // The next leader finds the cancellation in the journal.
+    cluster.disconnect(&FLOWS, &SETS);
+    cluster.wait(SECOND);
+    cluster.start(leader);
+    cluster.cut_links.clear();
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
+    cluster.quiesce();
+}
+
+#[test]
+fn a_decision_that_nobody_has_contradicted_is_carried_out() {
+    let mut cluster = with_an_uncommitted_decision();
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(["read k", "buy k 1"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
+    cluster.quiesce();
 }

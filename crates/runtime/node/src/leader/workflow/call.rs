@@ -37,6 +37,8 @@ pub struct Calling {
     pub retry_for: Micros,
     /// Whether this node makes no attempt, because its secret may not be meant for the call's address.
     pub is_withheld: bool,
+    /// Whether no attempt is made, because the workflow has lost a hold in a forced recovery, and none may have been made.
+    pub has_lost_a_hold: bool,
     pub attempt: Attempt,
 }
 
@@ -78,7 +80,17 @@ impl Workflow {
         let (key, retry_for) =
             (idempotency_key(&env.config.cluster, &self.name, step), retry_seconds.saturating_mul(SECOND));
         let is_withheld = !env.credentials.may_send(&call, &self.secrets);
-        Some(Calling { call: *call, key, resolves, since, asked: since, retry_for, is_withheld, attempt })
+        Some(Calling {
+            call: *call,
+            key,
+            resolves,
+            since,
+            asked: since,
+            retry_for,
+            is_withheld,
+            has_lost_a_hold: self.has_forced_intent,
+            attempt,
+        })
     }
 
     /// Begins a call whose intent is committed.
@@ -127,6 +139,8 @@ impl Workflow {
         if env.services.is_in_flight(id) {
             // It was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
+        } else if calling.has_lost_a_hold {
+            self.back_off(env, shared);
         } else if calling.is_withheld {
             covered("secret withheld");
             self.back_off(env, shared);
@@ -262,7 +276,8 @@ impl Calling {
         if self.attempt == (Attempt::First { timer_restarted: false }) {
             return None;
         }
-        let (age, expired) = (env.clocks.latest(now).agreed_age(&self.since), self.is_expired(env, now));
+        let (age, expired) =
+            (env.clocks.latest(now).agreed_age(&self.since), self.has_lost_a_hold || self.is_expired(env, now));
         let (seconds, withheld) = (age / SECOND, self.is_withheld);
         let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds, expired, withheld };
         (age > STUCK_AFTER || expired || withheld).then(stuck)

@@ -3,10 +3,14 @@
 //! A workflow that was inherited with a seal, and had made no call, may since have paid or have released the key. So it
 //! confirms that it still holds the key before it pays or commits, and its release leaves the key for an operator to reopen.
 //! After a call it needs neither, since the service's answer decides what follows, and that is given again.
+//!
+//! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
+//! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
+//! service knows whether it was made; and a commit is withdrawn.
 
 use super::{Body, SchedulerState, State, Workflow};
 use crate::caller::{Owner, Probe, Purpose, Work};
-use crate::consensus::journal::Fence;
+use crate::consensus::journal::{Fence, Intent};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::{FencingToken, Next, Op, Outcome, StepId, Verdict};
@@ -18,8 +22,21 @@ impl Workflow {
     }
 
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
-        let below = self.doubted_below(shared);
-        self.obligations.frozen().filter(move |fence| fence.token < below)
+        let below = if self.has_forced_intent { shared.doubted_below } else { self.doubted_below(shared) };
+        let committing = self.obligations.committing().filter(|_| self.has_forced_intent);
+        self.obligations.frozen().chain(committing).filter(move |fence| fence.token < below)
+    }
+
+    /// The pending call or settlement, if that is a forced intent which relies on a seal.
+    pub(super) fn intent_to_confirm(&self, shared: &SchedulerState, next: Option<&Next>) -> Option<(StepId, Op)> {
+        if !self.has_forced_intent || self.doubted_holds(shared).next().is_none() {
+            return None;
+        }
+        match (self.obligations.pending.as_ref()?, next) {
+            ((step, Intent::Call { .. }), Some(Next::Perform(_, op)))
+            | ((step, Intent::Op { op: op @ Op::Settle { .. }, .. }), _) => Some((*step, op.clone())),
+            _ => None,
+        }
     }
 
     pub(super) fn must_confirm_holds_before(&self, shared: &SchedulerState, op: &Op) -> bool {
@@ -45,11 +62,17 @@ impl Workflow {
         let State::Confirming { step, op, .. } = std::mem::replace(&mut self.state, State::Running) else {
             unreachable!("only a workflow that has asked is answered")
         };
-        self.has_confirmed_holds = outcome == Outcome::Done;
-        if !self.has_confirmed_holds {
-            covered("hold lost in a forced recovery");
-            self.body = Body::Errored;
+        let is_pending = self.obligations.pending.is_some();
+        // A commit that was sent before the recovery has sealed the key itself.
+        let has_committed = is_pending && matches!(*op, Op::Settle { .. }) && outcome == Outcome::Sealed;
+        self.has_confirmed_holds = outcome == Outcome::Done || has_committed;
+        self.has_forced_intent &= !self.has_confirmed_holds;
+        if self.has_confirmed_holds || is_pending && matches!(*op, Op::Call { .. }) {
+            return self.take_up(cx, shared, Some(Next::Perform(step, *op)));
         }
-        self.perform(cx, shared, self.has_confirmed_holds.then_some(Next::Perform(step, *op)));
+        covered("hold lost in a forced recovery");
+        self.obligations.withdraw_settlement(&mut shared.locks);
+        self.body = Body::Errored;
+        self.perform(cx, shared, None);
     }
 }

@@ -4,6 +4,7 @@ use super::call::{Attempt, idempotency_key};
 use super::locks::News;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
+use crate::consensus::Answer;
 use crate::consensus::Name;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
@@ -56,7 +57,7 @@ impl Workflow {
             }
             _ => false,
         };
-        only_waits && self.has_no_settlements()
+        only_waits && self.has_no_settlements() && !self.has_forced_intent
     }
 
     /// Whether the workflow should leave memory now. One that is only being looked at leaves as soon as it may.
@@ -144,6 +145,11 @@ impl Workflow {
             self.stop_work(cx);
             self.log(cx, shared, &encode(&JournalEntry::Cancelled));
             (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
+            self.has_forced_intent = false;
+            // An answer may have been stored with a decision that has been withdrawn.
+            if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
+                cx.proposer.put(self.name.clone(), &Answer::Given(reply.clone()));
+            }
             let next = self.body.resume(&self.obligations, None);
             self.perform(cx, shared, next);
         }
