@@ -485,3 +485,15 @@ the documents promise after one, which hid that it took two. It now waits 1.1 s.
 | A new gateway is not ready at 0.4 s and is at 0.6 s, where it was 14 s and 16 s | Yes. It asserted the long wait. | Yes, and it now has to serve a request too. |
 | A gateway that knows of no leader is looked at after 0.4 s, and not 1 s | Obsolete, since it is ready after 0.5 s | Yes. It fails when the need for a leader is taken out. |
 | The HTTP tests' server listens on a port that it names | Needed, to keep the port while it does not listen | No assertion changed. |
+
+## Changes for foundings and histories
+Checked by someone who made none of them.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The scripted `Cluster::found` repeats its command until the shard is founded | Obsolete. A founding now takes a round trip, and the tool repeats its command too. | Yes. It fails if there is no founding in ten seconds, and no assertion changed. |
+| `what_the_sole_survivor_missed_…` expects the old disk to wait, and then replaces it | Yes. It expected data from before a founding to join, which can erase writes. | Stricter in that, and the counts are checked twice. It no longer shows that a snapshot erases keys, but with the erasure taken out `a_key_that_was_deleted_before_a_snapshot_…` fails. |
+| A shard that `starts_again_empty` needs `force-recover`, and `init` must refuse it | Yes. It expected `init` to found a shard that had served. | Yes. The same checks follow. |
+| The audit takes its shards from `status`, and not from TCP connections | Obsolete, since a replica that starts now dials every node. | Nearly. It trusts the system for who is in a shard, as it did for fronts, and checks that the shards partition the role. |
+| The simulator's operator wipes data of another history | New, and the manual asks for it. | Only a disk that a fault has put back is wiped. That mark is never cleared, so a false report from such a machine later in the run would be excused. |
+| The audit's `force_recover` cancels the keys that are in doubt | New, and the manual asks for it. | For answers, yes. It no longer shows that such carts thaw by themselves, which is no longer promised. |

@@ -24,3 +24,8 @@ In `node/tests/protocols/forced_recovery.rs`: `a_founding_loses_nothing_whicheve
 
 ## Cost
 By reasoning: a replica holds its former log in memory, and writes its unapplied entries in each checkpoint, for as long as a snapshot takes. A new record in the log: format 13.
+
+## Review
+Someone who had not written the fix read it, and ran 9,100 random schedules on the scripted cluster. They had three or five replicas and up to three groups, and mixed repeated commands with crashes, unsynced logs, lost and stale
+anchors, cut links, late packets and the loss of a minority's disks. None lost an acknowledged write, left replicas different, or left a shard waiting. With former logs dropped, 5 of 400 failed, so the schedules can see this bug.
+They never lost a majority's disks, so they did not reach keys of two moments.

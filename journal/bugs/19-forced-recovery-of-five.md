@@ -24,3 +24,7 @@ The reproduction on real processes no longer shows the bug.
 ## Cost
 By reasoning: a founding takes one round trip and one sync more. If the founder dies between the stop and the founding, groups that still worked stay stopped until the command is
 run again. Two fields in a heartbeat: format 13.
+
+## Review
+Someone who had not written the fix looked, by reading, for crossing intents, a late request, and a peer that is admitted between its echo and the founding, and found no flaw.
+The random schedules of [18](18-forced-recovery-destroys-logs.md#review) included shards of five that took writes during the command, and found none either.

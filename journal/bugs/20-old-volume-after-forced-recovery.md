@@ -24,3 +24,9 @@ rejoin, and now expects it to wait. The simulator's operator takes such data awa
 
 ## Cost
 Every backup from before a forced recovery now needs an operator, who starts the node blank, even if it would have been harmless. A heartbeat has up to 70 bytes more. Format 13.
+
+## Review
+Someone who had not written the fix looked for a healthy replica that is taken for another history. None was in the random schedules of [18](18-forced-recovery-destroys-logs.md#review), which restore no backups.
+
+They did show that the last paragraph of the fix described a loss: a new gateway wrote an old volume's seal back to the other replicas, and an acknowledged add was gone
+(`a_caller_does_not_spread_the_seal_of_an_old_volume`). That test is expected to fail.

@@ -25,3 +25,7 @@ The reproduction on real processes no longer shows the bug.
 ## Cost
 By reasoning: one record for each incarnation in the cluster, some 20 bytes for each replica in a checkpoint, and a second round of questions at each start. A shard that is lost whole
 needs `force-recover` where `init` did. Format 13.
+
+## Review
+Someone who had not written the fix looked for a new cluster that `init` would refuse. A fifth of the random schedules of [18](18-forced-recovery-destroys-logs.md#review) were first starts, with crashes at any packet, and some
+between a log's sync and its anchor's. Each shard formed, and none was left in a state that `init` refuses. By reading, a remembered position cannot contradict an intact disk. Hubs were not tried.

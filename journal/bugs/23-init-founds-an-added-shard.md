@@ -18,3 +18,6 @@ majority of each shard used to do.
 
 ## Cost
 `init` founds no shard of a new cluster while any replica is down. It could not finish without them before either.
+
+## Review
+Read by someone who had not written it, and not run. The digest covers just what two nodes would object to, so added gateways and edits that are allowed make no mixture. No flaw was found.

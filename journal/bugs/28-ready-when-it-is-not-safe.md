@@ -17,3 +17,6 @@ The two tests named `a_cluster_is_not_ready_…` in `operate/src/status/tests.rs
 
 ## Cost
 A rolling restart waits until a nearly full disk has been given room.
+
+## Review
+Read by someone who had not written it, and not run. No flaw was found.

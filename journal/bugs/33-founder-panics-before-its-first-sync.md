@@ -15,3 +15,6 @@ The rule that kept a member from standing on an unsynced snapshot now also keeps
 
 ## Cost
 None. A group with one voter serves nothing.
+
+## Review
+Read by someone who had not written it. No node panicked in the random schedules of [18](18-forced-recovery-destroys-logs.md#review), which hang founders' logs and deliver heartbeats late.

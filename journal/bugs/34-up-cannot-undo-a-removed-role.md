@@ -18,3 +18,6 @@ passes over blocks that are claimed.
 
 ## Cost
 One more listening socket for every 254 nodes.
+
+## Review
+Read by someone who had not written it, and not run. No flaw was found.

@@ -16,3 +16,6 @@ now fails without the fix, and none with it. The test has both.
 
 ## Cost
 A packet that is lost between a follower and its leader costs the owner's resend, of up to 400 ms, and not the follower's of 100 ms. That is reasoned, and not measured.
+
+## Review
+Read by someone who had not written it. A forward that is lost is made again at the owner's next resend, so nothing waits for ever. No flaw was found, and no further test was written.

@@ -14,3 +14,6 @@ A request for a watermark says whether the last one went unanswered. If so, foll
 
 ## Cost
 The format changes. While the link is cut, a watermark comes every other second, once through each follower.
+
+## Review
+Read by someone who had not written it. A relayed watermark still waits for its leader's commit, like any other. No flaw was found, and no further test was written.

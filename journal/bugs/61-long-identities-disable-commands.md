@@ -14,3 +14,6 @@ A listed key or identity is cut short after 1,000 bytes, and ends in `...`. So a
 
 ## Cost
 A key that is cut short is shown as bytes, and not as a value.
+
+## Review
+Read by someone who had not written it. No flaw was found, and no further test was written.
