@@ -28,5 +28,5 @@ Every backup from before a forced recovery now needs an operator, who starts the
 ## Review
 Someone who had not written the fix looked for a healthy replica that is taken for another history. None was in the random schedules of [18](18-forced-recovery-destroys-logs.md#review), which restore no backups.
 
-They did show that the last paragraph of the fix described a loss: a new gateway wrote an old volume's seal back to the other replicas, and an acknowledged add was gone
-(`a_caller_does_not_spread_the_seal_of_an_old_volume`). That test is expected to fail.
+They did find that at first a seal was written back with no supplier named. A new gateway wrote an old volume's seal back to the other replicas, and an acknowledged add was gone
+(`a_caller_does_not_spread_the_seal_of_an_old_volume`). It now passes. A seal that is written back carries the incarnations, which is some tens of bytes on a rare path.
