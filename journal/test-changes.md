@@ -512,3 +512,9 @@ Checked by someone who made none of them.
 | The audit takes its shards from `status`, and not from TCP connections | Obsolete, since a replica that starts now dials every node. | Nearly. It trusts the system for who is in a shard, as it did for fronts, and checks that the shards partition the role. |
 | The simulator's operator wipes data of another history | New, and the manual asks for it. | Only a disk that a fault has put back is wiped. That mark is never cleared, so a false report from such a machine later in the run would be excused. |
 | The audit's `force_recover` cancels the keys that are in doubt | New, and the manual asks for it. | For answers, yes. It no longer shows that such carts thaw by themselves, which is no longer promised. |
+
+## Seals that give up at a deposed leader
+One run of `quillmart` broke "no hold is left" with no fault of the runtime. A leader that had been asleep ended a workflow's seal as `Unavailable`, which was never committed, while its successor went on
+with that workflow and held the cart. The check excused that ending, but forgot the workflow's keys, and so blamed the next workflow that found the cart busy. It now keeps those keys, and checks them
+when the workflow finishes at the successor, which it did not do before. The same schedule then passes. Later changes to the runtime have moved that seed, so no seed pins it.
+Someone else read the change. It is as strict: the keys are now checked at the workflow's real end, and a key that stays frozen at quiescence still fails the run.
