@@ -501,6 +501,18 @@ By someone who wrote none of these changes.
 | A gateway that knows of no leader is looked at after 0.4 s, and not 1 s | Obsolete, since it is ready after 0.5 s | Yes. It fails when the need for a leader is taken out. |
 | The HTTP tests' server listens on a port that it names | Needed, to keep the port while it does not listen | No assertion changed. |
 
+## Changes for foundings and histories
+Checked by someone who made none of them.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The scripted `Cluster::found` repeats its command until the shard is founded | Obsolete. A founding now takes a round trip, and the tool repeats its command too. | Yes. It fails if there is no founding in ten seconds, and no assertion changed. |
+| `what_the_sole_survivor_missed_…` expects the old disk to wait, and then replaces it | Yes. It expected data from before a founding to join, which can erase writes. | Stricter in that, and the counts are checked twice. It no longer shows that a snapshot erases keys, but with the erasure taken out `a_key_that_was_deleted_before_a_snapshot_…` fails. |
+| A shard that `starts_again_empty` needs `force-recover`, and `init` must refuse it | Yes. It expected `init` to found a shard that had served. | Yes. The same checks follow. |
+| The audit takes its shards from `status`, and not from TCP connections | Obsolete, since a replica that starts now dials every node. | Nearly. It trusts the system for who is in a shard, as it did for fronts, and checks that the shards partition the role. |
+| The simulator's operator wipes data of another history | New, and the manual asks for it. | Only a disk that a fault has put back is wiped. That mark is never cleared, so a false report from such a machine later in the run would be excused. |
+| The audit's `force_recover` cancels the keys that are in doubt | New, and the manual asks for it. | For answers, yes. It no longer shows that such carts thaw by themselves, which is no longer promised. |
+
 ## Seals that give up at a deposed leader
 One run of `quillmart` broke "no hold is left" with no fault of the runtime. A leader that had been asleep ended a workflow's seal as `Unavailable`, which was never committed, while its successor went on
 with that workflow and held the cart. The check excused that ending, but forgot the workflow's keys, and so blamed the next workflow that found the cart busy. It now keeps those keys, and checks them
