@@ -107,10 +107,9 @@ class Auction(Program):
     def check_bids(self, record, closed, bids):
         for a in record.by_op["bid"]:
             lot, bid = a.args["lot"], (a.args["amount"], a.args["bidder"], a.args["card"])
-            if a.status == 409 and a.reply["code"] == "full":
-                record.need(sum(other.args["lot"] == lot for other in record.by_op["bid"]) > 1000, "full too soon", a)
-            elif a.status == 409:
+            if a.status == 409 and a.reply["code"] != "full":
                 record.need(lot in closed and closed[lot].t0 < a.t1 and bid not in sure(bids[lot]), "a bid was wrongly refused", a)
+        record.full_only_past(1000, "bid", "lot")
         outcomes = table()
         for lot, close in closed.items():
             bids[lot] = {bid: times for bid, times in bids[lot].items() if times[1] < inf}

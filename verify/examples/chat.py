@@ -12,7 +12,7 @@ KEPT = 12  # Characters of a text that stay in the record. They tell it from eve
 class Chat(Program):
     source = EXAMPLES / "chat/chat.calm"
     routes = {"post": ("POST /rooms/{room}/messages", 201), "messages": ("GET /rooms/{room}/messages", 200),
-              "mark_read": ("PUT /rooms/{room}/receipts/{reader}", 200), "receipts": ("GET /rooms/{room}/receipts", 200)}
+              "mark_read": ("PUT /rooms/{room}/receipts/{reader}", 200, 409), "receipts": ("GET /rooms/{room}/receipts", 200)}
     writes = ("post", "mark_read")
     lies = {"messages": "total", "post": "number"}
 
@@ -32,13 +32,14 @@ class Chat(Program):
             a.reply["recent"] = [(m["number"], m["author"], sys.intern(m["text"][:KEPT])) for m in a.reply["recent"]]
 
     def large_key(self):
-        return [[("mark_read", {"room": "large", "reader": f"{n:064}", "number": 1}) for n in range(20000)]]
+        return [[("mark_read", {"room": "large", "reader": f"{n:064}", "number": 1}) for n in range(8000)]]
 
     def last_requests(self, record):
         return [(op, {"room": room}) for room in record.values_of("room") for op in ("messages", "receipts")]
 
     def check(self, record):
         self.check_messages(record)
+        record.full_only_past(5000, "mark_read", "room")
         marks = record.facts("mark_read", "room", "reader", "number")
         record.grows("receipts", "room", lambda reply: sum(reply["receipts"].values()), marks, lambda some: sum(dict(sorted(some)).values()))
         for a in record.successes("receipts"):

@@ -1,9 +1,11 @@
 """Money moves exactly once, no balance goes below zero, and each refusal is true."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from program import EXAMPLES, Program
 from record import Workflow, maybe, sure, table, total
+
+PAGES = 4  # Of the large account. The last is empty.
 
 
 def entry_of(entry):
@@ -25,7 +27,7 @@ class Ledger(Program):
     source = EXAMPLES / "ledger/ledger.calm"
     routes = {"deposit": ("POST /accounts/{account}/deposits", 201), "transfer": ("POST /accounts/{account}/transfers", 201, 402, 403, 409),
               "freeze": ("PUT /accounts/{account}/frozen", 200), "cap": ("PUT /accounts/{account}/cap", 200),
-              "statement": ("GET /accounts/{account}", 200)}
+              "statement": ("GET /accounts/{account}", 200), "page": ("GET /accounts/{account}?page={page}", 200)}
     writes = ("deposit", "transfer", "freeze", "cap")
     lies = {"statement": "cents", "transfer": "amount"}
 
@@ -44,7 +46,7 @@ class Ledger(Program):
             "freeze": {"frozen": self.chance(0.15)}, "cap": {"largest": self.rng.choice([None, 80])}}.get(op, {})}
 
     def notice(self, a):
-        if a.op == "statement" and a.succeeded:
+        if a.op in ("statement", "page") and a.succeeded:
             a.reply["entries"] = list(map(entry_of, a.reply["entries"]))
 
     def large_key(self):
@@ -53,7 +55,9 @@ class Ledger(Program):
                 [("transfer", {"account": payer, "id": f"{n:032}", "to": "large", "amount": 1}) for n in range(300) for payer in payers]]
 
     def last_requests(self, record):
-        return [("statement", {"account": account}) for account in record.values_of("account", "to")]
+        accounts = record.values_of("account", "to")
+        yield from (("statement", {"account": account}) for account in accounts if account != "large")
+        yield from (("page", {"account": "large", "page": page}) for page in range(PAGES) if "large" in accounts)
 
     def check(self, record):
         came, gone, entries, failed = table(), table(), table(), defaultdict(list)
@@ -76,12 +80,14 @@ class Ledger(Program):
         for (account, _), transfer in transfers.items():
             if transfer.reply.get("code") == "short":
                 record.need(least(account, transfer) < largest(transfer), "short while there was money", transfer)
-        for a in record.successes("statement"):
+        for a in record.successes("statement") + record.successes("page"):
             account = a.args["account"]
             held = sum(largest(move) for move in failed[account] if move.t0 < a.t1 and move.t1 > a.t0)
             most = total(maybe(came[account], a.t1)) - total(sure(gone[account], a.t0))
             record.need(max(least(account, a) - held, 0) <= a.reply["cents"] <= most, "money is not conserved", a)
         record.grows("statement", "account", lambda reply: set(reply["entries"]), entries, set)
+        paged = [entry for a in record.successes("page")[-PAGES:] for entry in a.reply["entries"]]
+        record.need(Counter(paged) == Counter(list(entries["large"])), "the pages do not have each entry once", len(paged))
         self.check_controls(record, transfers)
 
     def check_controls(self, record, transfers):

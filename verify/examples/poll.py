@@ -5,10 +5,12 @@ from collections import Counter
 from program import EXAMPLES, Program
 from record import maybe, sure, total
 
+LIMIT = 5000
+
 
 class Poll(Program):
     source = EXAMPLES / "poll/poll.calm"
-    routes = {"vote": ("POST /polls/{poll}/votes", 200), "pledge": ("POST /polls/{poll}/pledges", 200),
+    routes = {"vote": ("POST /polls/{poll}/votes", 200, 409), "pledge": ("POST /polls/{poll}/pledges", 200, 409),
               "progress": ("GET /polls/{poll}", 200), "quorum": ("GET /polls/{poll}/quorum?voters={n}", 200),
               "funded": ("GET /polls/{poll}/funded?cents={n}", 200), "result": ("POST /polls/{poll}/result", 200, 409)}
     writes, waits = ("vote", "pledge"), ("quorum", "funded", "result")
@@ -26,7 +28,8 @@ class Poll(Program):
             "result": {"roll": [f"v{between(0, 60)}" for _ in range(3)]}}.get(op, {})}
 
     def large_key(self):
-        return [[("vote", {"poll": "large", "voter": f"{n:064}", "choice": "c" * 64}) for n in range(40000)]]
+        return [[("vote", {"poll": "large", "voter": f"{n:064}", "choice": "c" * 64}) for n in range(8000)],
+                [("pledge", {"poll": "large", "id": f"{n:064}", "cents": 1000}) for n in range(8000)]]
 
     def state(self, record):
         return record.facts("vote", "poll", "voter", "choice"), record.facts("pledge", "poll", "id", "cents")
@@ -36,13 +39,15 @@ class Poll(Program):
         for poll in record.values_of("poll"):
             yield "progress", {"poll": poll}
             if voters := sorted({voter for voter, _ in sure(ballots[poll])}):
-                yield "quorum", {"poll": poll, "n": len(voters)}
+                yield "quorum", {"poll": poll, "n": min(len(voters), LIMIT)}
                 yield "result", {"poll": poll, "roll": self.rng.sample(voters, min(5, len(voters)))}
             if cents := total(sure(pledges[poll])):
                 yield "funded", {"poll": poll, "n": cents}
 
     def check(self, record):
         ballots, pledges = self.state(record)
+        for op in self.writes:
+            record.full_only_past(LIMIT, op, "poll")
         record.grows("progress", "poll", lambda reply: reply["ballots"], ballots, len)
         record.grows("progress", "poll", lambda reply: reply["pledged_cents"], pledges, total)
         for a in record.successes("quorum"):

@@ -1,5 +1,6 @@
 """A record of attempts, and the questions that every program's check asks of it."""
 
+import bisect
 from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
@@ -94,6 +95,15 @@ class Record:
                 sent, acknowledged = facts.get(fact, (inf, inf))
                 facts[fact] = min(sent, a.t0), min(acknowledged, a.t1 if a.succeeded else inf)
         return keys
+
+    def full_only_past(self, limit, op, key):
+        """The status 409 says that a key is full. More than its limit must have been sent by then."""
+        sent = defaultdict(list)
+        for a in sorted(self.by_op[op], key=lambda a: a.t0):
+            sent[a.args[key]].append(a.t0)
+        for a in self.by_op[op]:
+            if a.status == 409 and a.reply["code"] == "full":
+                self.need(bisect.bisect(sent[a.args[key]], a.t1) > limit, "full too soon", a)
 
     def grows(self, op, key, shown, facts, measure):
         """A read has all that was acknowledged or shown before it began, and only what was sent, and not refused, before it ended.
