@@ -1,6 +1,7 @@
 """Checks a run's records, one process for each, and says what was found."""
 
 import json
+import os
 import signal
 from collections import Counter, defaultdict
 from multiprocessing import Pool
@@ -82,7 +83,7 @@ def report(folder, with_seeded_violations):
     timeline = json.loads((folder / "timeline.json").read_text())
     # A pool ends its workers with SIGTERM. One that inherited a handler could miss it, and never end.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    with Pool(8) as pool:
+    with Pool(8, os.nice, [19]) as pool:  # Other runs may be under way beside this one, and they are timed.
         results = pool.starmap(check_record, [(folder, path.stem) for path in sorted(folder.glob("w*.jsonl"))])
         findings = [finding for result in results for finding in result[0]]
         (folder / "findings.jsonl").write_text("".join(json.dumps(f._asdict()) + "\n" for f in findings))
