@@ -16,7 +16,7 @@ const FLOW_CONTROL: [(Bug, Make, u64, &str); 7] = [
     (Bug::OldestFirst, programs::quillmart, 6, "a surge leaves most of the capacity"),
     (Bug::NoDebts, programs::quillmart, 1, "bystanders are answered promptly"),
     (Bug::WaitersNotWoken, programs::quillmart, 3, "those that wait for a seal are woken"),
-    (Bug::WaitersPolled, programs::poll, 2, "resends are few"),
+    (Bug::WaitersPolled, programs::pinned_poll, 2, "resends are few"),
     (Bug::NoEviction, programs::quillmart, 0, "memory is bounded"),
 ];
 
@@ -35,6 +35,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // This shows only when ids are used again, which has a test of its own.
             Bug::NewcomerInheritsRpc => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
+            Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,

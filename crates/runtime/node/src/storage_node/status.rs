@@ -17,9 +17,7 @@ impl StorageNode {
             absent_peers: absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
-            overloaded: self.disk.is_overloaded()
-                || self.lifecycle.most_are_low_on_space(&self.disk)
-                || self.replica.evaluator.is_overloaded(),
+            overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
             offer: self.lifecycle.offer(),
             progress: self.lifecycle.progress(&self.disk),
             clock: env.clocks.state(env.now),
@@ -31,6 +29,10 @@ impl StorageNode {
             header.workflow_backpressure |= u8::from(leader.has_workflow_backpressure(env)) << index;
         }
         header
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress())
     }
 
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
@@ -52,13 +54,15 @@ impl StorageNode {
             ("workflow_bytes", env.memory.held(Holder::Workflows)),
             ("rule_bytes", replica.evaluator.bytes()),
             ("frozen_keys", self.replica.frozen.len()),
+            ("frozen_keys_spilled", self.replica.frozen.spilled()),
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
-        status.ready = self.lifecycle.is_caught_up(&progress) && self.has_rejoined;
         status.shard = env.replicas(self.lifecycle.shard).to_vec();
         status.rules_stopped = replica.evaluator.is_stalled();
+        status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
+        status.snapshot_restarts = total(Group::snapshot_restarts) as u64;
         status.clock_is_slow = env.clocks.is_slow(now);
         status.groups = env.groups as u8;
         status.leads = self.members.iter().filter(|it| it.leader.is_some()).map(|it| it.group.id.index).collect();
@@ -69,7 +73,7 @@ impl StorageNode {
         status.log_ends = progress.log_ends[..env.groups].to_vec();
         status.data_missing = self.is_waiting();
         status.digest = replica.digest();
-        status.quiescent &= status.ready
+        status.quiescent &= self.is_ready()
             && self.disk.is_idle()
             && gauges[1..5].iter().all(|(_, size)| *size == 0)
             && groups().all(|group| group.is_quiescent(&self.lifecycle))
