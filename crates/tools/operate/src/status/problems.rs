@@ -105,7 +105,7 @@ mod tests {
         assert!(report(well()).healthy);
         assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
 
-        let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false };
+        let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false, withheld: false };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
             (Status { disk_unreadable: true, ..well() }, "replace it before any other"),
