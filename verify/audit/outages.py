@@ -35,17 +35,19 @@ class Outages(Overload):
         if len(c.shards["cart"]) < 2:
             raise SystemExit("shard_down_for_long needs two shards of each role")
 
+        async def keep_trying(shop, rng, cart, until):
+            while time.monotonic() < until:
+                await asyncio.gather(shop.once(rng, "checkout", cart, shop.order(rng, declines=1)), asyncio.sleep(2))
+
         async def work(shop, rng):
-            carts, line = await filled_carts(shop, rng, 1200), {"id": "a1", "sku": shop.staples[1], "qty": 1}
+            carts, line = await filled_carts(shop, rng, 2400), {"id": "a1", "sku": shop.staples[1], "qty": 1}
             with c.change("one cart shard killed"):
                 c.kill(self.rng.choice(c.shards["cart"]))
             await asyncio.sleep(3)
             added = await asyncio.gather(*(shop.once(rng, "add", cart, line) for cart in carts))
             spared, lost = ([a["key"] for a in added if (a["status"] == 200) == so] for so in (True, False))
             self.expect(min(len(spared), len(lost)) > 200, f"{len(spared)} carts are served, and {len(lost)} are not")
-            until = time.monotonic() + 35
-            while time.monotonic() < until:
-                await asyncio.gather(buy(shop, rng, new_orders(shop, rng, lost), tries=1), asyncio.sleep(1))
+            await asyncio.gather(*(keep_trying(shop, rng, cart, time.monotonic() + 35) for cart in lost))
             added = outcomes(await asyncio.gather(*(shop.once(rng, "add", cart, {**line, "id": "a2"}) for cart in spared[:40])))
             self.expect(added == {200: 40}, f"the other shards' carts take adds: {added}")
             said = await buy(shop, rng, new_orders(shop, rng, spared[:40]))
