@@ -7,13 +7,77 @@ By a checker who wrote none of the fixes, with [`verify/check`](../verify/check)
 Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 
+### 602cedc
+Also with histories that are never joined.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `bare-mounts` | 14028 | 11,419 | Held |  |
+| `aftermath` | 14025 | 32,856 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
+| `overload` | 14017 | 110,166 | **Timed findings**: 25 holds | Carts were held before their payment began |
+
+### 9d72835
+Also with the fixes for queued seals, secrets and retries.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `large-carts` | 13020 | 121,235 | Held |  |
+| `new-provider` | 13026 | 44,161 | Held |  |
+| `aftermath` | 13025 | 35,309 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
+| `upgrades` | 13014 | 112,773 | Held |  |
+| `hostile` | 13016 | 74,249 | Held |  |
+| `sick-disks` | 13013 | 91,869 | **Broken**: 1 trouble | The election took 17 s, and 8 of 10 checkouts were then refused three times. The contract allows that, so this step now tries up to 20 times |
+| `stuck-payments` | 13004 | 190,518 | Held |  |
+| `passes` | 13018 | 68,828 | Held |  |
+| `basket` | 13038 | 27,769 | Held |  |
+| `outages` | 13512 | 166,319 | Held | With twice the carts. It still did not show that a dead shard can stop the others' checkouts |
+
+### 29c2b39
+Also with the fixes for the store and the log, slow disks, and gateways that are busy.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `overload` | 12017 | 120,838 | **Timed findings**: 63 holds | Carts were held before their payment began |
+| `sick-disks` | 12013 | 100,868 | **Broken**: 1 trouble | On disks with syncs of 0.62 s the election took 27 s, and 7 of 10 checkouts were then not confirmed in three tries |
+| `aftermath` | 12025 | 65,659 | **Broken**: 2 troubles | Rejected checkouts left carts frozen, and recent payments were not retried |
+| `backups` | 12027 | 40,210 | Held |  |
+| `full-disks` | 12019 | 56,323 | Held |  |
+| `outages` | 12012 | 143,791 | Held |  |
+| `recovery` | 12022 | 34,977 | Held |  |
+| `recovery-groups` | 12023 | 20,662 | Held |  |
+| `recovery-five` | 12024 | 22,864 | Held |  |
+| `volumes` | 12015 | 44,785 | Held |  |
+| `fronts` | 12008 | 129,400 | Held |  |
+| `clocks-leaders` | 12000 | 175,041 | Held |  |
+| `reach` | 12036 | 46,742 | Held |  |
+| `roads` | 12039 | 39,019 | Held |  |
+
+### ca926a4
+Also with limits in the examples, and a forced recovery that stops its shard first.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `poll` | 11035 | 44,626 | Held |  |
+| `chat` | 11033 | 33,970 | Held |  |
+| `ledger` | 11034 | 33,514 | Held |  |
+| `recovery` | 11022 | 34,678 | Held |  |
+
 ### 112a406
 Also with the fixes for limits, a leader's numbers, rules and HTTP/2. The short audit of `.ci/run` held too.
 
 | Run | Seed | Attempts | Verdict | Notes |
 | --- | --- | --- | --- | --- |
+| `basket` | 10038 | 32,657 | Held |  |
 | `hostile` | 10016 | 69,843 | Held |  |
 | `reach` | 10036 | 48,591 | Held |  |
+| `tls` | 10009 | 133,716 | Held |  |
+| `four-shards` | 10006 | 160,079 | **Timed findings**: 1 adds-go-on | One add to a full cart got 504, 2.2 s into a cut. The machine is unlikely to be to blame |
+| `throng` | 10029 | 25,495 | Held |  |
+| `large-carts-five` | 10021 | 137,782 | Held |  |
+| `courtesy` | 10010 | 165,796 | Held |  |
+| `deck` | 10005 | 128,251 | Held |  |
+| `hubs` | 10003 | 182,622 | Held |  |
+| `five-replicas` | 10007 | 124,980 | Held |  |
 
 ### b26f6d7
 Also with the fixes for rollbacks that a gateway remembers, and for the budget of a key that is past its limit.
