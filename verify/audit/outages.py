@@ -94,9 +94,9 @@ class Outages(Overload):
             (c.folder / "next.disk").rename(c.folder / f"{name}.disk")
         c.unsure.update(names)
 
-    def expect_purchases(self, when, tries=3):
+    def expect_purchases(self, when):
         async def work(shop, rng):
-            said = await buy(shop, rng, new_orders(shop, rng, await filled_carts(shop, rng, 10)), tries)
+            said = await buy(shop, rng, new_orders(shop, rng, await filled_carts(shop, rng, 10)))
             self.expect(said == {"confirmed": 10}, f"carts are bought {when}: {said}")
             self.sicken(self.cluster.unsure.copy())
             await asyncio.to_thread(self.heal, 0)
@@ -116,8 +116,7 @@ class Outages(Overload):
             self.sicken(c.of("checkout"), 620)
         self.restart("every checkout disk very slow", self.one_leader_each("checkout"), lambda node: None)
         self.soon(lambda: len(self.leaders("checkout")) == c.groups * len(c.shards["checkout"]), "slow disks elect leaders", 30)
-        # Those who waited for the election overload such disks for a while, and the contract lets an overload refuse.
-        self.expect_purchases("after an election on very slow disks", tries=20)
+        self.expect_purchases("after an election on very slow disks")
 
     def stuck_disks(self):
         """The leaders' stores stop syncing, though their logs go on, and enough is then written to fill their caches."""
