@@ -485,3 +485,22 @@ the documents promise after one, which hid that it took two. It now waits 1.1 s.
 | A new gateway is not ready at 0.4 s and is at 0.6 s, where it was 14 s and 16 s | Yes. It asserted the long wait. | Yes, and it now has to serve a request too. |
 | A gateway that knows of no leader is looked at after 0.4 s, and not 1 s | Obsolete, since it is ready after 0.5 s | Yes. It fails when the need for a leader is taken out. |
 | The HTTP tests' server listens on a port that it names | Needed, to keep the port while it does not listen | No assertion changed. |
+
+## A review of the checker, the budget and the rules
+These verdicts are from reading the changes, unless a run is named.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The generator gives `unavailable` only to marked reads, and writes `best - 1` in rules | Obsolete: those programs are now rejected | Yes. It draws the same numbers. |
+| The largest cart is 11,736 or 17,590 lines, and may spend 90% of three budgets; `twins.rs` reads `spent()` | Obsolete | Yes. Both edges are still exact, and the two forms must still spend the same. |
+| `poll` lists two limits as races; three plans; `merge_not_awaited` gives `Merged::Done` | Obsolete | Yes. `poll` must still have no coordination, and the merge is still dropped. |
+| Three tests replace `a_rule_stops_at_the_same_size_in_both_forms` | Yes. It required a large run to derive nothing. | Yes. The edge of the budget is still exact in both forms. |
+| A comprehension in `each` runs on deltas; the advice for a stalled rule; more rare paths for `reach` and `rules` | Obsolete | Yes, or stricter. The case that runs on a whole field is kept, with `sorted`. |
+| `a_backlog_of_a_few_large_changes_…` takes every write | Yes. It required the refusal. | Yes. It bounds the memory after each write, and wants all the facts. |
+| Seeds that retain no log also list only one key | New | It adds no draw, but those seeds now spill where they ran on deltas. The other seeds still reach that path. |
+| The oracle no longer takes a merge's `Full` for proof of a committed intent | Yes. A check for room gives it with no intent. | Looser by just that outcome, which the trace cannot tell from the other `Full`. A merge that ends `Done` is judged as before. |
+
+The review made two changes of its own, which nobody else has checked yet:
+
+- The oracle made the same mistake about a seal that shares `Sealed` with the fence ahead of it. Such a seal is now excused only if another of that key ended so, in its process, while it waited. The first is judged as before, and `EffectBeforeCommit` is still caught.
+- The parameter `..;` in a call's path must now be refused, where the test required it to be sent.

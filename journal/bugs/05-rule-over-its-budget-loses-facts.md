@@ -38,3 +38,8 @@ All of this is reasoned, and not measured. Nothing that is stored or sent has ch
 - A node does nothing else during a round, so one of 1 GiB may cost it an election.
 - Each stalled key keeps its name in memory, outside the node's account. Making one takes a round of 128 MiB.
 - A stall can be a false alarm: the rounds may all have fitted when they ran on deltas, and not fit on the whole key after a restart.
+
+## Review
+An independent review read the slices, the jobs and the checkpoints for a way to lose a fact, spin or panic, and found none. On real processes with 16 MiB, four rules (a product with a division by zero, a
+self-join, a threshold and a chain into a counter) took 12,000 writes while their target was down. The watched shard was killed over and over, in part or whole, and one data folder was deleted. The counts and maxima at every target
+then agreed with a separate computation of the 1.17 million facts. That was one run, and no round in it was over the budget.

@@ -21,3 +21,7 @@ fold needs only that two keys tell the same events apart. Increments whose ident
 
 ## Cost
 None when a program runs. A program like the one above no longer compiles, and to change its role's key changes its fingerprint.
+
+## Review
+An independent review tried seven more seals by another key: the same variant of another enum, a list for a set, reordered fields, reordered parts of a text, and a choice among constants. All were rejected, with advice.
+The same call of a function on both sides is still accepted.

@@ -32,3 +32,14 @@ under 0.4 s and read again, with a `memory` of 1 GiB, 128 MiB and 32 MiB (one ru
 ## Cost
 In a program with a `limit`, one event can take three or five times as much work and memory before it is stopped, and one stored or sent value can have a size of 6 or 10 MiB, and not 2.
 That is reasoned and not measured. No format changes, but a request that was over the budget may now pass.
+
+## Review
+An independent review sent values of nearly a quarter of the budget (4.8 MB with three replicas, and 8 MB with five) as an answer, a merge, an event, a fold, a call and a seal's note, on real processes, and read the stored ones after a restart.
+No limit of a packet or of the log is passed, and nothing crashed. But the larger values bring three costs nearer, which were measured with a few runs each on a busy machine:
+
+- **Slow links.** With 1 Gbit/s shared by six nodes, one workflow with an event and an answer of 8 MB deposed leaders 31 times, and had no answer after 48 s. At 1.5 MB it took 0.3 s. The gateway sent the event again every 100 to 400 ms.
+  With a wait that grows with the message, it took 0.9 to 2.6 s. **At 400 Mbit/s it still fails**, and to leave out Raft's own repeats did not help. The likely cause is that heartbeats wait behind a long entry, which would have to be sent in pieces.
+- **Memory.** One such workflow took its leader to about 150 MiB, with a `memory` of 128. One whose texts were all NULs, which are escaped, took a node to 1.3 GiB; that was before followers stopped resending what they forward.
+- **An answer whose JSON is over a quarter of the gateway's `memory` is never delivered**, since its connection is closed. Escapes made one of 48 MB, which failed at 128 MiB. The default of 1 GiB has room for the largest that there can be.
+
+Quillmart's largest cart is well under these sizes. Its routes were not tried again, beyond the test above.

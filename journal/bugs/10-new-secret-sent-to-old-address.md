@@ -23,3 +23,7 @@ The audit's `new_settings` changed both at once, and relied on this bug. It now 
 ## Cost
 The format changes: eight bytes in each admission for each service with a secret, and one in every request to a leader. When both values change, calls for the old address wait for an operator,
 and calls for the new one wait until their leader has been restarted.
+
+## Review
+An independent review read the rule for prefixes, kept versions and services that share a secret, and found no way for a secret to reach another host: the compiler ends the host before the first parameter.
+Only what comes before that parameter is compared, so a setting that follows it, as in `/orders/{id}?account={account}`, does not count as part of the address. Nothing was run but the tests above.

@@ -19,3 +19,7 @@ In the reproduction, no call now leaves `/uploads/`.
 
 ## Cost
 A setting that has `/./` or `/../` in it now makes every call to that address a runtime error. It was sent as it was before.
+
+## Review
+An independent review found that a parameter of `..;` was still sent, as `%2E%2E%3B`, although the reference says that a segment is decoded and then cut at a `;`. Behind a proxy that decodes the path, that leads to the parent.
+It is now refused in both forms. The test had listed it as harmless, and fails without the change.

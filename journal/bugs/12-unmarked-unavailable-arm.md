@@ -17,3 +17,6 @@ The program of the reproduction is now rejected.
 
 ## Cost
 None when a program runs, and no example changes. A program that adds the mark has a racy read, with its rules, and another fingerprint.
+
+## Review
+An independent review tried the arm on an unmarked read with a threshold, on one of a state that can be sealed, on a `close` and on a `merge`. All four are rejected.

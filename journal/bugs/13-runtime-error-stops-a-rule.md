@@ -28,3 +28,7 @@ and would store wrong numbers silently.
 ## Cost
 Some rules are newly rejected, such as one with `best + 1` or with the `sum` of a growing set. None of the examples had one. A rule that is flattened has another fingerprint, and may now run on deltas.
 The check is conservative: it also rejects an operation in a branch that growth can only close.
+
+## Review
+An independent review read the analysis and tried fifty rules by hand: errors in unused values, in arguments, in sets and maps, in the later fields of a `Max`, and behind guards. None that it accepts was found to fail on more facts.
+Each that it rejects gets advice. Some of those are sound, such as the `sum` of numbers that a test keeps between 0 and 10.

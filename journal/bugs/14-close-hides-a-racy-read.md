@@ -16,3 +16,6 @@ A racy read was taken to decide an event's path only at a step with an arm, or a
 
 ## Cost
 None when a program runs, and no example changes.
+
+## Review
+An independent review tried eight relatives, with the racy read in the identity or manifest of a `close`, in the key of another read, or deciding a `full`, a `sealed` or a `short`. All are rejected as check-then-act.

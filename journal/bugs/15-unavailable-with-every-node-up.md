@@ -20,3 +20,7 @@ The 3 s of a step still run while its node is too overloaded to send or to commi
 
 ## Cost
 Checkouts of one empty cart that overlap now get `contended`, where they took turns to get `empty_cart`. A journal may have a seal that ends `sealed` without having begun.
+
+## Review
+An independent review simulated a program in which many workflows seal four keys, and mostly release them: 6,000 seeds with the optimiser and 6,000 without. No `busy` or `sealed` was untrue.
+It found that the oracle still took every `sealed` for proof of a committed intent, which a waiter no longer has. That gave a false alarm in 4 of the first 1,500 seeds without the optimiser, and [is corrected](../test-changes.md#a-review-of-the-checker-the-budget-and-the-rules).

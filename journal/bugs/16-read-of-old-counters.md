@@ -16,3 +16,7 @@ Keys that have only some of their replies may hold another 4 MiB. Beyond that, f
 
 ## Cost
 A workflow's journal can have a new kind of outcome. A read of many very large keys is sent some of them more than once, and takes 100 ms for each resend. Smaller reads are as they were. That is reasoned, and not measured.
+
+## Review
+An independent review read the accounting for a hang or a mixture of facts and values, and found neither. On real processes, a request and a workflow each read two states at 60 keys, with 16 MB of facts in each state.
+The workflow's shard was killed twice during its call, and the counters changed meanwhile. It answered with the sums that it had first read.

@@ -18,3 +18,6 @@ In `protocols/retries.rs`, two tests failed before: one with a restart, and one 
 
 ## Cost
 A replica of a coordinated role syncs once a minute when it is idle, and its identity record is some 20 bytes longer for each peer. The format changes.
+
+## Review
+An independent review read the change for a saved reading that could pass for a fresh one, or understate a call's age, and found none. Nothing was run but the tests above.

@@ -17,3 +17,6 @@ Looks that achieve nothing are still held to 2,000 a second. So during an outage
 
 ## Cost
 A recovering leader does more at once. No format changes.
+
+## Review
+An independent review read how refunds are spent, and found nothing. They change when a call is looked at, and not the test of its age. Nothing was run but the tests above.

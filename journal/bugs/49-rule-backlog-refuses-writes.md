@@ -28,3 +28,6 @@ All of this is reasoned, and not measured.
 - A change to a key that cannot be listed costs a read of the store. The key's rules later run on its whole value, and send again what they had sent before.
 - Nothing slows down writers whose rules cannot keep up. The rules then fall further behind, which `becalm_rule_backlog` shows.
 - Rules whose targets are up still wait behind those whose target is down. The README lists that limit.
+
+## Review
+An independent review read the marks, their count and the checkpoint for a lost key or a loop that never rests, and found none. The run that is described in [05](05-rule-over-its-budget-loses-facts.md#review) had no write refused.

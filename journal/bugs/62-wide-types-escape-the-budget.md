@@ -16,3 +16,7 @@ With the limit set to nothing, so that every record was boxed, all of the simula
 
 ## Cost
 One allocation for each wide record that is made or copied, such as Quillmart's order. This was not measured by itself. Nothing that is stored or sent changes.
+
+## Review
+An independent review built a program with wide records as keys, elements, lattices, notes, payloads, parameters, forms, responses, folds and rules, and ran each of its routes on real processes. All compiled and answered.
+It did not measure memory again.

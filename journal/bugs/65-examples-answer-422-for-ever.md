@@ -22,3 +22,6 @@ In the reproduction, all three reads now get 200.
 ## Cost
 A full poll or room refuses new facts for ever. A deposit has one more fold and a transfer two, each an entry in a consensus log; that is counted by `becalm explain`, and was not timed.
 The three programs have new fingerprints, so their old data is refused.
+
+## Review
+An independent review read the states of the examples for another that strangers can grow past the budget, and found none but the one in `reach`. It ran nothing.
