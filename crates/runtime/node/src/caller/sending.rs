@@ -77,7 +77,7 @@ impl Caller {
         }
         env.counts.resends += u64::from(!is_first && !only_waits);
         sending.credits = self.windows.of(*target).take(self.debts.of(*account).last_cost.max(*cost));
-        let due = env.now + sending.backoff;
+        let due = env.now + exchange.stretched(sending.backoff);
         if !is_first {
             sending.backoff = (2 * sending.backoff).min(LONGEST_BACKOFF);
         }
