@@ -33,3 +33,7 @@ An independent review of the code found two bugs that the third part of the fix 
   (`a_follower_whose_disk_hangs_again_after_a_long_hang_soon_falls_silent`).
 
 The first adds a field to heartbeats.
+
+The check of the promises then found that the fix was slow. With every sync at 0.62 s and checkouts coming, elections took 17 and 27 s, since each failed term adds only one timeout. A member now also allows for
+four of its own syncs from the first term. In `an_election_on_busy_slow_disks_allows_for_them_from_its_first_term`, which failed before, elections take 3.5 to 5.4 s where they took 6.6 to 10.5.
+With syncs of 1.2 s they take 9 to 11 s, where they took 25 to 42.
