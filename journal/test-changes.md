@@ -537,3 +537,10 @@ The review made two changes of its own. Someone else read them: the first is loo
 
 - The oracle made the same mistake about a seal that shares `Sealed` with the fence ahead of it. Such a seal is now excused only if another of that key ended so, in its process, while it waited. The first is judged as before, and `EffectBeforeCommit` is still caught.
 - The parameter `..;` in a call's path must now be refused, where the test required it to be sent.
+
+## Orphans that outlast every workflow
+The test `quillmart` required one of its 20,000 seeds to come to rest with a key still frozen. At 08985fa five did, by accident, and after the fixes of that round none did, although as many orphans were thawed.
+That path is now required of `orphans_that_outlast_every_workflow_are_thawed`, whose seeds end just as they make an orphan (`--leave-orphans`). About one in seventy of them takes it. The seeds of `quillmart` and their checks are as they were.
+
+## Checkouts on very slow disks
+The fault `slow_disks` wants ten checkouts confirmed in three tries, just after an election. When that failed, it was for a while given twenty tries. That was undone, and [the election was made quicker](bugs/43-no-leader-on-slow-disks.md#review).

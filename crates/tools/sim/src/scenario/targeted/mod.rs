@@ -36,7 +36,7 @@ struct Builder<'p> {
 pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, options: &Options) -> Option<FaultPhase> {
     let mut random = Random::of(&[scenario.seed, STREAM]);
     let shards: Vec<Shard> = scenario.layout.shards().collect();
-    let is_spare = random.chance(0.4) && !options.roll_out && !options.push_limits;
+    let is_spare = random.chance(0.4) && !options.roll_out && !options.push_limits && !options.leave_orphans;
     // Five themes take shares of the seeds that the others leave, so that theirs stay as they were.
     let has = |step| !steps::shards_with(scenario, step).is_empty();
     let spare_theme: Option<fn(&mut _)> = match scenario.seed % 4 {
@@ -75,6 +75,8 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, options: &Op
         builder.restart_each_node(true)
     } else if options.push_limits {
         builder.race_for_the_last_places()
+    } else if options.leave_orphans {
+        builder.leave_orphans()
     } else if let Some(theme) = spare_theme.filter(|_| is_spare) {
         theme(&mut builder)
     } else if !builder.shards_with_several_groups().is_empty() && scenario.seed % 8 == 1 {

@@ -35,6 +35,22 @@ impl Builder<'_> {
         }
     }
 
+    /// Each leader that fences is cut off and killed, just before the faults end, and no client tries again. So the cluster
+    /// may come to rest before it has thawed the keys.
+    pub(super) fn leave_orphans(&mut self) {
+        self.requests(200 * MILLISECOND, 400 * MILLISECOND, Some(40));
+        self.fair_weather();
+        self.fault_phase.requests.iter_mut().for_each(|request| request.persistent = false);
+        for shard in shards_with(self.scenario, StepKind::Seal) {
+            let (victim, from) = (Victim::Leader(shard), self.peers_and_other_replicas(shard).0);
+            let cut = FaultKind::Isolate { victim, from, outward: true, inward: false, treatment: Treatment::Drop };
+            for (kind, delay) in [(cut, 0), (FaultKind::Crash(victim), 20 * MILLISECOND)] {
+                let trigger = Some(Trigger { shard, step: StepKind::Seal, delay });
+                self.fault_phase.faults.push(Fault { number: 0, at: 0, lasts: 50 * MILLISECOND, kind, trigger });
+            }
+        }
+    }
+
     /// A leader stores a decision, and its answer too if it is optimised, but the settlements or their acknowledgements
     /// get through neither for it nor for a successor. It may be killed or paused meanwhile, and clients repeat themselves.
     pub(super) fn lose_a_leader_at_a_decision(&mut self) {
