@@ -120,3 +120,14 @@ fn a_decision_that_nobody_has_contradicted_is_carried_out() {
     assert_eq!(["read k", "buy k 1"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
     cluster.quiesce();
 }
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "two requests are told that they sealed one key")]
+fn a_decision_that_was_never_committed_does_not_claim_the_seal_of_another() {
+    let mut cluster = with_an_uncommitted_decision();
+    cluster.wait(10 * SECOND);
+    assert_eq!(["add k b", "buy k 2"].map(|it| cluster.ask(it)), ["Done", "sealed ab"]);
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_ne!(cluster.ask("buy k 1"), "sealed a", "two requests are told that they sealed one key");
+}
