@@ -29,3 +29,6 @@ needs `force-recover` where `init` did. Format 13.
 ## Review
 Someone who had not written the fix looked for a new cluster that `init` would refuse. A fifth of the random schedules of [18](18-forced-recovery-destroys-logs.md#review) were first starts, with crashes at any packet, and some
 between a log's sync and its anchor's. Each shard formed, and none was left in a state that `init` refuses. By reading, a remembered position cannot contradict an intact disk. Hubs were not tried.
+
+The fault tests on real processes found a bug in this fix. Its new entry was put out of order in each checkpoint, and the store wrote that table all the same, so a replica that had checkpointed could not start again.
+The simulator and the scripted cluster keep their stores in maps, and could not see it. A checkpoint now sorts such entries itself, and both the store and the scripted cluster assert the order. Nearly every scripted test failed on that before the fix.

@@ -415,6 +415,7 @@ impl Cluster {
                         data.log.contains_key(&checkpoint.position),
                         "a checkpoint came before its batch was synced"
                     );
+                    assert!(checkpoint.entries().is_sorted_by(|a, b| a.0 < b.0), "a table's keys must ascend");
                     // The host paces itself by this. The few keys of two bytes are the node's own, and are not counted.
                     let cached = checkpoint.entries().filter(|(key, _)| key.len() > 2);
                     assert!(checkpoint.bytes() >= cached.map(|(key, value)| key.len() + value.len()).sum());
