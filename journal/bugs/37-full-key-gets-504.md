@@ -1,5 +1,7 @@
 # 37. A full key got 504 for as long as a replica was away
 
+**Part of this is still open.**
+
 ## How it showed
 With four shards of carts and one replica of each killed, a new line for a full cart got 504 and never 413. So it did with one shard, while a replica was catching up.
 
@@ -19,7 +21,8 @@ In `protocols/limits.rs`: `a_gateway_with_a_coordinator_is_told_full_while_a_rep
 
 ## Cost
 One byte in each header and each forward. A replica that is catching up is no longer sent new merges, and gets them by anti-entropy. If one replica returns as another goes, a merge may wait for one resend, of 100 ms.
-These are reasoned, and not measured. A merge that is sent to a replica in the first second of its silence still gets 504, since that replica may have stored it.
+These are reasoned, and not measured. A merge that is sent to a replica in the first second of its silence still gets 504, since that replica may have stored it
+(`a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent`, which is expected to fail).
 
 ## Review
 The seeds in [bug 7's review](07-workflows-pass-a-limit.md#review), with and without coordinators, found no wrong `full`, and no gateway's merge that stayed unanswered while a replica was cut off.

@@ -1,5 +1,7 @@
 # 41. After an outage, calls were retried far too late
 
+**Part of this is still open.**
+
 ## How it showed
 The provider was down until 200,000 checkouts waited for it. Seventy seconds after it was back, many had not been retried, on a leader that was nearly idle.
 
@@ -14,6 +16,7 @@ Looks that achieve nothing are still held to 2,000 a second. So during an outage
 
 ## Test
 `calls_that_waited_through_an_outage_are_retried_as_fast_as_they_succeed`, in `protocols/retries.rs`, has 30,000 calls and a service that takes 200 ms. It fails without the refund.
+`every_call_is_retried_within_a_minute_while_its_service_is_down` shows what is left, and is expected to fail.
 
 ## Cost
 A recovering leader does more at once. No format changes.

@@ -1,5 +1,7 @@
 # 65. Anyone could make `poll`, `ledger` and `chat` answer 422 for ever
 
+**Part of this is still open.**
+
 ## How it showed
 Requests that need no token added ballots to one poll, receipts to one room, or entries to one account. Every write was acknowledged, and after some thousands the reads of that key got 422.
 
