@@ -23,6 +23,9 @@ pub struct Status {
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
     /// say that they can do without what it had.
     pub data_missing: bool,
+    /// Whether the node waits with data that cannot be joined to a peer's, because the shard was founded without one of
+    /// the two. Only an operator can say which is to go on.
+    pub another_history: bool,
     /// How often the snapshots that this node is fetching have had to begin again, because they fell behind the writes.
     pub snapshot_restarts: u64,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
@@ -32,6 +35,11 @@ pub struct Status {
     pub rules_stopped: bool,
     /// Whether this node leads a group that has no capacity for new workflows.
     pub full: bool,
+    /// A digest of what the node must have in common with all others, such as its program and its layout. The host fills
+    /// it in.
+    pub identity: u64,
+    /// A digest of where the node's cluster file says that the replicas are. The host fills it in.
+    pub addresses: u64,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
     /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.
@@ -43,6 +51,8 @@ pub struct Status {
     pub needs_founding: bool,
     /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
+    /// The replicas, of any shard, that this node knows to have been part of a working one.
+    pub remembers: Vec<NodeId>,
     /// The highest Raft term that this node has heard of, in any shard.
     pub highest_term: Term,
     /// The term and index of the last entry in this node's log of each Raft group.
@@ -72,13 +82,14 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 13] {
+    pub fn problems(&self) -> [(&'static str, u64); 14] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
             ("disk_low", self.disk_low.into()),
             ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),
+            ("another_history", self.another_history.into()),
             ("snapshot_restarts", self.snapshot_restarts),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("shard_full", self.full.into()),
