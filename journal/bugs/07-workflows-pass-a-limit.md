@@ -23,16 +23,30 @@ An attempt to break the fix found an older way for a refused merge to land. A be
 that was told `full` raised it. Now a merge that is not forced changes nothing in a key which it would leave past its limit, and only a caller that is still waiting forces a better value in.
 That costs such keys a second round. `protocols/limits_and_values.rs` failed before.
 
-**What this does not cover.** A volume that comes back after its replica has caught up on another brings back whatever it alone had. Those facts are outside the bound, and one may have been told
-`full` meanwhile. A gateway leaves a merge unknown if it sees an incarnation end during it, as before, but a workflow cannot. Review on paper found this, and no repair. Forced recovery is outside the bound too.
+**A volume that comes back.** This fix caused a wrong answer of its own. One replica alone stored a workflow's merge, and then caught up on a blank volume. The workflow was told `full`.
+The old volume was mounted again, and the fact appeared. So data is now *vetted* if it is not of the incarnation that the peers last knew (`crdt/vetting.rs`):
+
+- Until then the replica is as good as blank to others. It answers their pulls with nothing, takes no writes, and runs no rules. That is logged, and lasts through restarts and further incarnations.
+- It pulls each run of buckets from every peer, of which a majority of the shard must have caught up. A key with a limit, unless it is sealed, then gives up whatever none of them has.
+- A forced recovery ends the vetting, and keeps all that is left.
+
+That leaves the replica with what a blank one would have, so it does not matter whether the stand-in ever caught up. Two simpler rules were rejected on paper. To erase such data when it is admitted would lose
+acknowledged facts if a second disk then failed. To have it wait for an operator would need the operator to erase it, at the same risk.
+
+**What this does not cover.** Forced recovery is outside the bound, and one that comes before the vetting has ended can bring back a refused fact: with a second disk gone, nothing tells that from an acknowledged one.
+So can an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
 
 ## Test
 `protocols/limits.rs`. Each of its tests failed on the old code, some of them in setting up, which relies on the check. Three also fail when only the refusal in rule 2 is taken out.
 The rule's cause has no test of its own. The model of the seal has the fence that starts again, and its case `disk-safe` holds.
 
+`protocols/remounted.rs` has the volume that comes back: with a restart or a second lost disk at each of the vetting's first 60 packets, with frozen, sealed and large keys, with rules, and with two such volumes among five.
+The need for a majority that has caught up has no test of its own, and the model of the seal has no vetting.
+
 ## Cost
 The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,
-and stands still at a replica that is catching up. These are reasoned, and not measured.
+and stands still at a replica that is catching up. A volume that is vetted pulls the buckets that differ once more from each peer, so it takes longer to catch up.
+That adds a kind of record, a flag in the logged identity, and two fields in the answer to a pull. These are reasoned, and not measured.
 
 ## Review
 The simulator now holds every replica, read and sealed value to the bound. Its `--push-limits` reaches a key's replicas one at a time, loses disks, and kills leaders whose merges have found room. The program `limits.calm` has
@@ -40,4 +54,4 @@ limits of 1, five replicas, workflows that merge into several keys, seals, and r
 With inherited merges forced again (`InheritedMergeIsForced`), seed 3 passes it. With the refusal in rule 2 taken out, 1,000 seeds noticed nothing, so only the scripted tests guard that.
 
 Scripted schedules found two wrong answers that no seed did. One is the late copy that raised a value, which is fixed. The other is the volume that comes back: a workflow is told `full`, and its fact then appears.
-**That is still open**, and new, since the old code forced such a merge. `protocols/remounted.rs` shows it, and is expected to fail.
+That was new, since the old code forced such a merge, and vetting fixes it. Nothing that a rule derived from such a fact can be left, since a rule saves its cause on a majority first.

@@ -2,15 +2,18 @@
 //!
 //! A peer records the new incarnation before it answers, so every acknowledgement that it gives afterwards exposes any
 //! that the old incarnation gave. Those that it gave before are in the state that it sends.
+//!
+//! Data for which another incarnation has stood in is first [vetted](super::vetting), with the same messages.
 
 use super::repair::BULK_PAUSE;
+use super::vetting::Evidence;
 use super::{Replica, Source};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Disk;
 
-use crate::wire::{Entries, Message, PeerMessage};
+use crate::wire::{Entries, Message, PeerMessage, Pulled};
 use crate::{MILLISECOND, Micros, Time};
 
 /// The digests in one request.
@@ -23,6 +26,8 @@ pub struct CatchUp {
     peer: usize,
     bucket: u32,
     pub send_at: Time,
+    /// While the data is being vetted, what the peers before this one have said of the buckets from `bucket` on.
+    evidence: Option<Evidence>,
 }
 
 impl CatchUp {
@@ -39,12 +44,39 @@ impl CatchUp {
         lifecycle.peers[self.peer].0 == replica_index && first == self.bucket
     }
 
-    pub fn handle_pulled(&mut self, env: &Env, disk: &mut Disk, replica: &mut Replica, end: u32, entries: &Entries) {
-        replica.merge_entries(disk, entries, Source::CatchUp);
-        self.send_at = env.now + if entries.is_empty() { 0 } else { BULK_PAUSE };
-        self.bucket = end;
-        if end >= disk.keys.buckets() {
+    pub fn handle_pulled(
+        &mut self,
+        env: &Env,
+        disk: &mut Disk,
+        lifecycle: &mut Lifecycle,
+        replica: &mut Replica,
+        pulled: &Pulled,
+    ) {
+        self.send_at = env.now + if pulled.entries.is_empty() { 0 } else { BULK_PAUSE };
+        if lifecycle.identity.is_unvetted {
+            return self.vet(env, disk, lifecycle, replica, pulled);
+        }
+        replica.merge_entries(disk, &pulled.entries, Source::CatchUp);
+        self.bucket = pulled.end;
+        if self.bucket >= disk.keys.buckets() {
             (self.peer, self.bucket) = (self.peer + 1, 0);
+        }
+    }
+
+    /// Goes on to ask the next peer about the same buckets, and after the last peer, to the next buckets.
+    fn vet(&mut self, env: &Env, disk: &mut Disk, lifecycle: &mut Lifecycle, replica: &mut Replica, pulled: &Pulled) {
+        let window = self.bucket..disk.keys.buckets().min(self.bucket + WINDOW);
+        self.evidence.get_or_insert_with(|| Evidence::new(window)).add(disk.keys, pulled);
+        self.peer = (self.peer + 1) % lifecycle.peers.len();
+        let Some(evidence) = self.evidence.take_if(|_| self.peer == 0) else { return };
+        if !lifecycle.is_majority(evidence.complete) {
+            self.send_at = env.now + RESEND;
+            return;
+        }
+        self.bucket = replica.vet(env, disk, &evidence);
+        if self.bucket >= disk.keys.buckets() {
+            (self.bucket, lifecycle.identity.is_unvetted) = (0, false);
+            lifecycle.save(disk);
         }
     }
 
@@ -54,13 +86,21 @@ impl CatchUp {
 }
 
 impl Replica {
-    /// The entries of the first buckets that differ, and the bucket after them. They are given even while this replica
-    /// is catching up itself, or a new cluster could never start.
-    pub fn pull(&mut self, env: &mut Env, disk: &mut Disk, first: u32, theirs: &[u64]) -> (u32, Entries) {
+    /// The entries of the first buckets that differ. They are given even while this replica is catching up itself, or a
+    /// new cluster could never start. One whose data is not vetted yet answers as if it were blank.
+    pub fn pull(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &Lifecycle,
+        first: u32,
+        theirs: &[u64],
+    ) -> Pulled {
         self.large.write_back_all(&mut disk.cache);
         let Some(mine) = self.digests.get(first as usize..first as usize + theirs.len()) else {
-            return (first, Entries::new());
+            return Pulled { end: first, ..Pulled::default() };
         };
+        let mine = if lifecycle.identity.is_unvetted { &vec![0; mine.len()] } else { mine };
         let agreed = |at: usize| mine[at] == theirs[at];
         let (mut entries, mut budget, mut at) = (Entries::new(), env.config.tuning.chunk_bytes, 0);
         while at < mine.len() && budget > 0 {
@@ -78,6 +118,7 @@ impl Replica {
             entries.extend(found);
             at = (end - first) as usize;
         }
-        (first + at as u32, entries)
+        let empty = (0..at).filter(|&at| mine[at] == 0 && !agreed(at)).map(|at| first + at as u32).collect();
+        Pulled { end: first + at as u32, entries, empty, is_complete: lifecycle.is_serving() }
     }
 }

@@ -21,7 +21,7 @@ use super::delta::{Delta, ENTRY_BYTES};
 use super::large::LargeValues;
 use super::rule_run::{Effort, Run, write_bytes};
 use super::spilled::SpilledKeys;
-use crate::caller::{Caller, Owner, Work};
+use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::Holder;
 use crate::sim_hooks::{Bug, covered, planted};
@@ -82,6 +82,8 @@ struct Pass {
     /// Empty once they have been sent.
     consequences: Vec<Derived>,
     bytes: usize,
+    /// The write that the pass waits for.
+    rpc: Option<RpcId>,
 }
 
 impl RuleEvaluator {
@@ -224,6 +226,11 @@ impl RuleEvaluator {
         self.jobs_before_unspilling = self.jobs_before_unspilling.saturating_sub(1);
         let unseen = self.listed.insert(key.clone(), Unseen::Delta(Delta::default())).expect("it was queued");
         self.backlog_bytes -= unseen.bytes();
+        if disk.cache.get(&key).is_empty() {
+            // Vetting has left nothing of the key, so nothing follows from it.
+            self.stalled.retain(|it| it.0 != key);
+            return Job { key, runs: VecDeque::new(), only_new_facts: None };
+        }
         let (table, _) = split(Space::Lattice, &key).expect("only lattice keys are listed");
         let mut facts_under = |prefix: &[u8]| large.facts_under(&mut disk.cache, &key, prefix);
         let mut runs = VecDeque::new();
@@ -275,11 +282,11 @@ impl RuleEvaluator {
         let bytes = consequences.iter().chain([&cause]).map(write_bytes).sum();
         self.next_pass += 1;
         self.pass_bytes += bytes;
-        self.in_flight.insert(self.next_pass, Pass { job, consequences, bytes });
-        if cause.facts.is_empty() {
+        let rpc = (!cause.facts.is_empty())
+            .then(|| caller.begin(env, Owner::Rule(self.next_pass), Work::merge(env, [cause], true)));
+        self.in_flight.insert(self.next_pass, Pass { job, consequences, bytes, rpc });
+        if rpc.is_none() {
             self.send_consequences(env, caller, self.next_pass);
-        } else {
-            caller.begin(env, Owner::Rule(self.next_pass), Work::merge(env, [cause], true));
         }
         work
     }
@@ -302,13 +309,15 @@ impl RuleEvaluator {
     /// Returns the work done.
     fn send_consequences(&mut self, env: &mut Env, caller: &mut Caller, number: u64) -> usize {
         let pass = self.in_flight.get_mut(&number).expect("it was ready");
-        caller.begin(env, Owner::Rule(number), Work::merge(env, std::mem::take(&mut pass.consequences), false));
+        let work = Work::merge(env, std::mem::take(&mut pass.consequences), false);
+        pass.rpc = Some(caller.begin(env, Owner::Rule(number), work));
         pass.bytes
     }
 
     /// Notes that a pass's cause has been saved, or else its consequences.
     pub fn saved(&mut self, env: &mut Env, number: u64) {
-        let Entry::Occupied(pass) = self.in_flight.entry(number) else { return };
+        let Entry::Occupied(mut pass) = self.in_flight.entry(number) else { return };
+        pass.get_mut().rpc = None;
         if !pass.get().consequences.is_empty() {
             return self.ready.push_back(number);
         }
@@ -328,6 +337,23 @@ impl RuleEvaluator {
         } else {
             self.queue.push_back(job.key);
         }
+    }
+
+    /// Drops every job, and queues its key again. A job has a copy of facts that the key may be about to give up, and
+    /// could never save those.
+    pub fn abandon_jobs(&mut self, env: &mut Env, caller: &mut Caller) {
+        let mut jobs = Vec::from_iter(self.paused.drain(..));
+        for (_, Pass { job, rpc, .. }) in self.in_flight.drain() {
+            rpc.into_iter().for_each(|rpc| caller.cancel(env, rpc));
+            jobs.push(job);
+        }
+        self.ready.clear();
+        (self.run_bytes, self.pass_bytes) = (0, 0);
+        for Job { key, .. } in jobs {
+            self.list(&key, None, FactsRef::default());
+            self.queue.push_back(key);
+        }
+        env.memory.set(Holder::Rules, self.bytes());
     }
 
     pub fn next_timer(&self, now: Time) -> Option<Time> {

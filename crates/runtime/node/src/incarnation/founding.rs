@@ -110,7 +110,7 @@ impl Lifecycle {
             self.identity.incarnations[replica_index] =
                 Incarnation::vacant(self.epoch_after(env, latest), replica_index);
         }
-        self.identity.predecessor = None;
+        (self.identity.predecessor, self.identity.is_unvetted) = (None, false);
         (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
         self.publish(env, disk);
     }

@@ -1,4 +1,5 @@
-//! When a replica may delete the damaged data that it set aside, which may be the only copy of some writes.
+//! Which incarnation a new one follows. That decides whether the replica's data must be vetted, and when it may delete
+//! the damaged data that it set aside, which may be the only copy of some writes.
 //!
 //! A founding gives every other replica's place a later incarnation. So if a peer still knew a replica by one incarnation
 //! when it began the next, no founding came between the two, and the shard has forgotten nothing that the first one
@@ -13,6 +14,10 @@ impl Lifecycle {
     pub fn note_predecessor(&mut self, now: Time, replica_index: usize, header: &Header) {
         let known = header.incarnations[self.replica_index];
         self.identity.predecessor = (known.is_real() && self.says_caught_up(now, replica_index)).then_some(known);
+        // Data that takes a vacant place is what the founding goes on from, so all of it is kept.
+        let is_replaced = |known: Incarnation| self.own() != Incarnation::NONE && known != self.own();
+        self.identity.is_unvetted =
+            self.identity.predecessor.is_some_and(|known| self.identity.is_unvetted || is_replaced(known));
     }
 
     /// See [`Node::dispensable_incarnation`](crate::Node::dispensable_incarnation).

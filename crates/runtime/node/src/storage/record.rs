@@ -28,6 +28,13 @@ pub enum Record<'a> {
     Group(u8, #[serde(borrow)] GroupRecord<'a>),
     /// The latest incarnation that another replica, of any shard, is known to have had. See [`crate::last_seen`].
     Witnessed(NodeId, Incarnation),
+    /// A lattice's key has given up facts that no peer had, and now has exactly these.
+    Vetted {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+    },
 }
 
 /// What a replica must remember of itself and its peers. See [`crate::incarnation`].
@@ -47,6 +54,8 @@ pub struct Identity {
     /// Where the log stood when the replica went on probation, if no process has seen that probation through since.
     pub probation_from: Option<Position>,
     pub founding: Founding,
+    /// Whether another incarnation has stood in for this data, whose facts have yet to be compared with the peers'.
+    pub is_unvetted: bool,
 }
 
 /// How far a replica is in its present incarnation.

@@ -49,6 +49,9 @@ impl StorageNode {
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
             self.lifecycle.note_predecessor(env.now, peer, header);
             self.begin_new_incarnation(env, heartbeat.founding, delegated);
+            if self.lifecycle.identity.is_unvetted {
+                self.replica.evaluator.abandon_jobs(env, caller);
+            }
         }
     }
 

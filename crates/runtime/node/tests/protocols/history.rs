@@ -5,10 +5,10 @@ use becalm_node::{Anchor, NodeId, SECOND};
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
 
-type Volume = (Data, Option<Anchor>);
+pub type Volume = (Data, Option<Anchor>);
 
 /// Starts the node on another volume, and gives the one that it had.
-fn mount(cluster: &mut Cluster, node: NodeId, (data, anchor): Volume) -> Volume {
+pub fn mount(cluster: &mut Cluster, node: NodeId, (data, anchor): Volume) -> Volume {
     let before = (cluster.data(node), cluster.anchors.remove(&node));
     cluster.anchors.extend(anchor.map(|anchor| (node, anchor)));
     cluster.restart_with(node, data);

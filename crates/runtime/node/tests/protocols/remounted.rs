@@ -1,13 +1,18 @@
-//! A volume that is mounted again after its replica has caught up on another still has the facts that only it was given.
+//! A volume that is mounted again, after another has stood in for it, gives up the facts under a limit that only it has.
+//! It gives up nothing that was acknowledged.
 
-use becalm_node::MILLISECOND;
+use becalm_node::{MILLISECOND, NodeId, Program, SECOND};
 
-use crate::cluster::{Cluster, FLOWS, GATE, SETS};
-use crate::quorums::{lose_the_disk, separate_the_replicas};
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::deltas::WATCHED_SETS;
+use crate::history::{Volume, mount};
+use crate::program::ROLES;
+use crate::quorums::{ROTATIONS, lose_the_disk, separate_the_replicas};
+use crate::stocked;
 
-// Expected to fail: see "Known issues" in the README.
+static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, ..WATCHED_SETS };
+
 #[test]
-#[should_panic(expected = "a merge that was told `full` leaves nothing")]
 fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
     let replica = SETS[0];
     let mut cluster = Cluster::new();
@@ -33,4 +38,180 @@ fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_fu
     cluster.restart_with(replica, volume);
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
+}
+
+/// Only these replicas store the merges, of which the gateway gives up. They are left cut off from the other replicas.
+fn store_only_at(cluster: &mut Cluster, replicas: &[NodeId], requests: &[&str]) {
+    let mut others = cluster.layout().roles[0][0].clone();
+    others.retain(|node| !replicas.contains(node));
+    cluster.disconnect(replicas, &others);
+    cluster.disconnect(&[GATE], &others);
+    for id in Vec::from_iter(requests.iter().map(|request| cluster.send(request))) {
+        assert_eq!(cluster.answer(id), "504");
+    }
+    cluster.cut_links.retain(|link| link.0 != GATE);
+}
+
+/// The replica catches up on a blank volume. Gives the one that it had.
+fn stand_in(cluster: &mut Cluster, replica: NodeId) -> Volume {
+    let volume = mount(cluster, replica, Volume::default());
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    volume
+}
+
+/// Runs until a replica that has just started has begun a new incarnation, and no further.
+fn await_admission(cluster: &mut Cluster, replica: NodeId) {
+    let before = cluster.anchors.get(&replica).map(|anchor| anchor.incarnation);
+    cluster.run_until(|cluster| cluster.anchors.get(&replica).map(|anchor| anchor.incarnation) != before);
+}
+
+#[track_caller]
+fn assert_all_have(cluster: &mut Cluster, key: &str, facts: &str) {
+    cluster.quiesce();
+    assert_eq!(SETS.map(|node| cluster.status(node).digest), [cluster.status(SETS[0]).digest; 3]);
+    assert_eq!(cluster.ask(&format!("read {key}")), facts);
+}
+
+#[test]
+fn a_restart_at_any_step_of_the_vetting_keeps_nothing_that_no_peer_has() {
+    for (packets, keeps_anchor) in (0..60).flat_map(|packets| [(packets, true), (packets, false)]) {
+        let replica = SETS[packets % 3];
+        // Half of the runs have values that are indexed, and a checkpoint after every change.
+        let mut cluster = match packets % 2 {
+            0 => Cluster::new(),
+            _ => Cluster::tuned(|tuning| (tuning.large_bytes, tuning.log_bytes) = (4, 0)),
+        };
+        assert_eq!([cluster.ask("add k a"), cluster.ask("raise m v5")], ["Done", "Done"]);
+        store_only_at(&mut cluster, &[replica], &["add k x,y", "raise m v9", "add_to_each g,h,i,j x"]);
+        let volume = stand_in(&mut cluster, replica);
+        assert_eq!(cluster.ask("add k b,c"), "Done");
+        mount(&mut cluster, replica, volume);
+        await_admission(&mut cluster, replica);
+        let end = cluster.history.len() + packets;
+        cluster.run_until(|cluster| cluster.history.len() >= end);
+        cluster.anchors.retain(|&node, _| keeps_anchor || node != replica);
+        for _ in 0..2 {
+            cluster.start(replica);
+            for (key, facts) in [("k", "open abc"), ("m", "open v5"), ("j", "open ")] {
+                assert_all_have(&mut cluster, key, facts);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_second_lost_disk_at_any_step_of_the_vetting_loses_nothing_that_the_volume_has() {
+    for (packets, [replica, holder, lacker]) in (0..60).flat_map(|packets| ROTATIONS.map(|it| (packets, it))) {
+        let [holder, lacker] = if packets % 2 == 0 { [holder, lacker] } else { [lacker, holder] };
+        let mut cluster = Cluster::new();
+        cluster.disconnect(&[GATE, replica, holder], &[lacker]);
+        assert_eq!(cluster.ask("raise k v5"), "Done");
+        store_only_at(&mut cluster, &[replica], &["raise k v9"]);
+        // The stand-in never catches up, so the volume and one peer have the only copies.
+        let volume = mount(&mut cluster, replica, Volume::default());
+        cluster.cut_links.retain(|link| link.0 != replica);
+        await_admission(&mut cluster, replica);
+        mount(&mut cluster, replica, volume);
+        await_admission(&mut cluster, replica);
+        let end = cluster.history.len() + packets;
+        cluster.run_until(|cluster| cluster.history.len() >= end);
+
+        mount(&mut cluster, holder, Volume::default());
+        cluster.cut_links.clear();
+        cluster.wait(3 * SECOND);
+        SETS.into_iter().find(|&node| cluster.status(node).needs_founding).into_iter().for_each(|it| cluster.found(it));
+        cluster.quiesce();
+        let read = cluster.ask("read k");
+        assert!(read == "open v5" || read == "open v9", "`{read}` after {packets} packets");
+    }
+}
+
+#[test]
+fn a_forced_recovery_keeps_all_of_a_volume_that_was_not_vetted_yet() {
+    for [replica, holder, lacker] in ROTATIONS {
+        let mut cluster = Cluster::new();
+        cluster.disconnect(&[GATE, replica, holder], &[lacker]);
+        assert_eq!(cluster.ask("add k a"), "Done");
+        let volume = mount(&mut cluster, replica, Volume::default());
+        cluster.cut_links.retain(|link| link.0 != replica);
+        cluster.run_until(|cluster| cluster.status(replica).ready);
+        mount(&mut cluster, replica, volume);
+        await_admission(&mut cluster, replica);
+        mount(&mut cluster, holder, Volume::default());
+        cluster.cut_links.clear();
+        cluster.wait(3 * SECOND);
+        cluster.found(SETS.into_iter().find(|&node| cluster.status(node).needs_founding).expect("the shard waits"));
+        assert_all_have(&mut cluster, "k", "open a");
+    }
+}
+
+#[test]
+fn two_volumes_that_come_back_together_do_not_vouch_for_each_other() {
+    let roles = [vec![0, 1, 2, 10, 11], FLOWS.into(), UNITS.into()];
+    let mut cluster = Cluster::with_shards(1, roles.map(|shard| vec![shard]).into());
+    let replicas = [SETS[0], SETS[1]];
+    store_only_at(&mut cluster, &replicas, &["add k x"]);
+    let volumes = replicas.map(|node| mount(&mut cluster, node, Volume::default()));
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    replicas.into_iter().zip(volumes).for_each(|(node, volume)| _ = mount(&mut cluster, node, volume));
+    assert_all_have(&mut cluster, "k", "open abc");
+}
+
+#[test]
+fn a_key_that_is_frozen_on_the_volume_gives_up_its_facts_too() {
+    let replica = SETS[0];
+    let mut cluster = stocked(0);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    store_only_at(&mut cluster, &[replica], &["add k x"]);
+    // The fence reaches the replica, whose answer is lost. The checkout fails for want of stock, and reopens the key.
+    cluster.disconnect(&[replica], &FLOWS);
+    cluster.disconnect(&FLOWS, &UNITS);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    assert_eq!(cluster.figure(replica, "frozen_keys"), 1);
+    let volume = stand_in(&mut cluster, replica);
+    cluster.answer(buy);
+    assert_eq!(cluster.ask("add k b,c"), "Done");
+    mount(&mut cluster, replica, volume);
+    assert_all_have(&mut cluster, "k", "open abc");
+}
+
+#[test]
+fn a_key_that_was_sealed_meanwhile_has_exactly_its_sealed_value() {
+    let replica = SETS[0];
+    let mut cluster = stocked(1);
+    store_only_at(&mut cluster, &[replica], &["add k x"]);
+    let volume = stand_in(&mut cluster, replica);
+    assert_eq!([cluster.ask("add k a"), cluster.ask("buy k 1")], ["Done", "sealed a"]);
+    cluster.quiesce();
+    mount(&mut cluster, replica, volume);
+    assert_all_have(&mut cluster, "k", "sealed a");
+}
+
+#[test]
+fn nothing_follows_from_a_fact_that_is_given_up_and_the_rules_go_on() {
+    for keeps_its_memory in [false, true] {
+        let replica = SETS[0];
+        let mut cluster = Cluster::new();
+        cluster.edited_sets = Some(&WATCHED_SETS_WITH_A_LIMIT);
+        SETS.into_iter().for_each(|node| cluster.start(node));
+        assert_eq!(cluster.ask("add k a1"), "Done");
+        cluster.quiesce();
+        store_only_at(&mut cluster, &[replica], &["add k b1", "add j a2,b2"]);
+        let process = cluster.swap(replica, None);
+        let volume = stand_in(&mut cluster, replica);
+        assert_eq!(cluster.ask("add k b3,c"), "Done");
+        mount(&mut cluster, replica, volume);
+        if keeps_its_memory {
+            cluster.swap(replica, process);
+        }
+        cluster.wait(SECOND);
+        for (key, facts) in [("k", "open a1b3c"), ("a1", "open xb3"), ("j", "open "), ("a2", "open ")] {
+            assert_all_have(&mut cluster, key, facts);
+        }
+        assert_eq!(cluster.figure(replica, "rule_bytes"), 0);
+    }
 }
