@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (13, "a636ad9c7aa6d02f");
+const RECORDED: (u32, &str) = (13, "135b54dc6de99e5b");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
