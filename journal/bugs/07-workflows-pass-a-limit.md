@@ -41,7 +41,8 @@ So can an old volume that starts with its anchor while no node that knows better
 The rule's cause has no test of its own. The model of the seal has the fence that starts again, and its case `disk-safe` holds.
 
 `protocols/remounted.rs` has the volume that comes back: with a restart or a second lost disk at each of the vetting's first 60 packets, with frozen, sealed and large keys, with rules, and with two such volumes among five.
-The need for a majority that has caught up has no test of its own, and the model of the seal has no vetting.
+Five of its tests fail without vetting, and the one about a second lost disk fails if one peer's answer is enough. The need for a majority that has caught up has no test of its own, and the model of the seal has no vetting.
+The simulator vets volumes, but no seed that was looked at had a fact to give up, so only the scripted tests guard that.
 
 ## Cost
 The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,

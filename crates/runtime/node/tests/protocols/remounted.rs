@@ -139,10 +139,15 @@ fn a_forced_recovery_keeps_all_of_a_volume_that_was_not_vetted_yet() {
         mount(&mut cluster, replica, volume);
         await_admission(&mut cluster, replica);
         mount(&mut cluster, holder, Volume::default());
+        // The other peer then waits too, so that in one rotation the volume's replica is the founder.
+        cluster.anchors.remove(&lacker);
+        cluster.start(lacker);
         cluster.cut_links.clear();
         cluster.wait(3 * SECOND);
         cluster.found(SETS.into_iter().find(|&node| cluster.status(node).needs_founding).expect("the shard waits"));
         assert_all_have(&mut cluster, "k", "open a");
+        cluster.kill(holder);
+        assert_eq!(cluster.ask("add k b"), "Done");
     }
 }
 
