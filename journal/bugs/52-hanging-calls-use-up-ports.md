@@ -2,7 +2,7 @@
 
 ## How it showed
 For 40 s, 1,000 checkouts a second had a card for which the provider hung, beside ten honest ones. Once the window of calls was full, the honest ones took seconds or failed.
-It showed only on a busy machine.
+It showed only when CPU was short.
 
 ## Cause
 One service could have 16,000 calls in flight, and Linux has 28,232 ports for them. It looks through every port of one parity before it tries the other. So with half of them
@@ -12,7 +12,27 @@ taken, each new connection took milliseconds, on the one thread that makes all c
 A node has at most as many calls in flight as half of the machine's ports, so one service has at most four fifths of those that Linux tries first.
 
 ## Test
-`a_node_has_fewer_calls_in_flight_than_the_ports_that_linux_tries_first`, in `server/src/setup.rs`. The reproduction showed the bug at 08985fa on a busy machine, and did not with the fix.
+`a_node_has_fewer_calls_in_flight_than_the_ports_that_linux_tries_first`, in `server/src/setup.rs`.
+
+The reproduction reports the bug if over 40 of the last 200 honest checkouts take over 2 s. On a machine busy with other work it showed the bug at `08985fa`, and at first did not with the fix.
+**It then showed twice with the fix**, at a load average of 100 to 160 on 32 cores. Its control, whose smaller budget of memory keeps the window below the ports, also lost checkouts under that load.
+
+So both commits took turns, three times, on an otherwise idle machine of 32 cores. Nine copies ran side by side, each with its own network namespace, its data in memory, and three cores (`taskset`) for its cluster, clients and provider.
+In one variant the provider is called by name, and the script takes 2,500 more ports. These are the three runs' figures for the copies that had their cores to themselves:
+
+| | commit | showed | over 2 s, of 200 | not confirmed, of 400 | CPU of the calling thread in 40 s, s |
+| --- | --- | --- | --- | --- | --- |
+| By address | `08985fa` | 3 of 3 | 74, 54, 60 | 28, 12, 15 | 24.8, 22.7, 24.2 |
+| | `def49f6` | 0 of 3 | 0 | 0 | 6.6, 6.5, 6.0 |
+| By name | `08985fa` | 1 of 3 | 65, 12, 12 | 27, 0, 14 | 22.8, 15.8, 20.2 |
+| | `def49f6` | 0 of 3 | 0 | 0 | 7.5, 7.2, 6.3 |
+| Control | `08985fa` | 0 of 3 | 0 | 0 | 7.0, 5.4, 5.8 |
+| | `def49f6` | 0 of 3 | 0 | 0 | 6.0, 6.7, 6.1 |
+
+The other copies shared their cores with 4 or 10 spinning processes. There it showed twice more at `08985fa`, by name with 4, and never with the fix or in the control. Those runs say less:
+in most the calling thread had little to do, probably because the clients were starved too.
+
+With the fix, no honest checkout was lost in any of the 18 runs, and a full window costs the calling thread about what the control does. We therefore put the two showings down to starvation, though we did not recreate that load.
 
 ## Cost
 With the usual range of ports, one service can have 11,292 calls in flight from a node, where it had 16,000. A wider `net.ipv4.ip_local_port_range` gives the rest back.

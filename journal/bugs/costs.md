@@ -1,0 +1,25 @@
+# What the fixes cost
+
+`08985fa`, from before the fixes, took turns with a later commit on an otherwise idle machine of 32 cores, an EPYC virtual machine. The service had 8 of them.
+Each figure is the median of three runs, with their range.
+
+## The standard traffic
+These runs are **much shorter than the workload asks**, so they compare two commits and establish no passing rate. None broke a promise.
+
+```sh
+short="bench/compare.py --system becalm --carts 400000 --items 50000 --warm-up 4 --seconds 12"
+$short --rate 100000 160000
+$short --rate 160000 --http2 16 --threads 8
+```
+
+| rate | commit | passed | CPU µs a request | of which gateways | median, ms | p99, ms | checkout p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000/s | `08985fa` | 3 | 53.9 (53.2–56.4) | 20.3 (19.4–22.2) | 3.6 (3.5–3.7) | 5.7 (5.6–6.0) | 25 (23–26) |
+| | `def49f6` | 3 | 55.6 (52.0–57.9) | 22.1 (19.1–23.6) | 3.7 (3.5–3.9) | 6.0 (5.5–6.1) | 24 (19–28) |
+| 160,000/s | `08985fa` | 2 | 42.1 (41.6–42.6) | 20.4 (19.8–21.8) | 5.1 (4.7–5.8) | 13 (10–49) | 50 (46–120) |
+| | `def49f6` | 1 | 43.3 (40.5–43.7) | 22.0 (19.2–22.2) | 6.4 (4.4–6.5) | 56 (10–64) | 110 (37–166) |
+| 160,000/s, HTTP/2 | `08985fa` | 3 | 37.7 (36.5–39.3) | 15.3 (14.0–16.2) | 4.2 (3.9–4.8) | 7.9 (6.8–9.9) | 41 (34–54) |
+| | `def49f6` | 3 | 34.6 (33.7–35.8) | 11.7 (10.7–12.2) | 3.9 (3.8–4.1) | 7.0 (6.6–7.5) | 38 (35–41) |
+
+Over HTTP/1.1 the median CPU rose by 3%, which is less than the runs differ among themselves. 160,000/s is at the limit of both commits on this machine, and three runs cannot tell whether that limit has moved.
+Over HTTP/2, where our own code has replaced the `h2` crate, the gateways use about a quarter less CPU.
