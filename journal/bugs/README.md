@@ -1,0 +1,96 @@
+# Bugs
+
+One file for each bug that was known at commit 08985fa, or has been found since: how it showed, its cause, its fix, the test that shows it, what the fix cost, and what an independent review found.
+Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
+[two tests that failed by chance](flaky-drain-tests.md) have a file too.
+
+The fixes changed what nodes store and send, from format 12 to 13. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+
+## Lost data and wrong answers that need no mistake by an operator
+| | Bug | State |
+| --- | --- | --- |
+| 1 | [A client is sent another client's answer](01-answer-goes-to-another-client.md) | Fixed |
+| 2 | [A long term ran into the next term's numbers](02-numbers-run-into-the-next-term.md) | Fixed |
+| 3 | [Data of another format was taken for damage, and going back deleted it](03-another-format-taken-for-damage.md) | Fixed |
+| 4 | [A rolled-back replica never asked the nodes that remembered it](04-rolled-back-replica-never-asks.md) | Fixed |
+| 5 | [A rule that went over its budget lost derived facts for ever](05-rule-over-its-budget-loses-facts.md) | Fixed |
+| 6 | [A seal by a key of another type was thawed while it was held](06-seal-by-a-key-of-another-type.md) | Fixed |
+| 7 | [Workflows passed a limit without bound](07-workflows-pass-a-limit.md) | Fixed |
+| 8 | [A paid cart could never be read](08-a-paid-cart-could-never-be-read.md) | Fixed |
+| 9 | [One HTTP/2 connection takes unbounded memory](09-http2-connection-takes-all-memory.md) | Fixed |
+| 10 | [A provider's new secret was sent to its old address](10-new-secret-sent-to-old-address.md) | Fixed |
+| 11 | [Dots beside a parameter sent a call to the parent path](11-dots-beside-a-parameter.md) | Fixed |
+| 12 | [With no mark, a delay decided an answer and stored state](12-unmarked-unavailable-arm.md) | Fixed |
+| 13 | [One runtime error stopped a key's rule for ever](13-runtime-error-stops-a-rule.md) | Fixed |
+| 14 | [`close` hid a check-then-act](14-close-hides-a-racy-read.md) | Fixed |
+| 15 | [Checkouts were rejected as `unavailable` with every node up](15-unavailable-with-every-node-up.md) | Fixed |
+| 16 | [A read of two old counters gave 422 for ever](16-read-of-old-counters.md) | Fixed |
+
+## Backups, damaged disks and forced recovery
+| | Bug | State |
+| --- | --- | --- |
+| 17 | [A backup that was copied over a data folder was trusted](17-backup-copied-over-a-folder.md) | Fixed |
+| 18 | [Forced recovery destroyed logs that were never lost](18-forced-recovery-destroys-logs.md) | Fixed |
+| 19 | [Forced recovery of five replicas forgot writes that it went on acknowledging](19-forced-recovery-of-five.md) | Fixed |
+| 20 | [A volume from before a forced recovery erased adds that were acknowledged after it](20-old-volume-after-forced-recovery.md) | Fixed |
+| 21 | [A whole shard was rolled back unseen, and a cart was charged twice](21-whole-shard-rolled-back-unseen.md) | Fixed |
+| 22 | [Forced recovery reopened a paid cart](22-forced-recovery-reopens-a-paid-cart.md) | **Partly open** |
+| 23 | [`init` founded a shard that was added to a live cluster's file](23-init-founds-an-added-shard.md) | Fixed |
+| 24 | [A table with the wrong checksum was accepted](24-wrong-table-accepted.md) | Fixed |
+| 25 | [The scrubber found an unreadable block, and only warned](25-unreadable-block-ignored.md) | Fixed |
+| 26 | [A full disk set a replica's data aside](26-full-disk-sets-data-aside.md) | Fixed |
+| 27 | [Damage in an older log file silently deleted the later ones](27-damage-in-an-older-log-file.md) | Fixed |
+| 28 | [`status --ready` passed when it was not safe to stop a node](28-ready-when-it-is-not-safe.md) | Fixed |
+| 29 | [Swapped anchors were erased](29-swapped-anchors-erased.md) | Fixed |
+| 30 | [Data that was set aside left no room to catch up](30-set-aside-data-leaves-no-room.md) | Fixed |
+| 31 | [A table that compaction found missing counted as a failed write](31-missing-table-stops-a-replica.md) | Fixed |
+| 32 | [A node whose binary was replaced exited on damage](32-replaced-binary-exits-on-damage.md) | Fixed |
+| 33 | [A founder panicked if it stepped down before its first sync](33-founder-panics-before-its-first-sync.md) | Fixed |
+| 34 | [`up` could not undo the removal of a role](34-up-cannot-undo-a-removed-role.md) | Fixed |
+
+## Work that stops or hangs, and memory that grows
+| | Bug | State |
+| --- | --- | --- |
+| 36 | [A workflow hung at a full key while one replica was away](36-workflow-hangs-at-a-full-key.md) | **Partly open** |
+| 37 | [A full key got 504 for as long as a replica was away](37-full-key-gets-504.md) | **Partly open** |
+| 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | **Open** |
+| 39 | [A leader whose checkpoint was stuck refused all checkouts, and `status` said healthy](39-stuck-checkpoint-at-a-leader.md) | Fixed |
+| 40 | [A payment that was seconds old was not retried](40-recent-payment-is-not-retried.md) | Fixed |
+| 41 | [After an outage, calls were retried far too late](41-calls-retried-too-late.md) | **Partly open** |
+| 42 | [A provider's outage exhausted all three Cart replicas](42-frozen-keys-exhaust-replicas.md) | Fixed |
+| 43 | [No leader was elected while syncs took 0.6 s](43-no-leader-on-slow-disks.md) | Fixed |
+| 44 | [A follower with a slow disk never trimmed its Raft log](44-slow-follower-never-trims-its-log.md) | Fixed |
+| 45 | [A slow snapshot exhausted the healthy leader](45-slow-snapshot-exhausts-the-leader.md) | Fixed |
+| 46 | [A shard that was slow for 4 s stayed down for 48 more](46-slow-shard-stays-down.md) | Fixed |
+| 47 | [Memory grew with every checkout ever made](47-index-grows-with-every-checkout.md) | **Partly open** |
+| 48 | [One cut link stopped deduplication records from being reclaimed](48-cut-link-stops-reclaiming.md) | Fixed |
+| 49 | [A rule's backlog refused writes that no rule reads](49-rule-backlog-refuses-writes.md) | Fixed |
+| 50 | [Carts are held for long before the provider is called](50-carts-held-before-the-provider-is-called.md) | **Open** |
+| 51 | [Workflows at a threshold go on minutes late](51-workflows-at-a-threshold-go-on-late.md) | **Open** |
+| 52 | [Hanging calls stopped honest checkouts](52-hanging-calls-use-up-ports.md) | Fixed |
+
+## Deadlines, and what one client can do to the others
+| | Bug | State |
+| --- | --- | --- |
+| 53 | [An overloaded gateway keeps new clients waiting](53-busy-gateway-answers-late.md) | Fixed |
+| 54 | [One byte in a header fails everyone behind a balancer](54-one-header-fails-all-behind-a-balancer.md) | Fixed |
+| 55 | [Ten connections cut off clients that are waiting](55-few-connections-cut-off-waiting-clients.md) | Fixed |
+| 56 | [Idle connections hold memory that is not counted](56-idle-connections-hold-uncounted-memory.md) | Fixed |
+| 57 | [An HPACK bomb takes most of a gateway's core](57-hpack-bomb-slows-a-gateway.md) | Fixed |
+| 58 | [HTTP/2 runs a target with a fragment](58-fragment-is-accepted-over-http2.md) | Fixed |
+| 59 | [Floods of `/healthz` or `/metrics` stop a shard](59-health-checks-and-metrics-stall-a-shard.md) | Fixed |
+| 60 | [Strangers on the peer port use up a node's files](60-strangers-use-up-files.md) | Fixed |
+| 61 | [Long identities disabled `workflows`, `cancel` and `resolve`](61-long-identities-disable-commands.md) | Fixed |
+| 62 | [Small values of a wide type escaped the budget](62-wide-types-escape-the-budget.md) | Fixed |
+| 63 | [Calls in flight were outside the account of memory](63-calls-in-flight-outside-the-account.md) | Fixed |
+| 64 | [One large key takes its replicas to many times its size](64-large-key-exhausts-its-replicas.md) | **Open** |
+| 65 | [Anyone could make `poll`, `ledger` and `chat` answer 422 for ever](65-examples-answer-422-for-ever.md) | **Partly open** |
+| 66 | [A gateway that can serve says for 15 s that it cannot](66-gateway-is-unhealthy-while-a-shard-is-down.md) | Fixed |
+| 67 | [A draining gateway closes idle connections unread](67-draining-gateway-breaks-requests.md) | Fixed |
+| 68 | [A gateway with room for four requests finishes almost none](68-small-gateway-finishes-nothing.md) | Fixed |
+
+## Found while those were being fixed
+| | Bug | State |
+| --- | --- | --- |
+| 69 | [A long entry on a slow link deposes each leader in turn](69-long-entry-deposes-its-leader.md) | **Open** |
+| 70 | [An answer that is longer than a quarter of a gateway's memory is never delivered](70-long-answer-is-never-delivered.md) | **Open** |
