@@ -1,7 +1,7 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
-//! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, for a client
-//! that asks again, and so does one [`Reminder`] in the calendar. The keys that it holds frozen are stored too.
+//! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, unless it has
+//! answered already, and so does one [`Reminder`] in the calendar. The keys that it holds frozen are stored too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,14 +61,16 @@ impl SuspendedSet {
         &mut self,
         cx: &mut Context,
         reminder: Reminder,
-        name: &Key,
+        (name, is_answered): (&Key, bool),
         journal: &[u8],
         frozen: impl Iterator<Item = &'a Fence>,
     ) {
         let (id, partition) = (reminder.workflow, partition_of(name));
         cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &(partition, reminder.work));
         cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &Bytes::from(journal));
-        cx.proposer.put(name.clone(), &Answer::Suspended(id));
+        if !is_answered {
+            cx.proposer.put(name.clone(), &Answer::Suspended(id));
+        }
         frozen.for_each(|fence| cx.proposer.put(Name::Lock(partition, &fence.key).key(cx.disk, fence.table), &id));
         cx.proposer.change(&Change::End(id));
         self.resize(cx, self.len.saturating_add(1));

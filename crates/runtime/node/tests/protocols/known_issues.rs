@@ -9,15 +9,15 @@ use crate::program::{pay, role, ship};
 use crate::stocked;
 use crate::suspension::{begin, cramped, suspended};
 
-/// Each seal that gives up owes a reopening, which a shard that is down never acknowledges.
+/// A workflow may not answer until the counter has heard of its release, and stays in memory until then.
 #[test]
-#[should_panic(expected = "a workflow that needs no set is refused")]
-fn seals_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
+#[should_panic(expected = "a workflow that needs no counter is refused")]
+fn takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
     let mut cluster = cramped(1);
-    assert!(cluster.ask("say first 1").starts_with("Folded"));
-    cluster.cut_off.extend(SETS);
+    assert_eq!(cluster.ask("pay first 1"), "Done");
+    cluster.cut_off.extend(crate::cluster::UNITS);
     begin(&mut cluster, (0..40).map(|n| format!("buy k{n} 1")));
-    assert!(cluster.ask("say second 1").starts_with("Folded"), "a workflow that needs no set is refused");
+    assert_eq!(cluster.ask("pay second 1"), "Done", "a workflow that needs no counter is refused");
 }
 
 /// One partition, between the workflows and the sets, begins just after a fence has arrived. The gateway reaches everyone.

@@ -327,3 +327,50 @@ fn a_call_that_is_suspended_because_its_leaders_clock_leapt_is_soon_retried() {
     cluster.wait(5 * SECOND);
     assert!(cluster.calls.len() > calls);
 }
+
+/// Each seal that gives up owes a reopening, which a shard that is down never acknowledges.
+#[test]
+fn seals_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
+    let mut cluster = cramped(1);
+    assert!(cluster.ask("say first 1").starts_with("Folded"));
+    cluster.cut_off.extend(SETS);
+    begin(&mut cluster, (0..40).map(|n| format!("buy k{n} 1")));
+    assert!(cluster.ask("say second 1").starts_with("Folded"), "a workflow that needs no set is refused");
+}
+
+/// No replica reports a key of this program that stays frozen, so only the workflow can reopen it.
+#[test]
+fn a_workflow_that_is_suspended_after_its_answer_keeps_that_and_reopens_its_key_under_a_new_leader() {
+    let mut cluster = stocked(1);
+    cluster.disconnect(&SETS, &FLOWS);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.disconnect(&FLOWS, &SETS);
+    assert_eq!(cluster.answer(buy), "Unavailable");
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), 1);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(5 * SECOND);
+    assert_eq!(["buy k 1", "add k a"].map(|it| cluster.ask(it)), ["Unavailable", "504"]);
+    cluster.cut_links.clear();
+    cluster.wait(10 * SECOND);
+    assert_eq!(["buy k 1", "add k a"].map(|it| cluster.ask(it)), ["Unavailable", "Done"]);
+    assert_eq!(cluster.figure(cluster.leader(FLOWS), "workflows_in_flight"), 0);
+}
+
+#[test]
+fn a_workflow_that_is_suspended_after_its_answer_still_commits_its_take_once() {
+    let mut cluster = stocked(2);
+    cluster.stuck = Some("k");
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.stuck = None;
+    assert_eq!(cluster.answer(buy), "sealed ");
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), 1);
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!(["buy k 1", "buy j 1", "count u"].map(|it| cluster.ask(it)), ["sealed ", "sealed ", "Units([0])"]);
+    assert_eq!(cluster.ask("buy i 1"), r#"Short(["u"])"#, "no unit is still held");
+}

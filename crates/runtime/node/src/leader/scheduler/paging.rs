@@ -2,13 +2,13 @@
 //! keep no other out. Each is brought back for a *look* when its reminder is due, or when its client asks.
 
 use super::{Act, Scheduler};
-use crate::caller::WAIT_LEASE;
-use crate::consensus::Resident;
+use crate::caller::{Owner, WAIT_LEASE};
+use crate::consensus::{Answer, Resident};
 use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Context;
 use crate::leader::suspended::WORK_OF_A_LOOK;
-use crate::leader::workflow::Footprint;
+use crate::leader::workflow::{Footprint, Workflow};
 use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
 
@@ -208,6 +208,10 @@ impl Scheduler {
         let (replayed, work) = metered(|| self.replay(cx, id, journal, true));
         cx.run_queue.charge(cx.env, work);
         let Some(mut replayed) = replayed else { return work };
+        if let Some(Answer::Given(_)) = cx.proposer.read_once(cx.disk, &replayed.workflow.name) {
+            self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
+            return work;
+        }
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
@@ -222,6 +226,7 @@ impl Scheduler {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
+        self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
         self.paging.update(cx.env, workflow.footprint(), Footprint::default());
         workflow.suspend(cx, &mut self.shared, journal);
     }

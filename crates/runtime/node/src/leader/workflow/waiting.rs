@@ -4,6 +4,7 @@ use super::call::{Attempt, idempotency_key};
 use super::locks::News;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
+use crate::caller::Due;
 use crate::consensus::Name;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
@@ -49,6 +50,12 @@ impl Workflow {
     /// Otherwise a slow one would never end.
     fn may_be_suspended(&self, now: Time) -> bool {
         let only_waits = match &self.state {
+            // These settlements need no lock, and are sent again at each look.
+            State::Answered => {
+                let are_sent =
+                    self.obligations.unsent.is_empty() && self.unacknowledged.iter().all(|&due| due == Due::BeforeEnd);
+                return are_sent && now >= self.wait.since + TIME_TO_READ;
+            }
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
             State::Watching { .. } | State::Blocked => true,
             State::Working { give_up_at: None, .. } | State::Checking { .. } => {
@@ -94,6 +101,7 @@ impl Workflow {
     pub fn suspend(&self, cx: &mut Context, shared: &mut SchedulerState, journal: Option<&[u8]>) {
         assert!(self.may_be_suspended(cx.env.now) && self.journal.suspended == journal.is_none());
         self.stop_work(cx);
+        self.settlement_rpcs.iter().for_each(|&rpc| cx.caller.cancel(cx.env, rpc));
         self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key(), News::Nothing));
         if let Some(journal) = journal {
             covered("workflow suspended");
@@ -105,7 +113,7 @@ impl Workflow {
                 // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
                 waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };
-            shared.suspended.put(cx, reminder, &self.name, journal, self.obligations.frozen());
+            shared.suspended.put(cx, reminder, (&self.name, self.is_answered()), journal, self.obligations.frozen());
         }
         shared.suspended.note(self.summary(cx.env, cx.env.now));
     }
@@ -215,6 +223,9 @@ impl ReplayedWorkflow {
                     Some(calling) => (WaitsFor::Call, calling.stuck(env, now, workflow.id)),
                     _ => (WaitsFor::Shard, None),
                 }
+            }
+            Some(Next::Reply(_) | Next::RuntimeError(_)) => {
+                return workflow.summary_of(env, WaitsFor::Shard, None, false);
             }
             Some(_) => (WaitsFor::Data, None),
             None if matches!(workflow.body, Body::Errored) => (WaitsFor::Operator, None),
