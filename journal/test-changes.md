@@ -500,3 +500,40 @@ By someone who wrote none of these changes.
 | A new gateway is not ready at 0.4 s and is at 0.6 s, where it was 14 s and 16 s | Yes. It asserted the long wait. | Yes, and it now has to serve a request too. |
 | A gateway that knows of no leader is looked at after 0.4 s, and not 1 s | Obsolete, since it is ready after 0.5 s | Yes. It fails when the need for a leader is taken out. |
 | The HTTP tests' server listens on a port that it names | Needed, to keep the port while it does not listen | No assertion changed. |
+
+## Changes for foundings and histories
+Checked by someone who made none of them.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The scripted `Cluster::found` repeats its command until the shard is founded | Obsolete. A founding now takes a round trip, and the tool repeats its command too. | Yes. It fails if there is no founding in ten seconds, and no assertion changed. |
+| `what_the_sole_survivor_missed_…` expects the old disk to wait, and then replaces it | Yes. It expected data from before a founding to join, which can erase writes. | Stricter in that, and the counts are checked twice. It no longer shows that a snapshot erases keys, but with the erasure taken out `a_key_that_was_deleted_before_a_snapshot_…` fails. |
+| A shard that `starts_again_empty` needs `force-recover`, and `init` must refuse it | Yes. It expected `init` to found a shard that had served. | Yes. The same checks follow. |
+| The audit takes its shards from `status`, and not from TCP connections | Obsolete, since a replica that starts now dials every node. | Nearly. It trusts the system for who is in a shard, as it did for fronts, and checks that the shards partition the role. |
+| The simulator's operator wipes data of another history | New, and the manual asks for it. | Only a disk that a fault has put back is wiped. That mark is never cleared, so a false report from such a machine later in the run would be excused. |
+| The audit's `force_recover` cancels the keys that are in doubt | New, and the manual asks for it. | For answers, yes. It no longer shows that such carts thaw by themselves, which is no longer promised. |
+
+## Seals that give up at a deposed leader
+One run of `quillmart` broke "no hold is left" with no fault of the runtime. A leader that had been asleep ended a workflow's seal as `Unavailable`, which was never committed, while its successor went on
+with that workflow and held the cart. The check excused that ending, but forgot the workflow's keys, and so blamed the next workflow that found the cart busy. It now keeps those keys, and checks them
+when the workflow finishes at the successor, which it did not do before. The same schedule then passes. Later changes to the runtime have moved that seed, so no seed pins it.
+Someone else read the change. It is as strict: the keys are now checked at the workflow's real end, and a key that stays frozen at quiescence still fails the run.
+
+## A review of the checker, the budget and the rules
+These verdicts are from reading the changes, unless a run is named.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The generator gives `unavailable` only to marked reads, and writes `best - 1` in rules | Obsolete: those programs are now rejected | Yes. It draws the same numbers. |
+| The largest cart is 11,736 or 17,590 lines, and may spend 90% of three budgets; `twins.rs` reads `spent()` | Obsolete | Yes. Both edges are still exact, and the two forms must still spend the same. |
+| `poll` lists two limits as races; three plans; `merge_not_awaited` gives `Merged::Done` | Obsolete | Yes. `poll` must still have no coordination, and the merge is still dropped. |
+| Three tests replace `a_rule_stops_at_the_same_size_in_both_forms` | Yes. It required a large run to derive nothing. | Yes. The edge of the budget is still exact in both forms. |
+| A comprehension in `each` runs on deltas; the advice for a stalled rule; more rare paths for `reach` and `rules` | Obsolete | Yes, or stricter. The case that runs on a whole field is kept, with `sorted`. |
+| `a_backlog_of_a_few_large_changes_…` takes every write | Yes. It required the refusal. | Yes. It bounds the memory after each write, and wants all the facts. |
+| Seeds that retain no log also list only one key | New | It adds no draw, but those seeds now spill where they ran on deltas. The other seeds still reach that path. |
+| The oracle no longer takes a merge's `Full` for proof of a committed intent | Yes. A check for room gives it with no intent. | Looser by just that outcome, which the trace cannot tell from the other `Full`. A merge that ends `Done` is judged as before. |
+
+The review made two changes of its own. Someone else read them: the first is looser by just the case that it names, and the second is stricter.
+
+- The oracle made the same mistake about a seal that shares `Sealed` with the fence ahead of it. Such a seal is now excused only if another of that key ended so, in its process, while it waited. The first is judged as before, and `EffectBeforeCommit` is still caught.
+- The parameter `..;` in a call's path must now be refused, where the test required it to be sent.

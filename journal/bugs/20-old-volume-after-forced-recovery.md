@@ -16,7 +16,7 @@ A digest is used and not a position, since a rollback uses positions again. A re
 would have been let in later. So the digest counts only while the founder still keeps that place vacant.
 
 An old volume that starts with its anchor while no node that knows better answers is a rollback like any other, and [the same assumption](04-rolled-back-replica-never-asks.md)
-covers it. It serves until one does, and a caller that has heard of no later incarnation could meanwhile take its seal and write that back to the others.
+covers it. It serves until one does. A caller that has heard of no later incarnation may meanwhile take its seal, but it names its supplier when it writes that back, and the others refuse it.
 
 ## Test
 The first five tests in `node/tests/protocols/history.rs`; four of them fail without the fix. `what_the_sole_survivor_missed_is_forgotten_by_every_replica` used to expect an old disk to
@@ -24,3 +24,9 @@ rejoin, and now expects it to wait. The simulator's operator takes such data awa
 
 ## Cost
 Every backup from before a forced recovery now needs an operator, who starts the node blank, even if it would have been harmless. A heartbeat has up to 70 bytes more. Format 13.
+
+## Review
+Someone who had not written the fix looked for a healthy replica that is taken for another history. None was in the random schedules of [18](18-forced-recovery-destroys-logs.md#review), which restore no backups.
+
+They did find that at first a seal was written back with no supplier named. A new gateway wrote an old volume's seal back to the other replicas, and an acknowledged add was gone
+(`a_caller_does_not_spread_the_seal_of_an_old_volume`). It now passes. A seal that is written back carries the incarnations, which is some tens of bytes on a rare path.

@@ -369,8 +369,17 @@ fn a_workflow_that_is_suspended_after_its_answer_still_commits_its_take_once() {
     assert_eq!(cluster.answer(buy), "sealed ");
     cluster.wait(60 * SECOND);
     assert_eq!(suspended(&cluster), 1);
+    // Neither an operator, nor a build that lacks its version, nor the counter's next leader changes that.
+    run(&mut cluster, Some(&HASTY));
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader)[0].workflow;
+    cluster.input(leader, Input::Cancel { workflow });
+    assert_eq!(cluster.ask("buy k 1"), "sealed ");
+    cluster.start(cluster.leader(UNITS));
     cluster.cut_links.clear();
     cluster.quiesce();
+    assert_eq!(suspended(&cluster), 0);
+    run(&mut cluster, None);
     assert_eq!(["buy k 1", "buy j 1", "count u"].map(|it| cluster.ask(it)), ["sealed ", "sealed ", "Units([0])"]);
     assert_eq!(cluster.ask("buy i 1"), r#"Short(["u"])"#, "no unit is still held");
 }
