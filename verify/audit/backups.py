@@ -72,6 +72,24 @@ class Backups(Aftermath):
         self.expect(any(list(Path(c.nodes[name].data + ".old").glob("store/tables/*")) for name in bad), "the backup has tables")
         self.amnesia("a backup copied over a", restore)
 
+    def after_checkpoints(self):
+        """A light load never fills a cache. So this fills some, and then nodes must start from their tables, and catch up from others'."""
+        c = self.cluster
+        if c.budget() > 16 << 20:
+            raise SystemExit("after_checkpoints needs a --memory of 16MiB")
+        for fault in self.blackout_with_one_off, self.empty_disk, self.old_disk, self.random_faults:
+            with c.change("many adds and checkouts"):
+                c.unsure.update(c.nodes)
+            self.ballast("add", 3)
+            self.ballast("checkout", 6)
+            if not self.heal(2.2):
+                return
+            fault()
+            if not self.heal(2.2):
+                return
+        bare = [name for name in c.of("cart", "checkout") if not list(Path(c.nodes[name].data).glob("store/tables/*"))]
+        self.expect(not bare, f"every cart and checkout node has tables: {bare}")
+
     def init_on_bare_mounts(self):
         """Every cart replica starts without its volume, and the steps for a new cluster are run again by mistake.
         The other nodes remember those shards. Then everything restarts, with the volumes."""
@@ -95,5 +113,5 @@ class Backups(Aftermath):
             c.unsure.update(carts)
             c.revive(list(c.nodes))
 
-    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_backup, init_on_bare_mounts]
+    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_backup, after_checkpoints, init_on_bare_mounts]
     NEED_A_SPARE_GATEWAY = {"hang_ups_in_a_throng", "only_a_gateway_remembers"}
