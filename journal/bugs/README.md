@@ -51,6 +51,7 @@ The fixes changed what nodes store and send, from format 12 to 13. Each format [
 ## Work that stops or hangs, and memory that grows
 | | Bug | State |
 | --- | --- | --- |
+| 35 | [One dead shard of carts stopped the checkouts of all the others](35-dead-shard-stops-all-checkouts.md) | **Partly open** |
 | 36 | [A workflow hung at a full key while one replica was away](36-workflow-hangs-at-a-full-key.md) | **Partly open** |
 | 37 | [A full key got 504 for as long as a replica was away](37-full-key-gets-504.md) | **Partly open** |
 | 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | **Open** |
