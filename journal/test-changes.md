@@ -544,3 +544,7 @@ That path is now required of `orphans_that_outlast_every_workflow_are_thawed`, w
 
 ## Checkouts on very slow disks
 The fault `slow_disks` wants ten checkouts confirmed in three tries, just after an election. When that failed, it was for a while given twenty tries. That was undone, and [the election was made quicker](bugs/43-no-leader-on-slow-disks.md#review).
+
+## A payment for a key that another request has sealed
+`a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought` resolved such a call by hand as paid, and expected the workflow to end. It ended by telling its client that it had sealed the key, which was wrong.
+The test now also requires that the client is told no such thing, and that `cancel` ends the workflow.

@@ -16,8 +16,10 @@ A forced recovery of a group records its term in the group's state. A key is *in
 - An inherited workflow that has made no call may have paid in what was forgotten, so its release waits for the operator too. At first it answered and left the key frozen, and the simulator rightly objected.
 - It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
 
-**What is left.** A take or a read that follows a call can still come out otherwise than the forgotten one.
-And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left. Neither has a test.
+**What is left.** A workflow that has made a call releases its keys without an operator. If a take or a read follows that call and comes out otherwise than the forgotten one, a second call may already have paid for the key.
+`a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for` shows that, and is expected to fail. No fix has been tried. A release could be trusted only if nothing but calls led to it.
+
+And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left on any disk, so no fix is possible. That has no test.
 
 ## Test
 `protocols/forgotten_holds.rs`. Five tests failed before, and one shows that a workflow which was only interrupted still goes on.
@@ -36,5 +38,7 @@ Someone who had not written the fix read it, and scripted what they suspected.
 
   A founding now names the journals that have entries past its commit index (`Change::ForcedJournal`), and such a workflow confirms its seals before it goes on with its call or commit. If one is lost, the call waits to be
   resolved by hand, and the commit is withdrawn and waits to be cancelled. So a checkout whose call was the survivor's last news, and whose commit was forgotten, now needs an operator.
-  A commit that finds its key sealed still takes that for its own work, so it gives its stored answer even if another request sealed the key.
-  `a_decision_that_was_never_committed_does_not_claim_the_seal_of_another` shows that, and is expected to fail. No fix has been tried: a seal would have to keep the token that made it.
+- **Such a commit took any seal of its key for its own,** and gave its stored answer although another request had sealed the key. A seal now keeps the token of the hold that made it (`SealPayload`), and a confirmation reads that.
+  Comparing values would not have done, since two requests can seal the same one. Two tests in `uncommitted_intents.rs` failed before. Each sealed key takes eight more bytes.
+- **A take that followed a call could come out otherwise the second time,** and the commit then erased an add that had been acknowledged after the forgotten release. Every commit of a hold from before the recovery is now confirmed first.
+  `a_workflow_that_has_made_a_call_does_not_commit_over_later_adds` failed before. So a paid checkout that was in flight now waits for every replica of its cart.

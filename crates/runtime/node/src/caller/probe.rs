@@ -25,6 +25,7 @@ pub enum Purpose {
     /// To fence the key under the token, unless it is in doubt. That would erase the evidence.
     Fence,
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
+    /// The outcome is `Sealed` if this very hold has been committed, and `Busy` if it is lost.
     Confirm,
 }
 

@@ -12,7 +12,9 @@ use super::peers::Peers;
 use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, Suppliers, ToReplica};
+use crate::wire::{
+    CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers, ToReplica,
+};
 use crate::{
     Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
 };
@@ -288,6 +290,15 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            // A key is sealed only once, so one replica can tell whose seal it is.
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
+                self.post(env, correlation_id, voter, ToReplica::Read);
+                return SubRequestStatus::Waiting;
+            }
+            (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
+                let is_own = SealPayload::decode(payload).token == token;
+                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::Busy });
+            }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
             | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
                 return SubRequestStatus::Waiting;
@@ -314,7 +325,7 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose == Purpose::Reopen => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
@@ -428,9 +439,9 @@ impl Quorum {
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
         let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
         match self.stage {
-            Stage::Sealed { ref mut payload, ref mut outcome, .. } if enough => {
-                let read =
-                    || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: std::mem::take(payload) };
+            Stage::Sealed { ref payload, ref mut outcome, .. } if enough => {
+                let note = SealPayload::decode(payload).note;
+                let read = || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: note.into() };
                 return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
             }
             Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),

@@ -8,7 +8,7 @@ use crate::wire::Phase;
 #[derive(Clone, Copy, Default)]
 pub struct StoredValue<'a> {
     pub phase: Phase,
-    /// The seal's payload, which is empty unless the key is sealed.
+    /// The seal's [payload](crate::wire::SealPayload), which is empty unless the key is sealed.
     pub payload: &'a [u8],
     pub facts: FactsRef<'a>,
 }

@@ -76,6 +76,8 @@ fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bough
     let call = cluster.status(leader).stuck_calls.remove(0);
     assert!(call.expired && cluster.calls.len() == 1);
     cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+    assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
+    cluster.input(leader, Input::Cancel { workflow: call.workflow });
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "sealed ab");
 }
@@ -121,13 +123,24 @@ fn a_decision_that_nobody_has_contradicted_is_carried_out() {
     cluster.quiesce();
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "two requests are told that they sealed one key")]
 fn a_decision_that_was_never_committed_does_not_claim_the_seal_of_another() {
     let mut cluster = with_an_uncommitted_decision();
     cluster.wait(10 * SECOND);
     assert_eq!(["add k b", "buy k 2"].map(|it| cluster.ask(it)), ["Done", "sealed ab"]);
     recover_from_the_deposed_leader(&mut cluster);
-    assert_ne!(cluster.ask("buy k 1"), "sealed a", "two requests are told that they sealed one key");
+    assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
+    cluster.quiesce();
+}
+
+#[test]
+fn a_decision_that_was_never_committed_does_not_claim_the_seal_of_another_with_the_same_value() {
+    let mut cluster = with_an_uncommitted_decision();
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("buy k 2"), "sealed a");
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
 }

@@ -2,7 +2,8 @@
 //!
 //! A workflow that was inherited with a seal, and had made no call, may since have paid or have released the key. So it
 //! confirms that it still holds the key before it pays or commits, and its release waits for an operator to reopen it.
-//! After a call it needs neither, since the service's answer decides what follows, and that is given again.
+//! After a call the service's answer decides what follows, and that is given again. But a take or a read may come out
+//! otherwise, so it still confirms before it commits.
 //!
 //! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -22,7 +23,7 @@ impl Workflow {
     }
 
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
-        let below = if self.has_forced_intent { shared.doubted_below } else { self.doubted_below(shared) };
+        let below = shared.doubted_below;
         let committing = self.obligations.committing().filter(|_| self.has_forced_intent);
         self.obligations.frozen().chain(committing).filter(move |fence| fence.token < below)
     }
@@ -42,7 +43,8 @@ impl Workflow {
     pub(super) fn must_confirm_holds_before(&self, shared: &SchedulerState, op: &Op) -> bool {
         let relies_on_holds = match op {
             Op::Settle { holds } => holds.iter().any(|(_, verdict)| *verdict != Verdict::Release),
-            op => matches!(op, Op::Call { .. }),
+            Op::Call { .. } => self.obligations.calls.is_empty() || self.has_forced_intent,
+            _ => false,
         };
         relies_on_holds && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
     }
@@ -63,8 +65,10 @@ impl Workflow {
             unreachable!("only a workflow that has asked is answered")
         };
         let is_pending = self.obligations.pending.is_some();
-        // A commit that was sent before the recovery has sealed the key itself.
-        let has_committed = is_pending && matches!(*op, Op::Settle { .. }) && outcome == Outcome::Sealed;
+        // This very hold was committed before the recovery. That commit may be repeated if it is in the journal, or is what
+        // a call has paid for.
+        let may_repeat = matches!(*op, Op::Settle { .. }) && (is_pending || !self.obligations.calls.is_empty());
+        let has_committed = may_repeat && outcome == Outcome::Sealed;
         self.has_confirmed_holds = outcome == Outcome::Done || has_committed;
         self.has_forced_intent &= !self.has_confirmed_holds;
         if self.has_confirmed_holds || is_pending && matches!(*op, Op::Call { .. }) {

@@ -1,0 +1,102 @@
+//! A forced recovery may forget a take that followed a call. The take can then come out otherwise the second time.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::program::{role, show};
+use crate::stocked;
+
+const SURVIVOR: NodeId = FLOWS[2];
+static QUOTE_FIRST: Program = role(1, &[(0, 1, buy::<false>)]);
+static QUOTE_AND_PAY: Program = role(1, &[(0, 1, buy::<true>)]);
+
+fn call(body: &[u8]) -> Op {
+    let (url, body) = (String::new(), body.into());
+    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }
+}
+
+/// Seals the set, asks for a quote, takes a unit, pays if it `PAYS`, and commits.
+fn buy<const PAYS: bool>(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
+        if !matches!(sealed_value, Outcome::SealedValue(_)) {
+            return show(sealed_value);
+        }
+        cx.perform(2, call(b"quote")).await;
+        let taken = cx.perform(3, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        if taken != Outcome::Done {
+            return show(taken);
+        }
+        if PAYS {
+            cx.perform(4, call(&key)).await;
+        }
+        let holds = [1, 3].map(|step| (step, Verdict::Commit { payload: Bytes::default() })).into();
+        cx.perform(5, Op::Settle { holds }).await;
+        show(sealed_value)
+    })
+}
+
+/// A request has its quote and waits for its take, which is the last that the survivor hears.
+fn with_a_journal_that_ends_at_the_take(program: &'static Program) -> Cluster {
+    let mut cluster = stocked(2);
+    cluster.edited = Some(program);
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    assert_eq!((cluster.calls.len(), cluster.leader(FLOWS)), (1, FLOWS[0]));
+    cluster.cut_off.insert(SURVIVOR);
+    cluster
+}
+
+fn recover(cluster: &mut Cluster) {
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.remove(&SURVIVOR);
+    cluster.cut_links.clear();
+    cluster.found(SURVIVOR);
+    cluster.wait(10 * SECOND);
+}
+
+#[test]
+fn a_workflow_that_has_made_a_call_does_not_commit_over_later_adds() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(&QUOTE_FIRST);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("add k b"), "Done", "the take has given up");
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
+}
+
+#[test]
+fn a_workflow_whose_commit_was_forgotten_knows_its_own_seal() {
+    let mut cluster = stocked(2);
+    cluster.stuck = Some("k");
+    assert_eq!(["add k a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = None;
+    cluster.wait(60 * SECOND);
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    cluster.quiesce();
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a key that has been paid for is open")]
+fn a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(&QUOTE_AND_PAY);
+    cluster.stuck = Some("k");
+    cluster.cut_links.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.calls.len() > 1);
+    cluster.cut_off.extend(UNITS);
+    recover(&mut cluster);
+    assert_ne!(cluster.ask("add k b"), "Done", "a key that has been paid for is open");
+}
