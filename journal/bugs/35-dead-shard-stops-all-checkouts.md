@@ -23,3 +23,11 @@ In `protocols/suspension.rs`, `seals_that_gave_up_on_a_dead_shard_leave_room_for
 ## Cost
 Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory for 3 s, so very many of them delay the looks at other suspended workflows, such as payments that no client waits for.
 Review on paper pointed that out, and it is not measured. No format changes.
+
+## Review
+Someone who had not written the fix scripted `protocols/answered.rs`. A restart of either leader at each of 60 packets after the commit arrives, late copies of it, `cancel`, `resolve` and an edit
+neither lost nor repeated the commit, the call or the answer.
+
+They found one new bug. Each look at such a workflow waited 3 s for the dead shard, and those looks took all the memory that looks may have. With room for eight workflows and 68 of these, a stuck call on a healthy shard was never
+retried once it was suspended, and so needed an operator. While settlements are timing out, these looks now get half of that memory, and the rest are left until their next reminders.
+`looks_at_a_dead_shard_do_not_hold_up_the_retries_of_a_call` fails without that. By reading, looks that wait for a *read* of a dead shard can still hold up the others, as they could before.

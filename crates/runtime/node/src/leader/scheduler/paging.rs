@@ -35,6 +35,8 @@ pub struct Paging {
     refunded: usize,
     /// Whether the next look waits for something other than the time.
     is_held_up: bool,
+    /// Whether the last answered workflow to leave memory had waited for its settlements in vain.
+    pub are_settlements_stuck: bool,
 }
 
 impl Paging {
@@ -43,6 +45,7 @@ impl Paging {
         self.total.journal = self.total.journal + after.journal - before.journal;
         self.total.memory = self.total.memory + after.memory - before.memory;
         self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
+        self.total.settling = self.total.settling + after.settling - before.settling;
         self.total.expected_cost = self.total.expected_cost + after.expected_cost - before.expected_cost;
         env.memory.update(Holder::Workflows, before.memory, after.memory);
     }
@@ -149,9 +152,7 @@ impl Scheduler {
     fn look(&mut self, cx: &mut Context) {
         // Looks are made in bursts, so that their writes share an entry.
         while self.shared.suspended.calendar.is_behind() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
-            // A workflow stays until its look is over, so looks must leave memory for new workflows.
-            let most = cx.env.share(cx.env.memory.allowance(Holder::Workflows)) / 4;
-            self.paging.is_held_up = self.paging.total.looked_at >= most || !cx.proposer.has_room();
+            self.paging.is_held_up = self.paging.total.looked_at >= memory_for_looks(cx.env) || !cx.proposer.has_room();
             if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
@@ -209,7 +210,10 @@ impl Scheduler {
         cx.run_queue.charge(cx.env, work);
         let Some(mut replayed) = replayed else { return work };
         if let Some(Answer::Given(_)) = cx.proposer.read_once(cx.disk, &replayed.workflow.name) {
-            self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
+            // Looks that wait for a dead shard must not hold up the others. One that is left out has its next reminder.
+            if !self.paging.are_settlements_stuck || self.paging.total.settling < memory_for_looks(cx.env) / 2 {
+                self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
+            }
             return work;
         }
         replayed.claim_locks(&mut self.shared);
@@ -226,8 +230,14 @@ impl Scheduler {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
+        self.paging.are_settlements_stuck |= workflow.is_answered();
         self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
         self.paging.update(cx.env, workflow.footprint(), Footprint::default());
         workflow.suspend(cx, &mut self.shared, journal);
     }
+}
+
+/// A workflow stays until its look is over, so looks must leave memory for new workflows.
+fn memory_for_looks(env: &Env) -> usize {
+    env.share(env.memory.allowance(Holder::Workflows)) / 4
 }
