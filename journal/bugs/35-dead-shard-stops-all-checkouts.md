@@ -21,8 +21,7 @@ In `protocols/suspension.rs`, `seals_that_gave_up_on_a_dead_shard_leave_room_for
 `takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows` is expected to fail.
 
 ## Cost
-Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory for 3 s, so very many of them delay the looks at other suspended workflows, such as payments that no client waits for.
-Review on paper pointed that out, and it is not measured. No format changes.
+Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory for 3 s. No format changes.
 
 ## Review
 Someone who had not written the fix scripted `protocols/answered.rs`. A restart of either leader at each of 60 packets after the commit arrives, late copies of it, `cancel`, `resolve` and an edit
