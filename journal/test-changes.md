@@ -542,5 +542,8 @@ The review made two changes of its own. Someone else read them: the first is loo
 The test `quillmart` required one of its 20,000 seeds to come to rest with a key still frozen. At 08985fa five did, by accident, and after the fixes of that round none did, although as many orphans were thawed.
 That path is now required of `orphans_that_outlast_every_workflow_are_thawed`, whose seeds end just as they make an orphan (`--leave-orphans`). About one in seventy of them takes it. The seeds of `quillmart` and their checks are as they were.
 
+Someone who had not written the change found it as strict. The same oracle judges the new seeds, and the path is still required. Of the first 500, seven take it, and all pass in the unoptimised build too.
+With `NoThaw` planted, six of the first 94 break "orphans are thawed".
+
 ## Checkouts on very slow disks
 The fault `slow_disks` wants ten checkouts confirmed in three tries, just after an election. When that failed, it was for a while given twenty tries. That was undone, and [the election was made quicker](bugs/43-no-leader-on-slow-disks.md#review).

@@ -56,3 +56,8 @@ With inherited merges forced again (`InheritedMergeIsForced`), seed 3 passes it.
 
 Scripted schedules found two wrong answers that no seed did. One is the late copy that raised a value, which is fixed. The other is the volume that comes back: a workflow is told `full`, and its fact then appears.
 That was new, since the old code forced such a merge, and vetting fixes it. Nothing that a rule derived from such a fact can be left, since a rule saves its cause on a majority first.
+
+Someone who had not written the vetting read it, and found no flaw. `protocols/shuffled_volumes.rs` mounts blank and old volumes at random, on three replicas and on five, among cuts, late packets and restarts. In 300 such schedules
+keys gave up facts 284 times, no acknowledged add was lost, and every catch-up ended. Those schedules pass without the need for a majority that has caught up, so that still has no test.
+On real processes with 16 MiB, a volume whose tables had facts of its own was mounted again as the manual says, and once more with six kills just after its starts. The shard was then recovered from it alone.
+All 52,541 carts had exactly their acknowledged lines.

@@ -30,3 +30,4 @@ Someone who had not written the fix looked for a healthy replica that is taken f
 
 They did find that at first a seal was written back with no supplier named. A new gateway wrote an old volume's seal back to the other replicas, and an acknowledged add was gone
 (`a_caller_does_not_spread_the_seal_of_an_old_volume`). It now passes. A seal that is written back carries the incarnations, which is some tens of bytes on a rare path.
+A third person read the code of that write-back, and of the new round when its supplier has ended, and found no flaw. They wrote no test of it.

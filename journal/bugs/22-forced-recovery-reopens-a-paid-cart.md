@@ -38,3 +38,5 @@ Someone who had not written the fix read it, and scripted what they suspected.
   resolved by hand, and the commit is withdrawn and waits to be cancelled. So a checkout whose call was the survivor's last news, and whose commit was forgotten, now needs an operator.
   A commit that finds its key sealed still takes that for its own work, so it gives its stored answer even if another request sealed the key.
   `a_decision_that_was_never_committed_does_not_claim_the_seal_of_another` shows that, and is expected to fail. No fix has been tried: a seal would have to keep the token that made it.
+
+A third person read the code for forced intents, and found no further flaw. They wrote no test of it.

@@ -37,3 +37,4 @@ The first adds a field to heartbeats.
 The check of the promises then found that the fix was slow. With every sync at 0.62 s and checkouts coming, elections took 17 and 27 s, since each failed term adds only one timeout. A member now also allows for
 four of its own syncs from the first term. In `an_election_on_busy_slow_disks_allows_for_them_from_its_first_term`, which failed before, elections take 3.5 to 5.4 s where they took 6.6 to 10.5.
 With syncs of 1.2 s they take 9 to 11 s, where they took 25 to 42.
+Someone else read that change, and found no flaw: it only skips ticks while no leader is known, and the old bound on the timeout still holds. They wrote no test of it.

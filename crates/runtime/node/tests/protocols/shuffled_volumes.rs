@@ -1,0 +1,103 @@
+//! Random schedules in which a minority of replicas keep changing volumes, among cuts, late packets and restarts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::{MILLISECOND, NodeId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::cluster::{Cluster, FLOWS, GATE, UNITS};
+use crate::history::{Volume, mount};
+
+const KEYS: usize = 4;
+
+struct Schedule {
+    cluster: Cluster,
+    replicas: Vec<NodeId>,
+    /// The data that each replica has had before.
+    volumes: BTreeMap<NodeId, Vec<Volume>>,
+    /// Each add that has been answered: its key, its fact and the answer.
+    answers: Vec<(usize, char, String)>,
+    random: u64,
+}
+
+impl Schedule {
+    fn new(replicas: &[NodeId], seed: u64) -> Schedule {
+        let roles = [replicas.into(), FLOWS.into(), UNITS.into()];
+        let cluster = Cluster::with_shards(1, roles.map(|shard| vec![shard]).into());
+        Schedule { cluster, replicas: replicas.into(), volumes: BTreeMap::new(), answers: Vec::new(), random: seed }
+    }
+
+    fn below(&mut self, count: usize) -> usize {
+        self.random = xxh3_64_with_seed(&[], self.random);
+        self.random as usize % count
+    }
+
+    fn replica(&mut self) -> NodeId {
+        let at = self.below(self.replicas.len());
+        self.replicas[at]
+    }
+
+    /// The gateway reaches only these replicas, which spread the fact as far as the cuts let them.
+    fn add(&mut self, fact: char, reached: &[NodeId]) {
+        let key = self.below(KEYS);
+        let others = Vec::from_iter(self.replicas.iter().copied().filter(|node| !reached.contains(node)));
+        self.cluster.disconnect(&[GATE], &others);
+        self.answers.push((key, fact, self.cluster.ask(&format!("add k{key} {fact}"))));
+        self.cluster.cut_links.retain(|link| link.0 != GATE);
+    }
+
+    /// Mounts a blank volume or an old one, without an anchor, if a majority of the other replicas is ready.
+    fn change_volume(&mut self, node: NodeId) {
+        let ready = self.replicas.iter().filter(|&&other| other != node && self.cluster.status(other).ready).count();
+        if 2 * ready > self.replicas.len() {
+            let at = self.below(self.volumes.get(&node).map_or(0, Vec::len) + 1);
+            let volumes = self.volumes.entry(node).or_default();
+            let (data, _) = volumes.get(at).cloned().unwrap_or_default();
+            volumes.push(mount(&mut self.cluster, node, (data, None)));
+        }
+    }
+
+    fn step(&mut self, fact: char) {
+        let (node, other) = (self.replica(), self.replica());
+        match self.below(12) {
+            0 | 1 => {
+                let reached = Vec::from_iter((0..2 * self.replicas.len()).map(|_| self.replica()));
+                self.add(fact, &reached)
+            }
+            2 => {
+                self.cluster.disconnect(&[node], &self.replicas);
+                self.add(fact, &[node]);
+                self.change_volume(node);
+                self.cluster.cut_links.clear();
+            }
+            3..6 => self.change_volume(node),
+            6 => self.cluster.disconnect(&[node], &self.replicas),
+            7 => self.cluster.disconnect(&[node], &[other]),
+            8 => self.cluster.deliver_lost(node, other),
+            9 => self.cluster.start(node),
+            _ => self.cluster.cut_links.clear(),
+        }
+        let (packets, until) = (self.cluster.history.len() + self.below(600), self.cluster.now + 900 * MILLISECOND);
+        self.cluster.run_until(|cluster| cluster.history.len() >= packets || cluster.now >= until);
+    }
+}
+
+#[test]
+fn no_change_of_a_minority_of_volumes_loses_an_add_or_brings_one_that_was_refused() {
+    for seed in 0..60 {
+        let mut schedule = Schedule::new(if seed % 2 == 0 { &[0, 1, 2] } else { &[0, 1, 2, 10, 11] }, seed);
+        ('a'..='z').chain('A'..='Z').chain('α'..='ω').for_each(|fact| schedule.step(fact));
+        let Schedule { mut cluster, replicas, answers, .. } = schedule;
+        cluster.cut_links.clear();
+        cluster.quiesce();
+        assert_eq!(
+            BTreeSet::from_iter(replicas.iter().map(|&node| cluster.status(node).digest)).len(),
+            1,
+            "seed {seed}"
+        );
+        for (key, fact, answer) in answers {
+            let is_there = cluster.ask(&format!("read k{key}"))["open ".len()..].contains(fact);
+            assert!(answer == "504" || is_there == (answer == "Done"), "seed {seed}: {fact} was told {answer}");
+        }
+    }
+}
