@@ -38,6 +38,7 @@ Someone who had not written the fix read it, and scripted what they suspected.
 
   A founding now names the journals that have entries past its commit index (`Change::ForcedJournal`), and such a workflow confirms its seals before it goes on with its call or commit. If one is lost, the call waits to be
   resolved by hand, and the commit is withdrawn and waits to be cancelled. So a checkout whose call was the survivor's last news, and whose commit was forgotten, now needs an operator.
+  A third person read that code, and found no further flaw. They wrote no test of it.
 - **Such a commit took any seal of its key for its own,** and gave its stored answer although another request had sealed the key. A seal now keeps the token of the hold that made it (`SealPayload`), and a confirmation reads that.
   Comparing values would not have done, since two requests can seal the same one. Two tests in `uncommitted_intents.rs` failed before. Each sealed key takes eight more bytes.
 - **A take that followed a call could come out otherwise the second time,** and the commit then erased an add that had been acknowledged after the forgotten release. Every commit of a hold from before the recovery is now confirmed first.
