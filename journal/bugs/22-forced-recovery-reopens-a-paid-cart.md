@@ -16,10 +16,8 @@ A forced recovery of a group records its term in the group's state. A key is *in
 - An inherited workflow that has made no call may have paid in what was forgotten, so its release waits for the operator too. At first it answered and left the key frozen, and the simulator rightly objected.
 - It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
 
-**What is left.** A workflow that has made a call releases its keys without an operator. If a take or a read follows that call and comes out otherwise than the forgotten one, a second call may already have paid for the key.
-`a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for` shows that, and is expected to fail. No fix has been tried. A release could be trusted only if nothing but calls led to it.
-
-And if the key's own shard was recovered too, from a replica that had missed the fence, no evidence is left on any disk, so no fix is possible. That has no test.
+**What is left.** The key's own shard may be recovered too, from a replica that had missed the fence. Every disk that knew of the checkout is then gone, and what remains is just what would have remained had there been no checkout.
+So no rule can tell the two apart, and the key can be paid for again. `a_key_is_paid_for_once_when_every_disk_that_knew_of_its_checkout_is_lost` shows that, and is expected to fail.
 
 ## Test
 `protocols/forgotten_holds.rs`. Five tests failed before, and one shows that a workflow which was only interrupted still goes on.
@@ -41,5 +39,6 @@ Someone who had not written the fix read it, and scripted what they suspected.
   A third person read that code, and found no further flaw. They wrote no test of it.
 - **Such a commit took any seal of its key for its own,** and gave its stored answer although another request had sealed the key. A seal now keeps the token of the hold that made it (`SealPayload`), and a confirmation reads that.
   Comparing values would not have done, since two requests can seal the same one. Two tests in `uncommitted_intents.rs` failed before. Each sealed key takes eight more bytes.
-- **A take that followed a call could come out otherwise the second time,** and the commit then erased an add that had been acknowledged after the forgotten release. Every commit of a hold from before the recovery is now confirmed first.
-  `a_workflow_that_has_made_a_call_does_not_commit_over_later_adds` failed before. So a paid checkout that was in flight now waits for every replica of its cart.
+- **A take that followed a call could come out otherwise the second time.** The commit then erased an add that had been acknowledged after the forgotten release, or a release reopened a key that a second call had paid for.
+  Every commit of a hold from before the recovery is now confirmed first, and any step after a call, other than a call, puts the workflow in doubt again (`is_led_by_calls`).
+  Three tests in `protocols/steps_after_a_call.rs` failed before. A paid checkout that was in flight now waits for every replica of its cart.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use becalm_node::{Input, NodeId, SECOND, WaitsFor};
 
-use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::stocked;
 
 const SURVIVOR: NodeId = FLOWS[2];
@@ -123,4 +123,21 @@ fn a_key_stays_frozen_when_every_replica_of_its_workflow_is_lost() {
     cluster.wait(10 * SECOND);
     cluster.ask("buy k 2");
     assert_eq!(charges(&cluster), 1, "the key of a forgotten workflow is open");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the key is paid for twice")]
+fn a_key_is_paid_for_once_when_every_disk_that_knew_of_its_checkout_is_lost() {
+    let mut cluster = stocked(2);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(5 * SECOND);
+    cluster.cut_off.extend([SURVIVOR, SETS[2]]);
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    SETS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    recover(&mut cluster);
+    cluster.found(SETS[2]);
+    cluster.wait(10 * SECOND);
+    cluster.ask("buy k 2");
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
 }

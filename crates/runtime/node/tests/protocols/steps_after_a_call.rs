@@ -87,9 +87,7 @@ fn a_workflow_whose_commit_was_forgotten_knows_its_own_seal() {
     cluster.quiesce();
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a key that has been paid for is open")]
 fn a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for() {
     let mut cluster = with_a_journal_that_ends_at_the_take(&QUOTE_AND_PAY);
     cluster.stuck = Some("k");
@@ -98,5 +96,19 @@ fn a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for()
     assert!(cluster.calls.len() > 1);
     cluster.cut_off.extend(UNITS);
     recover(&mut cluster);
-    assert_ne!(cluster.ask("add k b"), "Done", "a key that has been paid for is open");
+    assert_eq!(cluster.ask("add k b"), "504", "a key that has been paid for is open");
+    cluster.cut_off.clear();
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["Unavailable", "Done"]);
+    cluster.quiesce();
+}
+
+#[test]
+fn a_second_call_does_not_pay_for_a_key_that_was_released_in_what_was_forgotten() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(&QUOTE_AND_PAY);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("add k b"), "Done", "the take has given up");
+    recover(&mut cluster);
+    assert_eq!((cluster.ask("read k"), cluster.calls.len()), ("open ab".into(), 1));
 }

@@ -2,8 +2,8 @@
 //!
 //! A workflow that was inherited with a seal, and had made no call, may since have paid or have released the key. So it
 //! confirms that it still holds the key before it pays or commits, and its release waits for an operator to reopen it.
-//! After a call the service's answer decides what follows, and that is given again. But a take or a read may come out
-//! otherwise, so it still confirms before it commits.
+//! After a call the service's answer decides what follows, and that is given again, so it only confirms before it
+//! commits. But a take or a read after the call may come out otherwise, and the workflow is then in doubt again.
 //!
 //! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -19,7 +19,7 @@ use crate::{FencingToken, Next, Op, Outcome, StepId, Verdict};
 impl Workflow {
     /// The tokens below this may be of holds that this workflow has done more with than its journal says.
     pub(super) fn doubted_below(&self, shared: &SchedulerState) -> FencingToken {
-        if self.obligations.calls.is_empty() { shared.doubted_below } else { FencingToken::default() }
+        if self.obligations.is_led_by_calls() { FencingToken::default() } else { shared.doubted_below }
     }
 
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
@@ -43,7 +43,7 @@ impl Workflow {
     pub(super) fn must_confirm_holds_before(&self, shared: &SchedulerState, op: &Op) -> bool {
         let relies_on_holds = match op {
             Op::Settle { holds } => holds.iter().any(|(_, verdict)| *verdict != Verdict::Release),
-            Op::Call { .. } => self.obligations.calls.is_empty() || self.has_forced_intent,
+            Op::Call { .. } => !self.obligations.is_led_by_calls() || self.has_forced_intent,
             _ => false,
         };
         relies_on_holds && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
