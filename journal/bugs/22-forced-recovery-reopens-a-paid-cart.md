@@ -40,5 +40,7 @@ Someone who had not written the fix read it, and scripted what they suspected.
   resolved by hand, and the commit is withdrawn and waits to be cancelled. So a checkout whose call was the survivor's last news, and whose commit was forgotten, now needs an operator.
 - **Such a commit took any seal of its key for its own,** and gave its stored answer although another request had sealed the key. A seal now keeps the token of the hold that made it (`SealPayload`), and a confirmation reads that.
   Comparing values would not have done, since two requests can seal the same one. Two tests in `uncommitted_intents.rs` failed before. Each sealed key takes eight more bytes.
-- **A take that followed a call could come out otherwise the second time,** and the commit then erased an add that had been acknowledged after the forgotten release. Every commit of a hold from before the recovery is now confirmed first.
+- **A take that followed a call could come out otherwise the second time,** and the commit then erased an add that had been acknowledged after the forgotten release. Every commit of a seal from before the recovery is now confirmed first.
   `a_workflow_that_has_made_a_call_does_not_commit_over_later_adds` failed before. So a paid checkout that was in flight now waits for every replica of its cart.
+- **That confirmation had two flaws of its own,** each with a test in `steps_after_a_call.rs` that failed before. A workflow that had made a call and lost its hold could not be cancelled once it was suspended,
+  since its journal does not say that the hold is lost. It now stays in memory. And a paid workflow that committed only a take, and had released its key in what was forgotten, waited for an operator in vain. After a call, only the commit of a seal is confirmed.

@@ -9,6 +9,7 @@ use crate::stocked;
 const SURVIVOR: NodeId = FLOWS[2];
 static QUOTE_FIRST: Program = role(1, &[(0, 1, buy::<false>)]);
 static QUOTE_AND_PAY: Program = role(1, &[(0, 1, buy::<true>)]);
+static KEEPS_THE_UNIT: Program = role(1, &[(0, 1, keep_the_unit)]);
 
 fn call(body: &[u8]) -> Op {
     let (url, body) = (String::new(), body.into());
@@ -38,13 +39,18 @@ fn buy<const PAYS: bool>(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-/// A request has its quote and waits for its take, which is the last that the survivor hears.
-fn with_a_journal_that_ends_at_the_take(program: &'static Program) -> Cluster {
+fn running(program: &'static Program) -> Cluster {
     let mut cluster = stocked(2);
     cluster.edited = Some(program);
     FLOWS.into_iter().for_each(|node| cluster.start(node));
     cluster.quiesce();
     assert_eq!(cluster.ask("add k a"), "Done");
+    cluster
+}
+
+/// A request has its quote and waits for its take, which is the last that the survivor hears.
+fn with_a_journal_that_ends_at_the_take(program: &'static Program) -> Cluster {
+    let mut cluster = running(program);
     cluster.disconnect(&FLOWS, &UNITS);
     cluster.send("buy k 1");
     cluster.wait(SECOND);
@@ -99,4 +105,46 @@ fn a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for()
     cluster.cut_off.extend(UNITS);
     recover(&mut cluster);
     assert_ne!(cluster.ask("add k b"), "Done", "a key that has been paid for is open");
+}
+
+#[test]
+fn a_workflow_that_has_made_a_call_and_lost_its_hold_can_be_cancelled_much_later() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(&QUOTE_FIRST);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("add k b"), "Done", "the take has given up");
+    recover(&mut cluster);
+    cluster.wait(120 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    let listed = cluster.workflows(leader).remove(0);
+    cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+    cluster.wait(5 * SECOND);
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
+    assert!(listed.waits_for == WaitsFor::Operator && listed.may_be_cancelled, "{listed:?}");
+}
+
+/// Seals the set, takes a unit and pays. It then commits the take, and releases the set.
+fn keep_the_unit(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
+        cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        cx.perform(3, call(&key)).await;
+        let holds = vec![(1, Verdict::Release), (2, Verdict::Commit { payload: Bytes::default() })];
+        cx.perform(4, Op::Settle { holds }).await;
+        show(sealed_value)
+    })
+}
+
+#[test]
+fn a_paid_workflow_does_not_need_a_key_that_it_only_releases() {
+    let mut cluster = running(&KEEPS_THE_UNIT);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = None;
+    cluster.wait(60 * SECOND);
+    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["sealed a", "Done"]);
+    recover(&mut cluster);
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a", "open ab"]);
+    cluster.quiesce();
 }

@@ -3,7 +3,7 @@
 //! A workflow that was inherited with a seal, and had made no call, may since have paid or have released the key. So it
 //! confirms that it still holds the key before it pays or commits, and its release waits for an operator to reopen it.
 //! After a call the service's answer decides what follows, and that is given again. But a take or a read may come out
-//! otherwise, so it still confirms before it commits.
+//! otherwise, so it still confirms before it commits the seal.
 //!
 //! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -42,7 +42,9 @@ impl Workflow {
 
     pub(super) fn must_confirm_holds_before(&self, shared: &SchedulerState, op: &Op) -> bool {
         let relies_on_holds = match op {
-            Op::Settle { holds } => holds.iter().any(|(_, verdict)| *verdict != Verdict::Release),
+            Op::Settle { holds } => holds.iter().any(|(step, verdict)| {
+                *verdict != Verdict::Release && (self.obligations.calls.is_empty() || self.obligations.is_seal(*step))
+            }),
             Op::Call { .. } => self.obligations.calls.is_empty() || self.has_forced_intent,
             _ => false,
         };
@@ -75,8 +77,9 @@ impl Workflow {
             return self.take_up(cx, shared, Some(Next::Perform(step, *op)));
         }
         covered("hold lost in a forced recovery");
+        self.unsuspend(cx, shared);
         self.obligations.withdraw_settlement(&mut shared.locks);
-        self.body = Body::Errored;
+        (self.body, self.has_lost_a_hold) = (Body::Errored, true);
         self.perform(cx, shared, None);
     }
 }

@@ -58,7 +58,8 @@ impl Workflow {
                 return are_sent && now >= self.wait.since + TIME_TO_READ;
             }
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
-            State::Watching { .. } | State::Blocked => true,
+            State::Watching { .. } => true,
+            State::Blocked => !self.has_lost_a_hold,
             State::Working { give_up_at: None, .. } | State::Checking { .. } => {
                 (self.obligations.pending.is_none() || self.is_merging()) && now >= self.wait.since + TIME_TO_READ
             }
