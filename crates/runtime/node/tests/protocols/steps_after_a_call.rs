@@ -2,7 +2,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::program::{role, show};
 use crate::stocked;
 
@@ -146,5 +146,45 @@ fn a_paid_workflow_does_not_need_a_key_that_it_only_releases() {
     assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["sealed a", "Done"]);
     recover(&mut cluster);
     assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a", "open ab"]);
+    cluster.quiesce();
+}
+
+#[test]
+fn a_forgotten_commit_that_reached_one_replica_is_confirmed_by_a_later_leader_once_that_is_back() {
+    let mut cluster = stocked(2);
+    cluster.stuck = Some("k");
+    assert_eq!(["add k a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    cluster.cut_off.extend([SURVIVOR, SETS[1], SETS[2]]);
+    cluster.stuck = None;
+    cluster.wait(60 * SECOND);
+    FLOWS[..2].iter().for_each(|&node| cluster.kill(node));
+    cluster.cut_off = [SURVIVOR, SETS[0]].into();
+    recover(&mut cluster);
+    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["504"; 2]);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(120 * SECOND);
+    cluster.cut_off.clear();
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
+    cluster.quiesce();
+}
+
+#[test]
+fn a_paid_workflow_waits_for_a_replica_that_is_catching_up_and_is_not_cancelled_meanwhile() {
+    let mut cluster = stocked(2);
+    cluster.stuck = Some("k");
+    assert_eq!(["add k a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    cluster.wait(60 * SECOND);
+    cluster.cut_off.extend([SURVIVOR, SETS[0]]);
+    recover(&mut cluster);
+    cluster.stuck = None;
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.wait(60 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader)[0].workflow;
+    cluster.input(leader, Input::Cancel { workflow });
+    cluster.restart_with(SETS[0], Data::default());
+    cluster.cut_off.clear();
+    cluster.wait(30 * SECOND);
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
     cluster.quiesce();
 }
