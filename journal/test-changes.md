@@ -551,3 +551,4 @@ The fault `slow_disks` wants ten checkouts confirmed in three tries, just after 
 ## A payment for a key that another request has sealed
 `a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought` resolved such a call by hand as paid, and expected the workflow to end. It ended by telling its client that it had sealed the key, which was wrong.
 The test now also requires that the client is told no such thing, and that `cancel` ends the workflow.
+Someone who had not written the change found it at least as strict.

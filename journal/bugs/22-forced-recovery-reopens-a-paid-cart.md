@@ -25,7 +25,7 @@ The audit's `force_recover` now reopens the carts that are listed, as the manual
 
 ## Cost
 The format changes. After a forced recovery, every seal of that shard takes two more hops, for ever. A cart whose checkout was in flight, and is rejected before its payment, needs an operator even if nothing was lost.
-An inherited workflow with a seal waits for every replica of its key. These are reasoned, and not measured.
+An inherited workflow with a seal waits for every replica of its key, in memory, and cannot be cancelled meanwhile if it has paid. These are reasoned, and not measured.
 
 ## Review
 Someone who had not written the fix read it, and scripted what they suspected.
@@ -40,5 +40,7 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **Such a commit took any seal of its key for its own,** and gave its stored answer although another request had sealed the key. A seal now keeps the token of the hold that made it (`SealPayload`), and a confirmation reads that.
   Comparing values would not have done, since two requests can seal the same one. Two tests in `uncommitted_intents.rs` failed before. Each sealed key takes eight more bytes.
 - **A take that followed a call could come out otherwise the second time.** The commit then erased an add that had been acknowledged after the forgotten release, or a release reopened a key that a second call had paid for.
-  Every commit of a hold from before the recovery is now confirmed first, and any step after a call, other than a call, puts the workflow in doubt again (`is_led_by_calls`).
+  Every commit of a seal from before the recovery is now confirmed first, and any step after a call, other than a call, puts the workflow in doubt again (`is_led_by_calls`).
   Three tests in `protocols/steps_after_a_call.rs` failed before. A paid checkout that was in flight now waits for every replica of its cart.
+- **That confirmation had two flaws of its own,** each with a test in `steps_after_a_call.rs` that failed before. A workflow that had made a call and lost its hold could not be cancelled once it was suspended,
+  since its journal does not say that the hold is lost. It now stays in memory. And a paid workflow that committed only a take, and had released its key in what was forgotten, waited for an operator in vain. After a call, only the commit of a seal is confirmed.

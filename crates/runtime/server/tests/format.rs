@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (13, "eefa7ec8c6c00fa1");
+const RECORDED: (u32, &str) = (13, "558d51a07f4ad522");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
@@ -31,7 +31,7 @@ const BY_HAND: [(&str, &[&str]); 21] = [
     ("node/src/wire/raft.rs", &["KINDS"]),
     ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
     ("node/src/crdt/stored_value.rs", &["split"]),
-    ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened"]),
+    ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened", "SealPayload", "encode", "decode"]),
     ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
     ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
     ("server/src/disk/segment.rs", &["path", "record", "checksum"]),
