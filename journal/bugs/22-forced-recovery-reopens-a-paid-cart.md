@@ -44,3 +44,8 @@ Someone who had not written the fix read it, and scripted what they suspected.
   Three tests in `protocols/steps_after_a_call.rs` failed before. A paid checkout that was in flight now waits for every replica of its cart.
 - **That confirmation had two flaws of its own,** each with a test in `steps_after_a_call.rs` that failed before. A workflow that had made a call and lost its hold could not be cancelled once it was suspended,
   since its journal does not say that the hold is lost. It now stays in memory. And a paid workflow that committed only a take, and had released its key in what was forgotten, waited for an operator in vain. After a call, only the commit of a seal is confirmed.
+- **A forgotten commit was taken for the one that the workflow was about to make,** although a take after the call had come out otherwise. The answer then contradicted the seal.
+  Only a workflow that is led by calls now repeats a commit that is not in its journal, and any other waits for an operator. `a_forgotten_commit_is_not_taken_for_one_that_a_later_take_has_changed` failed before.
+- **Still open: a call that is first made after the recovery also ends the doubt.** A workflow may pay in what is forgotten, find its take unavailable the second time, make a different call on that branch, and release the paid key.
+  The journal does not say whether a call began before the recovery. It takes a workflow with calls on two branches, which Quillmart's checkout does not have.
+  `a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for` shows it, and is expected to fail. No fix has been tried.

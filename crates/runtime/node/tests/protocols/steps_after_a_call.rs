@@ -10,6 +10,8 @@ const SURVIVOR: NodeId = FLOWS[2];
 static QUOTE_FIRST: Program = role(1, &[(0, 1, buy::<false>)]);
 static QUOTE_AND_PAY: Program = role(1, &[(0, 1, buy::<true>)]);
 static KEEPS_THE_UNIT: Program = role(1, &[(0, 1, keep_the_unit)]);
+static BACKORDERS: Program = role(1, &[(0, 1, order_or_backorder)]);
+static REPORTS: Program = role(1, &[(0, 1, pay_or_report)]);
 
 fn call(body: &[u8]) -> Op {
     let (url, body) = (String::new(), body.into());
@@ -199,4 +201,66 @@ fn a_paid_workflow_waits_for_a_replica_that_is_catching_up_and_is_not_cancelled_
     cluster.wait(30 * SECOND);
     assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
     cluster.quiesce();
+}
+
+/// Seals the set, pays, and tries to take a unit. It commits either way, and both its seal and its answer say which.
+fn order_or_backorder(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
+        cx.perform(2, call(&key)).await;
+        let taken = cx.perform(3, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        let commit = |&step| (step, Verdict::Commit { payload: format!("{taken:?}").as_bytes().into() });
+        let holds = if taken == Outcome::Done { &[1, 3][..] } else { &[1] }.iter().map(commit).collect();
+        cx.perform(4, Op::Settle { holds }).await;
+        show(taken)
+    })
+}
+
+#[test]
+fn a_forgotten_commit_is_not_taken_for_one_that_a_later_take_has_changed() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(&BACKORDERS);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("read k"), "sealed a", "the take has given up");
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "504", "the answer contradicts the seal");
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    assert_eq!(["buy k 1", "read k", "count u"].map(|it| cluster.ask(it)), ["500", "sealed a", "Units([2])"]);
+    cluster.quiesce();
+}
+
+/// Seals the set and takes a unit. It then pays and commits, or else reports the failure to a service and releases.
+fn pay_or_report(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
+        let taken = cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        if taken != Outcome::Done {
+            cx.perform(3, call(b"report")).await;
+            return show(taken);
+        }
+        cx.perform(4, call(&key)).await;
+        let holds = [1, 2].map(|step| (step, Verdict::Commit { payload: Bytes::default() })).into();
+        cx.perform(5, Op::Settle { holds }).await;
+        show(sealed_value)
+    })
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a key that has been paid for is open")]
+fn a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for() {
+    let mut cluster = running(&REPORTS);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("k");
+    cluster.cut_links.clear();
+    cluster.wait(SECOND);
+    assert!(!cluster.calls.is_empty());
+    cluster.cut_off.extend(UNITS);
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("add k b"), "504", "a key that has been paid for is open");
 }

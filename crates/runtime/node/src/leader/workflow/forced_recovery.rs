@@ -68,8 +68,8 @@ impl Workflow {
         };
         let is_pending = self.obligations.pending.is_some();
         // This very hold was committed before the recovery. That commit may be repeated if it is in the journal, or is what
-        // a call has paid for.
-        let may_repeat = matches!(*op, Op::Settle { .. }) && (is_pending || !self.obligations.calls.is_empty());
+        // a call has paid for. After any other step it may be another commit, with another payload.
+        let may_repeat = matches!(*op, Op::Settle { .. }) && (is_pending || self.obligations.is_led_by_calls());
         let has_committed = may_repeat && outcome == Outcome::Sealed;
         self.has_confirmed_holds = outcome == Outcome::Done || has_committed;
         self.has_forced_intent &= !self.has_confirmed_holds;
