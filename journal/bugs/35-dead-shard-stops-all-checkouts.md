@@ -30,3 +30,7 @@ neither lost nor repeated the commit, the call or the answer.
 They found one new bug. Each look at such a workflow waited 3 s for the dead shard, and those looks took all the memory that looks may have. With room for eight workflows and 68 of these, a stuck call on a healthy shard was never
 retried once it was suspended, and so needed an operator. While settlements are timing out, these looks now get half of that memory, and the rest are left until their next reminders.
 `looks_at_a_dead_shard_do_not_hold_up_the_retries_of_a_call` fails without that. By reading, looks that wait for a *read* of a dead shard can still hold up the others, as they could before.
+
+That fix had a flaw of its own. A small suspended set is looked at every second, always in the same order, so the same workflows were left out every time, and a commit for a shard that was back
+waited as long as another shard was dead. While settlements are timing out, reminders now come after one or two seconds at random, which may delay any look by a second.
+`looks_at_a_dead_shard_do_not_keep_a_commit_from_a_shard_that_is_back` failed before.

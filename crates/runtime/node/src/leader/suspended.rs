@@ -74,7 +74,7 @@ impl SuspendedSet {
         frozen.for_each(|fence| cx.proposer.put(Name::Lock(partition, &fence.key).key(cx.disk, fence.table), &id));
         cx.proposer.change(&Change::End(id));
         self.resize(cx, self.len.saturating_add(1));
-        self.remind(cx, reminder);
+        self.remind(cx, reminder, false);
     }
 
     /// Moves a suspended workflow's journal from the store back into memory. Its answer key still says "suspended"
@@ -97,20 +97,24 @@ impl SuspendedSet {
 
     /// Takes the next reminder that is due, and gives its workflow and journal unless it is stale. The following
     /// reminder is written at once, so the workflow has one whatever becomes of this look, or of this leader.
-    pub fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, Bytes)> {
+    ///
+    /// While some looks are left out, their order `must_shuffle`, or the same ones would be left out every time.
+    pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, Bytes)> {
         let reminder: Reminder = self.calendar.pop(cx)?;
         let id = reminder.workflow;
         let journal = self.journal(cx, id).filter(|journal| journal.len() == reminder.journal_bytes)?;
-        self.remind(cx, reminder);
+        self.remind(cx, reminder, must_shuffle);
         Some((id, journal))
     }
 
     /// Schedules the next look. The pause grows with the wait so far and with the work of a look, but only as far as
     /// the size of the set makes that worthwhile. A call's grows in any case, for the sake of its service.
-    fn remind(&mut self, cx: &mut Context, mut reminder: Reminder) {
+    fn remind(&mut self, cx: &mut Context, mut reminder: Reminder, must_shuffle: bool) {
         let weight = (1 + reminder.work / WORK_OF_A_LOOK) as u64;
         let by_age = reminder.waited.saturating_mul(weight) / 30;
-        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).max(1);
+        // A pause of one second leaves no room for jitter.
+        let least = if must_shuffle { 2 } else { 1 };
+        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).max(least);
         let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
         let pause = pause - cx.env.random() % (pause / 2 + 1);

@@ -69,8 +69,8 @@ fn neither_an_operator_nor_an_edit_changes_the_answer_or_the_commit() {
     }
 }
 
-#[test]
-fn looks_at_a_dead_shard_do_not_hold_up_the_retries_of_a_call() {
+/// A cluster in which many answered workflows wait for a dead shard, and a key of a healthy one.
+fn owing_a_dead_shard() -> (Cluster, String) {
     const DEAD: [NodeId; 3] = [10, 11, 12];
     let roles = vec![vec![SETS.into(), DEAD.into()], vec![FLOWS.into()], vec![UNITS.into()]];
     let mut cluster = Cluster::with_shards(1, roles);
@@ -83,6 +83,12 @@ fn looks_at_a_dead_shard_do_not_hold_up_the_retries_of_a_call() {
     }
     assert_eq!(cluster.ask("increment u 1"), "Done");
     let key = (0..).map(|n| format!("stuck{n}")).find(|key| cluster.ask(&format!("add {key} a")) == "Done").unwrap();
+    (cluster, key)
+}
+
+#[test]
+fn looks_at_a_dead_shard_do_not_hold_up_the_retries_of_a_call() {
+    let (mut cluster, key) = owing_a_dead_shard();
     cluster.stuck = Some("stuck");
     cluster.send(&format!("buy {key} 1"));
     cluster.wait(40 * SECOND);
@@ -94,4 +100,25 @@ fn looks_at_a_dead_shard_do_not_hold_up_the_retries_of_a_call() {
     cluster.cut_off.clear();
     cluster.wait(15 * SECOND);
     assert_eq!(suspended(&cluster), 0);
+}
+
+#[test]
+fn looks_at_a_dead_shard_do_not_keep_a_commit_from_a_shard_that_is_back() {
+    let (mut cluster, key) = owing_a_dead_shard();
+    cluster.wait(60 * SECOND);
+    let before = suspended(&cluster);
+    cluster.stuck = Some("stuck");
+    let buy = cluster.send(&format!("buy {key} 1"));
+    cluster.wait(SECOND / 2);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.stuck = None;
+    assert_eq!(cluster.answer(buy), "sealed a");
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), before + 1);
+    cluster.cut_links.clear();
+    for _ in 0..90 {
+        cluster.wait(10 * SECOND);
+        cluster.history.clear();
+    }
+    assert_eq!(suspended(&cluster), before, "the commit has been sent");
 }

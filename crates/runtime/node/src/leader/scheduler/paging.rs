@@ -156,7 +156,8 @@ impl Scheduler {
             if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
-            match self.shared.suspended.next_due(cx).filter(|(id, _)| !self.running.contains_key(id)) {
+            let due = self.shared.suspended.next_due(cx, self.paging.are_settlements_stuck);
+            match due.filter(|(id, _)| !self.running.contains_key(id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
                 None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
             }
