@@ -6,6 +6,67 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 By a checker who wrote none of the fixes, with [`verify/check`](../verify/check), which has each run's shape and faults. A seed here is the run's own.
 Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
+No run was made of `clocks-followers`, and the whole check was never run at once on those four cores.
+
+### 8accd62
+Also with the suspension of workflows that owe a reopening.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `outages` | 18012 | 150,666 | Held |  |
+| `aftermath` | 18026 | 38,799 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
+| `passes` | 18018 | 67,604 | Held |  |
+
+### 83ac87c
+Also with the vetting of a volume that comes back.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `deck` | 17005 | 124,986 | Held |  |
+| `volumes` | 17015 | 43,870 | Held |  |
+| `checkpoints` | 17025 | 57,992 | Held |  |
+| `backups` | 17028 | 39,361 | Held |  |
+| `bare-mounts` | 17029 | 9,361 | Held |  |
+| `recovery` | 17022 | 53,386 | Held |  |
+| `basket` | 17039 | 26,870 | Held |  |
+
+### 6b69a94
+Also with a checkpoint's entries sorted, and keys in doubt after a forced recovery. `checkpoints` is new, since few other runs fill a cache.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `checkpoints` | 16025 | 60,566 | Held |  |
+| `backups` | 16028 | 39,675 | Held |  |
+| `recovery` | 16022 | 52,418 | Held |  |
+| `recovery-groups` | 16023 | 40,154 | Held |  |
+| `recovery-five` | 16024 | 40,644 | Held |  |
+| `bare-mounts` | 16029 | 11,254 | Held |  |
+| `hostile` | 16016 | 76,624 | Held |  |
+| `throng` | 16030 | 20,203 | Held |  |
+| `sick-disks` | 16013 | 78,340 | Held | With three tries, as at first, after c07da45 had made such elections quicker |
+| `volumes` | 16015 | 51,402 | Held |  |
+| `aftermath` | 16026 | 36,649 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
+| `full-disks` | 16019 | 54,263 | Held |  |
+| `ledger` | 16035 | 37,108 | Held |  |
+| `auction` | 16033 | 20,425 | Held |  |
+| `seats` | 16038 | 41,884 | Held |  |
+| `reach` | 16037 | 48,320 | Held |  |
+| `basket` | 16039 | 28,966 | Held |  |
+| `language` | 16041 | 63 | Held |  |
+| `strangers-tls` | 16032 | 17,188 | Held |  |
+| `passes` | 16018 | 69,467 | Held |  |
+
+### def49f6
+Also with what reviews of storage and slow disks found.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-groups` | 15002 | 186,560 | Held |  |
+| `deck` | 15005 | 125,369 | Held |  |
+| `five-replicas` | 15007 | 122,800 | Held |  |
+| `sick-disks` | 15013 | 166,953 | **Broken**: 344 troubles | The same panic as in `backups` at 602cedc |
+| `large-carts` | 15020 | 124,575 | Held |  |
+| `recovery` | 15022 | 30,779 | Held |  |
 
 ### 602cedc
 Also with histories that are never joined.
@@ -15,6 +76,11 @@ Also with histories that are never joined.
 | `bare-mounts` | 14028 | 11,419 | Held |  |
 | `aftermath` | 14025 | 32,856 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
 | `overload` | 14017 | 110,166 | **Timed findings**: 25 holds | Carts were held before their payment began |
+| `four-shards` | 14006 | 159,054 | **Timed findings**: 21 adds-go-on | Full carts got 504 or a late 413, from 1.1 to 2.2 s into a cut |
+| `courtesy-fronts` | 14011 | 109,843 | Held |  |
+| `backups` | 14027 | 74,318 | **Broken**: 150 troubles | **A new bug, in a fix:** a replica that had checkpointed panicked at every start. 981ad18 fixed it |
+| `tls` | 14009 | 137,441 | Held |  |
+| `strangers` | 14030 | 16,852 | Held |  |
 
 ### 9d72835
 Also with the fixes for queued seals, secrets and retries.
@@ -26,7 +92,7 @@ Also with the fixes for queued seals, secrets and retries.
 | `aftermath` | 13025 | 35,309 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
 | `upgrades` | 13014 | 112,773 | Held |  |
 | `hostile` | 13016 | 74,249 | Held |  |
-| `sick-disks` | 13013 | 91,869 | **Broken**: 1 trouble | The election took 17 s, and 8 of 10 checkouts were then refused three times. The contract allows that, so this step now tries up to 20 times |
+| `sick-disks` | 13013 | 91,869 | **Broken**: 1 trouble | The election took 17 s, and 8 of 10 checkouts were then refused three times. The checker proposed more tries, since the contract allows a refusal. The review did not accept that |
 | `stuck-payments` | 13004 | 190,518 | Held |  |
 | `passes` | 13018 | 68,828 | Held |  |
 | `basket` | 13038 | 27,769 | Held |  |
@@ -63,7 +129,7 @@ Also with limits in the examples, and a forced recovery that stops its shard fir
 | `recovery` | 11022 | 34,678 | Held |  |
 
 ### 112a406
-Also with the fixes for limits, a leader's numbers, rules and HTTP/2. The short audit of `.ci/run` held too.
+Also with the fixes for limits, a leader's numbers, rules and HTTP/2. The short audit of `.ci/run` held too. A first start of these runs named no compiler, and began no cluster.
 
 | Run | Seed | Attempts | Verdict | Notes |
 | --- | --- | --- | --- | --- |
