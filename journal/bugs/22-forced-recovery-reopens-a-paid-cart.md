@@ -13,7 +13,7 @@ A forced recovery of a group records its term in the group's state. A key is *in
 
 - A thaw does not reopen such a key, and a new seal probes before it fences, since a fence would erase the evidence. The seal waits and does not give up, because it may be the forgotten request, sent again.
 - The key is listed as waiting for an operator, and `cancel` lifts exactly that freeze, which is below any later hold.
-- An inherited workflow that has made no call may have paid in what was forgotten, so its release waits for the operator too. At first it answered and left the key frozen, and the simulator rightly objected.
+- An inherited workflow may have paid in what was forgotten, so its release waits for the operator too. At first it answered and left the key frozen, and the simulator rightly objected.
 - It may also have released the key, and would then commit an old value over later adds. So before it pays or commits, it asks all of the key's replicas whether its freeze is still the last. Review on paper found that.
 
 **What is left.** The key's own shard may be recovered too, from a replica that had missed the fence. Every disk that knew of the checkout is then gone, and what remains is just what would have remained had there been no checkout.
@@ -24,7 +24,7 @@ So no rule can tell the two apart, and the key can be paid for again. `a_key_is_
 The audit's `force_recover` now reopens the carts that are listed, as the manual asks.
 
 ## Cost
-The format changes. After a forced recovery, every seal of that shard takes two more hops, for ever. A cart whose checkout was in flight, and is rejected before its payment, needs an operator even if nothing was lost.
+The format changes. After a forced recovery, every seal of that shard takes two more hops, for ever. A cart whose checkout was in flight, and is then rejected or declined, needs an operator even if nothing was lost.
 An inherited workflow with a seal waits for every replica of its key, in memory, and cannot be cancelled meanwhile if it has paid. These are reasoned, and not measured.
 
 ## Review
@@ -46,6 +46,6 @@ Someone who had not written the fix read it, and scripted what they suspected.
   since its journal does not say that the hold is lost. It now stays in memory. And a paid workflow that committed only a take, and had released its key in what was forgotten, waited for an operator in vain. After a call, only the commit of a seal is confirmed.
 - **A forgotten commit was taken for the one that the workflow was about to make,** although a take after the call had come out otherwise. The answer then contradicted the seal.
   Only a workflow that is led by calls now repeats a commit that is not in its journal, and any other waits for an operator. `a_forgotten_commit_is_not_taken_for_one_that_a_later_take_has_changed` failed before.
-- **Still open: a call that is first made after the recovery also ends the doubt.** A workflow may pay in what is forgotten, find its take unavailable the second time, make a different call on that branch, and release the paid key.
-  The journal does not say whether a call began before the recovery. It takes a workflow with calls on two branches, which Quillmart's checkout does not have.
-  `a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for` shows it, and is expected to fail. No fix has been tried.
+- **A call on another branch also ended the doubt.** A workflow paid in what was forgotten, found its take unavailable the second time, reported that to a service, and released the paid key.
+  That was the third hole in the exception for workflows that have made a call, so the exception is gone: every release of a key from before the recovery waits for an operator.
+  `a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for` failed before.

@@ -247,9 +247,7 @@ fn pay_or_report(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a key that has been paid for is open")]
 fn a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for() {
     let mut cluster = running(&REPORTS);
     cluster.disconnect(&FLOWS, &UNITS);

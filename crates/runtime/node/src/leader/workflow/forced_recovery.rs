@@ -1,9 +1,8 @@
 //! What a workflow does about seals from before a forced recovery, which may have forgotten the end of any journal.
 //!
-//! A workflow that was inherited with a seal, and had made no call, may since have paid or have released the key. So it
-//! confirms that it still holds the key before it pays or commits, and its release waits for an operator to reopen it.
-//! After a call the service's answer decides what follows, and that is given again, so it only confirms before it
-//! commits the seal. But a take or a read after the call may come out otherwise, and it is then in doubt again.
+//! A workflow that was inherited with a seal may since have paid for the key, or have released it. So its release waits
+//! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
+//! before a call too, unless only services' answers have led it on since its first, for those are given again.
 //!
 //! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -14,14 +13,9 @@ use crate::caller::{Owner, Probe, Purpose, Work};
 use crate::consensus::journal::{Fence, Intent};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{FencingToken, Next, Op, Outcome, StepId, Verdict};
+use crate::{Next, Op, Outcome, StepId, Verdict};
 
 impl Workflow {
-    /// The tokens below this may be of holds that this workflow has done more with than its journal says.
-    pub(super) fn doubted_below(&self, shared: &SchedulerState) -> FencingToken {
-        if self.obligations.is_led_by_calls() { FencingToken::default() } else { shared.doubted_below }
-    }
-
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
         let below = shared.doubted_below;
         let committing = self.obligations.committing().filter(|_| self.has_forced_intent);
