@@ -26,7 +26,8 @@ In the reproduction no shopper was late, and 5,761 were served. A gateway on a t
 | After | 64,000 | 0 | 1.5 s |
 | After, with 8,000 files | 81,000 | 0 | 0.9 s |
 
-The `surge` and `flood` of `bench/resilience.py` have not been run since the fix.
+In three runs of the `surge` of `bench/resilience.py`, late answers fell from about 150,000 to none. But the worst second fell from 125% of the rate to 64%, and none of the runs recovered in time,
+though the generator could not keep up either ([the figures](costs.md#a-surge)). `flood` has not been run to its end since the fix.
 
 ## Cost
 Throughput: while the shoppers came, the busy connections got 31,000 answers a second, where they had got 65,000. A flood of new connections now takes up to half of a gateway's work from the connections that it has.

@@ -8,7 +8,7 @@ These runs are **much shorter than the workload asks**, so they compare two comm
 
 ```sh
 short="bench/compare.py --system becalm --carts 400000 --items 50000 --warm-up 4 --seconds 12"
-$short --rate 100000 160000
+$short --rate 100000 140000 160000
 $short --rate 160000 --http2 16 --threads 8
 ```
 
@@ -16,6 +16,8 @@ $short --rate 160000 --http2 16 --threads 8
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 100,000/s | `08985fa` | 3 | 53.9 (53.2–56.4) | 20.3 (19.4–22.2) | 3.6 (3.5–3.7) | 5.7 (5.6–6.0) | 25 (23–26) |
 | | `def49f6` | 3 | 55.6 (52.0–57.9) | 22.1 (19.1–23.6) | 3.7 (3.5–3.9) | 6.0 (5.5–6.1) | 24 (19–28) |
+| 140,000/s | `08985fa` | 2 | 44.5 (44.2–49.4) | 20.3 (20.2–23.5) | 4.2 (4.1–5.3) | 7.7 (7.6–18) | 35 (33–71) |
+| | `83ac87c` | 3 | 46.0 (43.9–47.3) | 21.1 (19.9–22.0) | 4.4 (4.0–4.8) | 9.7 (6.7–11) | 42 (28–49) |
 | 160,000/s | `08985fa` | 2 | 42.1 (41.6–42.6) | 20.4 (19.8–21.8) | 5.1 (4.7–5.8) | 13 (10–49) | 50 (46–120) |
 | | `def49f6` | 1 | 43.3 (40.5–43.7) | 22.0 (19.2–22.2) | 6.4 (4.4–6.5) | 56 (10–64) | 110 (37–166) |
 | 160,000/s, HTTP/2 | `08985fa` | 3 | 37.7 (36.5–39.3) | 15.3 (14.0–16.2) | 4.2 (3.9–4.8) | 7.9 (6.8–9.9) | 41 (34–54) |
@@ -23,3 +25,15 @@ $short --rate 160000 --http2 16 --threads 8
 
 Over HTTP/1.1 the median CPU rose by 3%, which is less than the runs differ among themselves. 160,000/s is at the limit of both commits on this machine, and three runs cannot tell whether that limit has moved.
 Over HTTP/2, where our own code has replaced the `h2` crate, the gateways use about a quarter less CPU.
+
+## A surge
+`bench/resilience.py 140000 --only surge` offers 420,000/s for 20 s. Both commits missed in every run, and none broke a promise in its checked history.
+
+| commit | answers later than the contract allows | answered in the worst second (target: 80% of 140,000) | p99 from 3 s after it, ms |
+| --- | --- | --- | --- |
+| `08985fa` | 152,000 (149,000–160,000) | 125% (93–127%) | 25 (19–346) |
+| `83ac87c` | 0 | **64%** (64–86%) | **over 1% unanswered**, in all three |
+
+The late answers are gone, but **less is answered, and the runs did not recover**: answers went on for 8 to 24 s after the traffic should have ended, where before they ended on time.
+In those three runs the generator reported that it could not keep up, which it did not in the other three. The likely cause is that [an overloaded gateway now refuses connections](53-busy-gateway-answers-late.md), and impatient clients dial again.
+We have not separated the gateways' part from the generator's. `flood` was cut off each time for lack of time, so it has no result.
