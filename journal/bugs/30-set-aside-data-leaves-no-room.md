@@ -26,3 +26,8 @@ On a disk that is more than about a third full, there is no copy left for a post
 ## Review
 An independent review of the code found that a label outlived its data, if an operator moved that away or a crash interrupted its deletion. The next data to be set aside went into the same folder, and
 if no anchor spoke for it, it had the old label and could be deleted. The label is now removed first. `data_that_no_anchor_speaks_for_does_not_inherit_the_label_of_data_that_was_moved_away` failed before that.
+
+## A relative
+Run again on a busy machine, the reproduction failed five times of five. The replica had deleted the damaged data and caught up in 4 s, but a compaction had briefly filled its disk.
+A node resumed only at a quarter above its margin, so one that had been healthy with the same data now refused new writes for ever. It now also resumes after 10 s above the margin itself.
+`a_disk_that_has_dipped_below_its_margin_resumes_once_it_stays_above` fails without that. A disk that hovers at its margin can now change its mind every 10 s.

@@ -5,13 +5,16 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use becalm_cluster::{Cluster, Node};
 
 use super::errors::is_full;
 use super::{DiskEvent, DiskState, Options};
 use crate::os;
+
+/// How long free space must stay just above the margin before a node resumes.
+const STEADY: Duration = Duration::from_secs(10);
 
 /// How many threads are waiting for free space.
 #[derive(Default)]
@@ -38,10 +41,10 @@ impl DiskState {
     /// Measures the free space, and tells the node when it becomes low or stops being low, until the sender of `closed`
     /// is dropped.
     pub fn monitor_space(&self, closed: &Receiver<()>) {
-        let mut low = false;
+        let (mut low, mut shortage) = (false, Shortage::default());
         loop {
             // A quota, or a lack of inodes, shows only in a write that fails.
-            let is_low = self.is_short(low) || self.waiting.0.load(Relaxed) > 0;
+            let is_low = self.is_short(&mut shortage) || self.waiting.0.load(Relaxed) > 0;
             if std::mem::replace(&mut low, is_low) != is_low {
                 let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
                 let what = if low { "is nearly full; new writes are refused" } else { "has space again" };
@@ -67,13 +70,26 @@ impl DiskState {
         }
     }
 
-    fn is_short(&self, was_low: bool) -> bool {
+    fn is_short(&self, shortage: &mut Shortage) -> bool {
         let Some((free, capacity)) = os::free_space(&self.options.storage.data) else { return false };
         let margin = margin(&self.options, self.tree.largest_compaction(), capacity);
         self.metrics.free_bytes.store(free, Relaxed);
         self.metrics.margin_bytes.store(margin, Relaxed);
-        // Resuming takes a quarter more, so that the node does not change its mind with every table.
-        free < if was_low { margin + margin / 4 } else { margin }
+        shortage.update(Instant::now(), free, margin)
+    }
+}
+
+/// When free space was last below the margin, for as long as that still counts.
+#[derive(Default)]
+struct Shortage(Option<Instant>);
+
+impl Shortage {
+    /// Whether space is short. Resuming takes a quarter more, or a steady spell, so that the node neither changes its mind
+    /// with every table nor refuses writes for ever after one dip.
+    fn update(&mut self, now: Instant, free: u64, margin: u64) -> bool {
+        let still_counts = |&at: &Instant| free < margin + margin / 4 && now < at + STEADY;
+        self.0 = if free < margin { Some(now) } else { self.0.filter(still_counts) };
+        self.0.is_some()
     }
 }
 
@@ -100,6 +116,14 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_disk_that_has_dipped_below_its_margin_resumes_once_it_stays_above() {
+        let (start, mut shortage) = (Instant::now(), Shortage::default());
+        let looks = [(0, 101), (1, 50), (2, 101), (9, 99), (18, 101), (19, 101), (20, 101), (21, 99), (22, 125)];
+        let short = looks.map(|(second, free)| shortage.update(start + Duration::from_secs(second), free, 100));
+        assert_eq!(short, [false, true, true, true, true, false, false, true, false]);
+    }
 
     #[test]
     fn replicas_share_a_disk_if_they_share_a_machine_or_loopback() {
