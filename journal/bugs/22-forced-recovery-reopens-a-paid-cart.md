@@ -49,3 +49,6 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **A call on another branch also ended the doubt.** A workflow paid in what was forgotten, found its take unavailable the second time, reported that to a service, and released the paid key.
   That was the third hole in the exception for workflows that have made a call, so the exception is gone: every release of a key from before the recovery waits for an operator.
   `a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for` failed before.
+- **Still open: releases that wait for an operator stay in memory.** Without that exception, every suspended checkout whose payment is declined after the recovery comes back into memory, and stays until its key is cancelled.
+  With room for about eight workflows and 40 of these, the shard took no new workflow. In a variant with a take, all were listed, and the shard went on once they were cancelled.
+  `releases_that_wait_for_an_operator_leave_room_for_other_workflows` shows it, and is expected to fail. No fix has been tried: the replay of a suspended workflow would have to send its release again.
