@@ -52,3 +52,4 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **Still open: releases that wait for an operator stay in memory.** Without that exception, every suspended checkout whose payment is declined after the recovery comes back into memory, and stays until its key is cancelled.
   With room for about eight workflows and 40 of these, the shard took no new workflow. In a variant with a take, all were listed, and the shard went on once they were cancelled.
   `releases_that_wait_for_an_operator_leave_room_for_other_workflows` shows it, and is expected to fail. No fix has been tried: the replay of a suspended workflow would have to send its release again.
+  [What is left of 35](35-dead-shard-stops-all-checkouts.md) needs the same. The change was kept, since a second charge is worse.
