@@ -6,7 +6,65 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 By a checker who wrote none of the fixes, with [`verify/check`](../verify/check), which has each run's shape and faults. A seed here is the run's own.
 Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
-No run was made of `clocks-followers`, and the whole check was never run at once on those four cores.
+The first two tables were made with the checker's script by an author of the fixes.
+
+### 6f9c025
+The whole check at once: `verify/check 20000 21`, on 32 idle cores, in six and a half minutes. None of the 3,421,647 attempts had a wrong answer.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 20000 | 181,530 | Held |  |
+| `clocks-followers` | 20001 | 170,378 | Held |  |
+| `clocks-groups` | 20002 | 195,615 | Held |  |
+| `hubs` | 20003 | 172,004 | Held |  |
+| `stuck-payments` | 20004 | 187,462 | Held |  |
+| `deck` | 20005 | 119,898 | Held |  |
+| `four-shards` | 20006 | 166,441 | Held |  |
+| `five-replicas` | 20007 | 122,984 | Held |  |
+| `fronts` | 20008 | 126,338 | Held |  |
+| `tls` | 20009 | 134,413 | Held |  |
+| `courtesy` | 20010 | 151,902 | Held |  |
+| `courtesy-fronts` | 20011 | 108,165 | Held |  |
+| `outages` | 20012 | 156,191 | Held |  |
+| `sick-disks` | 20013 | 87,101 | **Broken**: 1 trouble | After an election on very slow disks, 5 of 10 checkouts were refused three times |
+| `upgrades` | 20014 | 112,108 | Held |  |
+| `volumes` | 20015 | 42,468 | Held |  |
+| `hostile` | 20016 | 71,970 | Held |  |
+| `overload` | 20017 | 114,845 | **Timed findings**: 36 holds | Carts were held before their payment began |
+| `passes` | 20018 | 66,963 | Held |  |
+| `full-disks` | 20019 | 48,456 | Held |  |
+| `large-carts` | 20020 | 111,441 | Held |  |
+| `large-carts-five` | 20021 | 103,460 | Held |  |
+| `recovery` | 20022 | 51,900 | Held |  |
+| `recovery-groups` | 20023 | 37,493 | Held |  |
+| `recovery-five` | 20024 | 39,149 | Held |  |
+| `checkpoints` | 20025 | 63,256 | Held |  |
+| `aftermath` | 20026 | 32,963 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
+| `new-provider` | 20027 | 48,519 | Held |  |
+| `backups` | 20028 | 36,640 | Held |  |
+| `bare-mounts` | 20029 | 10,355 | Held |  |
+| `throng` | 20030 | 17,865 | Held |  |
+| `strangers` | 20031 | 17,114 | Held |  |
+| `strangers-tls` | 20032 | 18,453 | Held |  |
+| `auction` | 20033 | 24,402 | Held |  |
+| `chat` | 20034 | 33,280 | Held |  |
+| `ledger` | 20035 | 35,406 | Held |  |
+| `poll` | 20036 | 43,788 | Held |  |
+| `reach` | 20037 | 47,749 | Held |  |
+| `seats` | 20038 | 42,911 | Held |  |
+| `basket` | 20039 | 32,819 | Held |  |
+| `roads` | 20040 | 35,389 | Held |  |
+| `language` | 20041 | 63 | Held |  |
+
+### Between c956b94 and daaa8ae
+Also with seals that keep their tokens.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-followers` | 19001 | 155,075 | Held |  |
+| `recovery` | 19022 | 52,134 | Held |  |
+| `recovery-groups` | 19023 | 39,092 | Held |  |
+| `recovery-five` | 19024 | 38,458 | Held |  |
 
 ### 8accd62
 Also with the suspension of workflows that owe a reopening.

@@ -1,5 +1,7 @@
 # 43. No leader was elected while syncs took 0.6 s
 
+**Part of this is still open.**
+
 ## How it showed
 Every disk of the Checkout shard took 0.62 s for each sync, and checkouts were still confirmed. After one restart of the leader, terms rose and none was confirmed until the disks recovered.
 
@@ -38,3 +40,9 @@ The check of the promises then found that the fix was slow. With every sync at 0
 four of its own syncs from the first term. In `an_election_on_busy_slow_disks_allows_for_them_from_its_first_term`, which failed before, elections take 3.5 to 5.4 s where they took 6.6 to 10.5.
 With syncs of 1.2 s they take 9 to 11 s, where they took 25 to 42.
 Someone else read that change, and found no flaw: it only skips ticks while no leader is known, and the old bound on the timeout still holds. They wrote no test of it.
+
+## What is left
+A leader is now elected, and checkouts are confirmed again. But in `sick-disks` with seed 20013, five of ten new checkouts were then refused with 503 three times running. Refusals came in spells of a second or two, between seconds
+in which 60 to 90 were answered. The nodes had 16 MiB, and clients were sending again all that the election had held up. The contract allows a refusal, but the check does not at this load, and seed 16013 passed.
+
+The cause is unknown. Scripts with the same syncs, up to 100 workflows a second and as little memory for them had no refusal, so `cargo test` has no expected failure for this. Their checkpoints were not slow, which is the next thing to try.

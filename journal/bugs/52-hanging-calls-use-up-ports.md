@@ -33,6 +33,7 @@ The other copies shared their cores with 4 or 10 spinning processes. There it sh
 in most the calling thread had little to do, probably because the clients were starved too.
 
 With the fix, no honest checkout was lost in any of the 18 runs, and a full window costs the calling thread about what the control does. We therefore put the two showings down to starvation, though we did not recreate that load.
+It showed a third time at 9bf5cc4, beside the whole test suite: 29 of the last 200 honest checkouts were not confirmed. The same build on an idle machine confirmed all 400.
 
 ## Cost
 With the usual range of ports, one service can have 11,292 calls in flight from a node, where it had 16,000. A wider `net.ipv4.ip_local_port_range` gives the rest back.

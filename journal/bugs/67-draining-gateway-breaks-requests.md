@@ -13,6 +13,7 @@ A request that is still on its way when the connection closes is broken all the 
 
 ## Test
 `draining_reads_a_request_that_has_come_since_the_last_iteration_and_closes_only_the_quiet` failed before the fix. In the reproduction, on the same busy machine, none of three drains broke a request.
+Later, beside the whole test suite, one request of 15,000 broke, and on an idle machine none of as many did. It was sent as the connections closed, so we take it for the race above.
 
 ## Cost
 One more system call for each idle connection, once in a drain.

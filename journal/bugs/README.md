@@ -59,7 +59,7 @@ The fixes changed what nodes store and send, from format 12 to 13. Each format [
 | 40 | [A payment that was seconds old was not retried](40-recent-payment-is-not-retried.md) | Fixed |
 | 41 | [After an outage, calls were retried far too late](41-calls-retried-too-late.md) | **Partly open** |
 | 42 | [A provider's outage exhausted all three Cart replicas](42-frozen-keys-exhaust-replicas.md) | Fixed |
-| 43 | [No leader was elected while syncs took 0.6 s](43-no-leader-on-slow-disks.md) | Fixed |
+| 43 | [No leader was elected while syncs took 0.6 s](43-no-leader-on-slow-disks.md) | **Partly open** |
 | 44 | [A follower with a slow disk never trimmed its Raft log](44-slow-follower-never-trims-its-log.md) | Fixed |
 | 45 | [A slow snapshot exhausted the healthy leader](45-slow-snapshot-exhausts-the-leader.md) | Fixed |
 | 46 | [A shard that was slow for 4 s stayed down for 48 more](46-slow-shard-stays-down.md) | Fixed |
