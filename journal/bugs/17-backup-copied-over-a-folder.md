@@ -26,4 +26,5 @@ The format changes: the names of segments, the anchor, and one more entry in eac
 ## Review
 An independent review read the chain against power cuts, failed rolls, recycled segments and old anchors, and found no way for sound data to be refused.
 It added `sound_data_is_trusted_wherever_checkpoints_and_restarts_fall`, which passed: 240 runs, with checkpoints that lag by any amount and segments that are used again.
-By reading, the store is opened before the chain is judged, and the library then deletes the tables that its manifest does not list. So after a backup has been copied over a folder, what is set aside lacks the newer tables.
+By reading, the store is opened before the chain is judged, and the library then deletes the tables that its manifest does not list. So after a backup had been copied over a folder, what was set aside lacked the newer tables.
+That is [85](85-a-start-deletes-what-may-be-the-only-copy.md).

@@ -10,6 +10,7 @@ use std::path::Path;
 use becalm_node::Position;
 
 use super::errors::damage;
+use super::files::create_folder;
 use super::segment::Segment;
 use super::store::Tree;
 
@@ -61,18 +62,20 @@ pub struct Chain {
     pub end: Mark,
     /// Where the good records end in the file of `end`, if that is there.
     pub end_offset: Option<u64>,
+    pub checkpoint: Mark,
 }
 
 impl Chain {
     /// Follows the chain from `checkpoint`. A power cut can tear only the newest segment, so a later one that has a
     /// record and cannot be reached proves damage, or a mixture of two histories.
     pub fn follow(folder: &Path, checkpoint: Mark) -> io::Result<Chain> {
+        create_folder(folder)?;
         let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
         let mut kept: Vec<_> = names.iter().filter_map(|name| Segment::parse(name.to_str()?)).collect();
         kept.sort();
         let rest = kept.split_off(kept.partition_point(|segment| segment.first < checkpoint.segment.first));
 
-        let mut chain = Chain { kept, empty: Vec::new(), end: checkpoint, end_offset: None };
+        let mut chain = Chain { kept, empty: Vec::new(), end: checkpoint, end_offset: None, checkpoint };
         for segment in rest {
             let (records, offset) = segment.survey(folder)?;
             if segment != checkpoint.segment {
@@ -89,6 +92,28 @@ impl Chain {
             chain.kept.push(segment);
         }
         Ok(chain)
+    }
+
+    /// The segment that holds a position, if that is on the chain.
+    pub fn segment_at(&self, position: Position) -> Option<Segment> {
+        if position <= self.checkpoint.position || position > self.end.position {
+            return (position == self.checkpoint.position).then_some(self.checkpoint.segment);
+        }
+        self.kept.iter().rfind(|segment| segment.first <= position).copied()
+    }
+
+    /// Takes out the spare segments that do not lead to the checkpoint's. They may be of another history, which the store
+    /// does not cover.
+    pub fn take_strays(&mut self) -> Vec<Segment> {
+        let (mut next, mut strays) = (self.checkpoint.segment, Vec::new());
+        for at in (0..self.kept.partition_point(|segment| segment.first < next.first)).rev() {
+            if self.kept[at].salt == next.previous {
+                next = self.kept[at];
+            } else {
+                strays.push(self.kept.remove(at));
+            }
+        }
+        strays
     }
 
     /// A segment may begin before the one that it names ends. The records that it overlaps were once cut off, and have

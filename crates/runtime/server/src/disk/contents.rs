@@ -3,12 +3,10 @@
 //! The library reserves memory for as many sections as the list claims, and only then looks at its checksum. One flipped
 //! bit can so ask for 80 GiB, which ends the process at every start, and is never known for damage.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-
-use super::files::unless_missing;
 
 /// More sections than this mean damage. A real table has fewer than ten.
 const MAX_SECTIONS: u32 = 1000;
@@ -31,16 +29,4 @@ pub fn claims_too_much(table: &Path) -> io::Result<bool> {
     }
     let [mark @ .., a, b, c, d] = read(start)?;
     Ok(mark == MARK && u32::from_le_bytes([a, b, c, d]) > MAX_SECTIONS)
-}
-
-/// Moves each table that claims too much out of the library's sight. That is damage only if the library then misses the
-/// table: an unfinished one, which no manifest names, may end with any bytes at all.
-pub fn hide_unreadable(store: &Path) -> io::Result<()> {
-    for entry in unless_missing(fs::read_dir(store.join("tables")))?.into_iter().flatten() {
-        let table = entry?.path();
-        if claims_too_much(&table)? {
-            fs::rename(table, store.join("unreadable"))?;
-        }
-    }
-    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::errors::failed_sync;
 use crate::os;
@@ -58,6 +58,22 @@ pub fn make_private(path: &Path) -> io::Result<()> {
         tracing::warn!(%error, path = %path.display(), "cannot keep other users out");
     }
     Ok(())
+}
+
+/// What is in a folder, which may be missing.
+pub fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    unless_missing(fs::read_dir(folder))?.into_iter().flatten().map(|entry| Ok(entry?.path())).collect()
+}
+
+/// A path in `folder` to which `file` can be moved without replacing another. It has the same name if that is free.
+pub fn free_name(folder: &Path, file: &Path) -> io::Result<PathBuf> {
+    let name = file.file_name().expect("it is a file").to_string_lossy();
+    let (mut path, mut copies) = (folder.join(&*name), 1);
+    while path.try_exists()? {
+        copies += 1;
+        path = folder.join(format!("{name}.{copies}"));
+    }
+    Ok(path)
 }
 
 pub fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

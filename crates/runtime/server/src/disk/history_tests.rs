@@ -15,10 +15,10 @@ use super::{Disk, DiskEvent, Options};
 use crate::mailbox::{Mailbox, Report};
 
 /// A node's data folder and anchor.
-struct Machine(TempDir, Options);
+pub struct Machine(TempDir, Options);
 
 /// A node that is running, and writes everything in one incarnation.
-struct Running {
+pub struct Running {
     disk: Disk,
     reports: Receiver<Report>,
     last: Position,
@@ -28,7 +28,7 @@ struct Running {
 struct Checkpoint(Position);
 
 impl Machine {
-    fn new(node: &str) -> Machine {
+    pub fn new(node: &str) -> Machine {
         let folder = scratch();
         let mut options = options(folder.path());
         options.identity.node = node.into();
@@ -36,11 +36,11 @@ impl Machine {
         Machine(folder, options)
     }
 
-    fn path(&self, path: &str) -> PathBuf {
+    pub fn path(&self, path: &str) -> PathBuf {
         self.0.path().join(path)
     }
 
-    fn run<T>(&self, work: impl FnOnce(&mut Running) -> T) -> T {
+    pub fn run<T>(&self, work: impl FnOnce(&mut Running) -> T) -> T {
         let poll = mio::Poll::new().unwrap();
         let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
         let (disk, recovered) = Disk::start(&self.1, &mailbox).unwrap();
@@ -54,11 +54,11 @@ impl Machine {
     }
 
     /// Whether a node would take the data for all that it had.
-    fn is_trusted(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
         self.run(|node| node.anchor.is_some_and(|anchor| anchor.position <= node.last))
     }
 
-    fn logs(&self) -> Vec<PathBuf> {
+    pub fn logs(&self) -> Vec<PathBuf> {
         snapshot(&self.path("data/log")).into_keys().collect()
     }
 
@@ -71,7 +71,7 @@ impl Machine {
 }
 
 impl Running {
-    fn commit(&mut self, batches: u64, size: usize) -> &mut Running {
+    pub fn commit(&mut self, batches: u64, size: usize) -> &mut Running {
         for _ in 0..batches {
             self.last += 1;
             self.disk.append(vec![(Anchor { incarnation: Incarnation(1), position: self.last }, vec![7; size])]);
@@ -80,7 +80,7 @@ impl Running {
         self
     }
 
-    fn checkpoint(&mut self) -> &mut Running {
+    pub fn checkpoint(&mut self) -> &mut Running {
         self.disk.checkpoint(Checkpoint(self.last));
         self.wait_for(DiskEvent::Checkpointed(self.last));
         self
@@ -107,7 +107,7 @@ impl Changes for Checkpoint {
 }
 
 /// Copies as `cp -a` does, which leaves the files that only `to` has.
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     for (path, bytes) in snapshot(from) {
         let path = to.join(path.strip_prefix(from).unwrap());
         fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();

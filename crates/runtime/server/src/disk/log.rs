@@ -16,7 +16,7 @@ use becalm_node::Position;
 use super::blocks::{BLOCK, BlockFile};
 use super::chain::{Chain, Mark};
 use super::errors::{damage, failed_sync};
-use super::files::{create_folder, sync};
+use super::files::sync;
 use super::segment::{HEADER, Patch, Segment};
 
 /// A segment is filled ahead by as much as it already holds, within these bounds, so a small log stays small.
@@ -44,11 +44,15 @@ pub struct Log {
 }
 
 impl Log {
-    /// Keeps the [`Chain`] of batches that follows `checkpoint`, makes it durable, and destroys all beyond it. If it
-    /// finds damage, it changes nothing.
+    /// Resumes the chain that follows `checkpoint`, and keeps no leftovers. If it finds damage, it changes nothing.
+    #[cfg(any(test, feature = "fuzz"))]
     pub fn recover(folder: &Path, checkpoint: Mark, segment_bytes: u64) -> io::Result<Log> {
-        create_folder(folder)?;
-        let Chain { kept, empty, end, end_offset } = Chain::follow(folder, checkpoint)?;
+        Log::resume(folder, Chain::follow(folder, checkpoint)?, segment_bytes)
+    }
+
+    /// Makes a chain of batches durable, and destroys all beyond it.
+    pub fn resume(folder: &Path, chain: Chain, segment_bytes: u64) -> io::Result<Log> {
+        let Chain { kept, empty, end, end_offset, checkpoint } = chain;
         empty.iter().try_for_each(|segment| fs::remove_file(segment.path(folder)))?;
         if let Some(offset) = end_offset {
             let file = end.segment.open(folder)?;

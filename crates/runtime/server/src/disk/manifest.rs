@@ -1,37 +1,96 @@
-//! A check of the store's list of tables. The library writes a checksum of it but never reads it, and a damaged list
-//! could hide new tables behind old ones.
+//! The store's list of tables, read before the library reads it.
+//!
+//! The library writes a checksum of the list but never reads it, and a damaged list could hide new tables behind old ones.
+//! It also deletes every table that is not on the list, although the list may be a backup's.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io;
-use std::path::Path;
+use std::io::{self, Cursor};
+use std::path::{Path, PathBuf};
 
+use lsm_tree::TableId;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::contents;
 use super::errors::{damage, of_reading};
-use super::files::{read_from_disk, unless_missing};
+use super::files::{create_folder, free_name, paths_in, read_from_disk, sync, unless_missing};
 
-/// Returns the number of the manifest in force, unless the store is new.
-pub fn check(store: &Path) -> io::Result<Option<u64>> {
-    let has_tables = has_tables(store)?;
+/// The folder in the store where files that are not in use wait until they are [settled](super::leftovers). It is
+/// always there, so that moving them needs no space.
+pub const UNLISTED: &str = "unlisted";
+
+/// The length of a table's entry in a manifest. Its id comes first, and then a checksum's kind, that, and a sequence number.
+const ENTRY: usize = 8 + 1 + 16 + 8;
+
+pub struct Manifest {
+    pub version: u64,
+    bytes: Vec<u8>,
+}
+
+/// Returns the manifest in force, unless the store is new.
+pub fn check(store: &Path) -> io::Result<Option<Manifest>> {
+    let has_tables = !tables(store)?.is_empty();
     let Some(current) = unless_missing(read_from_disk(&store.join("current")))? else {
         return if has_tables { Err(damage("the store's manifest is gone")) } else { Ok(None) };
     };
     let (version, checksum) = current.split_first_chunk().ok_or_else(|| damage("the store's manifest is cut short"))?;
     let version = u64::from_le_bytes(*version);
-    let manifest = read_from_disk(&store.join(format!("v{version}"))).map_err(of_reading)?;
-    let intact = checksum.starts_with(&xxh3_128(&manifest).to_le_bytes());
-    if intact { Ok(Some(version)) } else { Err(damage("the store's manifest is damaged")) }
+    let bytes = read_from_disk(&store.join(format!("v{version}"))).map_err(of_reading)?;
+    let intact = checksum.starts_with(&xxh3_128(&bytes).to_le_bytes());
+    if intact { Ok(Some(Manifest { version, bytes })) } else { Err(damage("the store's manifest is damaged")) }
 }
 
-fn has_tables(store: &Path) -> io::Result<bool> {
-    let mut found = false;
-    for entry in unless_missing(fs::read_dir(store.join("tables")))?.into_iter().flatten() {
-        let entry = entry?;
-        // The library would call the store unrecoverable, and that would pass for damage.
-        if entry.file_name().to_str().is_none_or(|name| name.parse::<u64>().is_err()) {
-            return Err(io::Error::other(format!("{} is no table; move it away", entry.path().display())));
+/// Checks the store, and moves to [`UNLISTED`] the tables that the library would delete as it opens it. The other manifests go
+/// with them, since one of those may list them.
+pub fn make_safe_to_open(store: &Path) -> io::Result<()> {
+    let unlisted = store.join(UNLISTED);
+    create_folder(&unlisted)?;
+    let Some(manifest) = check(store)? else { return Ok(()) };
+    let listed = manifest.tables().ok_or_else(|| io::Error::other("the store's manifest has another format"))?;
+    let mut strays = Vec::new();
+    for (id, table) in tables(store)? {
+        if !listed.contains(&id) {
+            strays.push(table);
+        } else if contents::claims_too_much(&table)? {
+            return Err(damage(format!("{} has a damaged list of contents", table.display())));
         }
-        found = true;
     }
-    Ok(found)
+    if strays.is_empty() {
+        return Ok(());
+    }
+    let version = |path: &Path| path.file_name()?.to_str()?.strip_prefix('v')?.parse::<u64>().ok();
+    let others = paths_in(store)?.into_iter().filter(|path| version(path).is_some_and(|it| it != manifest.version));
+    for files in [others.collect(), strays] {
+        files.iter().try_for_each(|file| fs::rename(file, free_name(&unlisted, file)?))?;
+        sync(&unlisted)?;
+    }
+    Ok(())
+}
+
+impl Manifest {
+    /// The library lists its tables by level, and in each level by run.
+    fn tables(&self) -> Option<BTreeSet<TableId>> {
+        let archive = sfa::Reader::from_reader(&mut Cursor::new(&self.bytes)).ok()?;
+        let section = archive.toc().section(b"tables")?;
+        let mut rest = self.bytes.get(section.pos() as usize..)?.get(..section.len() as usize)?;
+        let mut ids = BTreeSet::new();
+        for _level in 0..*rest.split_off_first()? {
+            for _run in 0..*rest.split_off_first()? {
+                for _table in 0..u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) {
+                    ids.insert(TableId::from_le_bytes(*rest.split_off(..ENTRY)?.first_chunk()?));
+                }
+            }
+        }
+        rest.is_empty().then_some(ids)
+    }
+}
+
+/// The files in the folder of tables, with the ids that they are named for.
+fn tables(store: &Path) -> io::Result<Vec<(TableId, PathBuf)>> {
+    let with_id = |path: PathBuf| match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
+        Some(id) => Ok((id, path)),
+        // The library would call the store unrecoverable, and that would pass for damage.
+        None => Err(io::Error::other(format!("{} is no table; move it away", path.display()))),
+    };
+    paths_in(&store.join("tables"))?.into_iter().map(with_id).collect()
 }

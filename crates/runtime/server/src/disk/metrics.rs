@@ -19,6 +19,8 @@ pub struct Metrics {
     pub margin_bytes: AtomicU64,
     /// 1 while the data folder holds data that was set aside. Damage restarts the node, so a counter would not show it.
     pub damaged: AtomicU64,
+    /// 1 while the data folder holds leftovers that a start has kept.
+    pub leftovers: AtomicU64,
 }
 
 impl Metrics {
@@ -37,6 +39,7 @@ impl Metrics {
             ("disk_free_bytes", &self.free_bytes),
             ("disk_margin_bytes", &self.margin_bytes),
             ("disk_damaged", &self.damaged),
+            ("disk_leftovers", &self.leftovers),
         ];
         status.counters.extend(counters.map(read));
         status.gauges.extend(gauges.map(read));

@@ -35,10 +35,13 @@ pub struct Patch {
 }
 
 impl Patch {
-    /// Does the write again, if its segment is in `folder`. It counts only if the records before it are there too.
+    /// Does the write again, if its segment is in `folder` and reaches it. It counts only if the records before it are
+    /// there too.
     pub fn apply(&self, folder: &Path) -> io::Result<()> {
-        let file = unless_missing(self.segment.open(folder))?;
-        file.map_or(Ok(()), |file| file.write_all_at(&self.bytes, self.offset))
+        match unless_missing(self.segment.open(folder))? {
+            Some(file) if file.metadata()?.len() >= self.offset => file.write_all_at(&self.bytes, self.offset),
+            _ => Ok(()),
+        }
     }
 }
 

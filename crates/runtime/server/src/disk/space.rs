@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use becalm_cluster::{Cluster, Node};
 
 use super::errors::is_full;
+use super::leftovers::Leftovers;
 use super::{DiskEvent, DiskState, Options};
 use crate::os;
 
@@ -52,6 +53,7 @@ impl DiskState {
                 self.post(DiskEvent::Space { low });
             }
             self.metrics.damaged.store(self.folder.aside.exists().into(), Relaxed);
+            self.metrics.leftovers.store(Leftovers::of(&self.options.storage.data).exist().into(), Relaxed);
             self.make_room(low);
             if closed.recv_timeout(self.options.look_every) != Err(RecvTimeoutError::Timeout) {
                 return;

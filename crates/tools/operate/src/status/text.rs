@@ -17,6 +17,15 @@ const IF_SHORT: &str = "First mount any missing volume, or unmount an old one th
                         Only if the data is permanently gone, read the manual on `becalm force-recover`, which loses writes.";
 const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";
 
+/// The gauges that show files which a node keeps for the operator, with what to do about each.
+const KEPT_FILES: [(&str, &str); 2] = [
+    ("disk_damaged", "Damaged data was set aside; look at the disk, and then delete DATA/damaged"),
+    (
+        "disk_leftovers",
+        "Files that did not fit the rest were kept; once `status --ready` passes, delete DATA/leftovers",
+    ),
+];
+
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> Result {
         let ready: usize = self.roles.iter().map(|role| role.ready).sum();
@@ -34,9 +43,9 @@ impl Display for Report {
                 |(node, count): &(String, u64)| if *count > 1 { format!("{node}: {count}") } else { node.clone() };
             advise(out, title, nodes.iter().map(case), advice)?;
         }
-        let damaged = self.nodes.iter().filter(|node| node.gauges.get("disk_damaged") == Some(&1));
-        let title = "Damaged data was set aside; look at the disk, and then delete DATA/damaged";
-        list(out, title, damaged.map(describe_node))?;
+        for (gauge, title) in KEPT_FILES {
+            list(out, title, self.nodes.iter().filter(|node| node.gauges.get(gauge) == Some(&1)).map(describe_node))?;
+        }
         let shards = || self.shards.iter();
         list(
             out,

@@ -44,6 +44,10 @@ impl Contract {
         self.checkpoints.len() == 1
     }
 
+    pub fn lose_anchor(&mut self) {
+        self.anchor = None;
+    }
+
     pub fn append(&mut self, run: u64) -> (Anchor, Vec<u8>) {
         self.runs.push(run);
         (self.anchor_at(self.last()), self.batch(self.last()))

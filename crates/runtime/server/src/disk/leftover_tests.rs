@@ -1,0 +1,93 @@
+//! Tests that a start destroys nothing which may be the only copy of a write.
+
+use std::fs;
+use std::path::Path;
+
+use super::history_tests::{Machine, copy};
+use super::tests::{scratch, snapshot};
+
+/// Starts the node a few times. Each file that was in these parts of its data must then be somewhere in its data folder.
+fn assert_keeps(machine: &Machine, parts: &[&str], before_the_start: impl FnOnce()) {
+    let wanted = Vec::from_iter(parts.iter().flat_map(|part| snapshot(&machine.path("data").join(part))));
+    before_the_start();
+    let files = [(); 2].map(|()| machine.run(|_| snapshot(&machine.path("data")).len()));
+    assert_eq!(files[0], files[1], "each start keeps more");
+    // Once the node has caught up, its anchor vouches for its data, and its log's files are used again.
+    for _ in 0..3 {
+        machine.run(|node| _ = node.commit(20, 2000).checkpoint());
+    }
+    let found = snapshot(&machine.path("data"));
+    for (path, bytes) in wanted {
+        assert!(found.values().any(|it| *it == bytes), "{} was destroyed", path.display());
+    }
+}
+
+fn flip(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn tables_that_are_newer_than_a_backup_which_is_copied_over_them_are_kept() {
+    let (machine, backup) = (Machine::new("a"), scratch());
+    machine.run(|node| _ = node.commit(3, 10).checkpoint());
+    copy(&machine.path("data"), backup.path());
+    for _ in 0..2 {
+        machine.run(|node| _ = node.commit(3, 10).checkpoint());
+    }
+    fs::remove_file(&machine.logs()[1]).unwrap();
+    assert_keeps(&machine, &["store/tables"], || copy(backup.path(), &machine.path("data")));
+    let unlisted = snapshot(&machine.path("data/damaged/1/store/unlisted")).into_keys();
+    assert!(unlisted.last().unwrap().file_name().unwrap().as_encoded_bytes().starts_with(b"v"), "their list is gone");
+}
+
+/// The backup is whole by itself, and the present log passes for files that its checkpoint has made spare.
+#[test]
+fn data_is_kept_when_the_backup_of_an_earlier_disk_with_a_longer_log_is_copied_over_it() {
+    for is_anchor_erased in [false, true] {
+        let (earlier, present) = (Machine::new("a"), Machine::new("a"));
+        earlier.run(|node| _ = node.commit(20, 2000).checkpoint().commit(1, 10).checkpoint());
+        present.run(|node| _ = node.commit(2, 10).checkpoint().commit(2, 10));
+        assert_keeps(&present, &["store/tables", "log"], || {
+            copy(&earlier.path("data"), &present.path("data"));
+            if is_anchor_erased {
+                fs::write(present.path("anchors/anchor"), "").unwrap();
+            }
+        });
+    }
+}
+
+/// That looks like a write which a crash cut short, but the records behind it were acknowledged.
+#[test]
+fn the_newest_log_file_is_kept_if_it_has_rotted() {
+    for rotten_record in [0, 2] {
+        let machine = Machine::new("a");
+        machine.run(|node| _ = node.commit(6, 100));
+        flip(&machine.logs()[0], rotten_record * 112 + 50);
+        assert_keeps(&machine, &["log"], || {});
+    }
+}
+
+#[test]
+fn every_table_that_claims_billions_of_sections_is_kept() {
+    let machine = Machine::new("a");
+    machine.run(|node| _ = node.commit(3, 10).checkpoint().commit(3, 10).checkpoint());
+    for (path, bytes) in snapshot(&machine.path("data/store/tables")) {
+        flip(&path, bytes.windows(4).rposition(|it| it == b"TOC!").unwrap() + 7);
+    }
+    assert_keeps(&machine, &["store/tables"], || {});
+}
+
+#[test]
+fn what_a_crash_left_is_deleted_if_the_anchor_vouches_for_the_rest() {
+    let machine = Machine::new("a");
+    machine.run(|node| _ = node.commit(3, 10).checkpoint());
+    let tables = snapshot(&machine.path("data/store/tables"));
+    flip(&machine.logs()[0], 5000);
+    for unfinished in ["data/store/tables/7", "data/store/v9"] {
+        fs::write(machine.path(unfinished), "unfinished").unwrap();
+    }
+    assert!(machine.is_trusted() && snapshot(&machine.path("data/store/tables")) == tables);
+    assert!(snapshot(&machine.path("data/store/unlisted")).is_empty() && !machine.path("data/leftovers").exists());
+}
