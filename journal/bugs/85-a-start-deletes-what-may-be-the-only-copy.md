@@ -31,11 +31,15 @@ Every other place that destroys bytes:
 | `prepare --restored` erases the anchor | The operator has said that it is old. That only makes the node wait. |
 | `sums` and `suspects` are rewritten | They hold no data, and their loss condemns nothing. |
 
-The rule trusts the anchor. If an earlier disk's data *and* anchor are copied over a folder, that disk's log was longer, and `prepare --restored` is skipped, the folder looks like one that crashed, and the newer tables go.
+The rule trusts the anchor. If old data *and* its anchor are copied over a folder, `prepare --restored` is skipped, and no later log file is left to contradict them, the folder looks like one that crashed, and the newer tables go.
 
 ## Test
 Four tests in `server/src/disk/leftover_tests.rs` fail without the fix, one for each case above, and the fifth shows that a crash's debris is still deleted. The two tests named `leftovers_that_no_anchor_speaks_for_…` in
 `crashes/aside.rs` cut the power, fail, or fill the disk at every system call of such a start.
 
 ## Cost
-A restored backup often leaves a harmless folder of leftovers, with up to one log file and one compaction's tables, until an operator deletes it. A start that must copy a log file needs room for that. The format does not change.
+A restored backup often leaves a harmless folder of leftovers, with up to one log file and one compaction's tables, until an operator deletes it. A start that must copy a log file waits for room for that. The format does not change.
+
+## Review
+An attack on paper found that leftovers may be a whole store, and then leave no room to catch up, as in [30](30-set-aside-data-leaves-no-room.md). Nothing says whose they are, so they stay, and `status` says to move them.
+It also found the limit above to be wider than it was first stated.

@@ -22,7 +22,7 @@ const KEPT_FILES: [(&str, &str); 2] = [
     ("disk_damaged", "Damaged data was set aside; look at the disk, and then delete DATA/damaged"),
     (
         "disk_leftovers",
-        "Files that did not fit the rest were kept; once `status --ready` passes, delete DATA/leftovers",
+        "Leftover files were kept; move DATA/leftovers away, or delete it once `--ready` passes",
     ),
 ];
 
