@@ -321,6 +321,11 @@ impl Cluster {
         }
     }
 
+    /// Like [`Cluster::answer`], but it does not wait.
+    pub fn answer_so_far(&mut self, id: RequestId) -> Option<String> {
+        self.replies.contains_key(&id).then(|| self.answer(id))
+    }
+
     pub fn ask(&mut self, target: &str) -> String {
         let id = self.send(target);
         self.answer(id)

@@ -20,10 +20,7 @@ const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. 
 /// The gauges that show files which a node keeps for the operator, with what to do about each.
 const KEPT_FILES: [(&str, &str); 2] = [
     ("disk_damaged", "Damaged data was set aside; look at the disk, and then delete DATA/damaged"),
-    (
-        "disk_leftovers",
-        "Leftover files were kept; move DATA/leftovers away, or delete it once `--ready` passes",
-    ),
+    ("disk_leftovers", "Leftover files were kept; move DATA/leftovers away, or delete it once `--ready` passes"),
 ];
 
 impl Display for Report {
