@@ -197,6 +197,17 @@ class Operations(Faults):
                 self.heal(0)
             time.sleep(8)
 
+    def ready_with_a_cut_link(self):
+        """One node cannot reach one replica of another shard. It would have no majority if another of those were stopped."""
+        c = self.cluster
+        for callers, role in (c.gateways or c.of("stock"), "cart"), (c.of("checkout"), "stock"):
+            pair = [self.rng.choice(callers)], [self.rng.choice(c.of(role))]
+            with c.change("one link between shards cut", 3):
+                c.cut(pair)
+            self.expect(not c.is_safe_to_stop(), f"`status --ready` fails while {pair} are cut apart")
+            self.heal(0)
+            self.expect(c.is_safe_to_stop(wait=20), "`status --ready` passes once they are not")
+
     def damage_told(self):
         """A column finds every file damaged, and catches up. `status` must then pass, and name those nodes."""
         c, bad = self.cluster, self.bad_disks
@@ -491,4 +502,4 @@ class Operations(Faults):
                 return
 
     ALL = [*Faults.ALL, new_settings, new_program, stuck_payments, wrong_leaders, wrong_followers, no_volumes,
-           silent_rollback, long_partitions, full_disks, status_tells, damage_told]
+           silent_rollback, long_partitions, full_disks, status_tells, ready_with_a_cut_link, damage_told]

@@ -128,6 +128,10 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("POST", "/cancel") => cancel(now, node, body),
         ("POST", "/resolve") => resolve(now, node, body),
         ("POST", "/found") => found(now, node, body),
+        ("POST", "/roll-call") => {
+            node.into_iter().for_each(|node| node.call_the_roll(now));
+            Response::json(200, &b"{}"[..])
+        }
         _ => Response::problem(404, "not_found", "This node has no such command."),
     }
 }

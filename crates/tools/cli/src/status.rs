@@ -3,14 +3,16 @@
 use crate::cluster::Existing;
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
-use becalm_operate::admin::Admin;
-use becalm_operate::status::{Baseline, Report};
+use becalm_operate::admin::{Admin, Answer};
+use becalm_operate::status::{Baseline, Report, await_roll_call};
 use std::io::Write;
 use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(250);
+/// After this long a roll call begins again, so that its first answers do not grow stale.
+const LONGEST_ROLL_CALL: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,8 +27,8 @@ pub struct Args {
     /// First wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
-    /// Ask only that it be safe to stop the next node of a rolling restart: every node is up and caught up, and every
-    /// leader is elected. Stuck calls and the like are shown, but do not count
+    /// Ask only that it be safe to stop the next node of a rolling restart: every node is up, caught up and can reach
+    /// every replica, and every leader is elected. Stuck calls and the like are shown, but do not count
     #[arg(long)]
     ready: bool,
     /// A node that takes longer to answer is down
@@ -41,12 +43,23 @@ pub fn run(args: Args) -> Result<()> {
     let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
     let seconds = |count: u32| Duration::from_secs(count.into());
     let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout))?, Instant::now() + seconds(args.wait));
-    let (mut asked, mut answers) = (Instant::now(), admin.ask_all());
     let passes = |report: &Report| if args.ready { report.ready } else { report.healthy };
-    while Instant::now() < deadline && !passes(&Report::new(&cluster, &answers, None, None)) {
+    let report_of = |answers: &[Answer], baseline: Option<&Baseline>, was_roll_called| {
+        let report = Report::new(&cluster, answers, baseline, program.as_ref());
+        if was_roll_called { report.with_roll_call(answers) } else { report }
+    };
+    let (asked, mut answers, was_roll_called) = loop {
+        let (mut asked, mut answers) = (Instant::now(), admin.ask_all());
+        let was_roll_called = args.ready && report_of(&answers, None, false).ready;
+        if was_roll_called {
+            let patience = deadline.saturating_duration_since(asked).min(LONGEST_ROLL_CALL).max(seconds(args.timeout));
+            (answers, asked) = (await_roll_call(&admin, patience), Instant::now());
+        }
+        if passes(&report_of(&answers, None, was_roll_called)) || Instant::now() >= deadline {
+            break (asked, answers, was_roll_called);
+        }
         sleep(BETWEEN_TRIES);
-        (asked, answers) = (Instant::now(), admin.ask_all());
-    }
+    };
     let baseline = args.over.map(|over| {
         sleep(seconds(over).saturating_sub(asked.elapsed()));
         Baseline {
@@ -55,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     });
 
-    let report = Report::new(&cluster, &answers, baseline.as_ref(), program.as_ref());
+    let report = report_of(&answers, baseline.as_ref(), was_roll_called);
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(printable(&text).as_bytes())?;
     ensure!(passes(&report), "the cluster is not {}", if args.ready { "ready" } else { "healthy" });

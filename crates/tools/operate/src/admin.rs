@@ -35,10 +35,20 @@ impl<'a> Admin<'a> {
 
     /// Asks every node for its status, and returns the answers in the order of the cluster's nodes.
     pub fn ask_all(&self) -> Vec<Answer> {
+        self.with_each(|node| self.ask(node).map_err(|it| it.to_string()))
+    }
+
+    /// Tells every replica to find out which nodes it can reach. Returns, for each node, why that failed if it did.
+    pub fn call_the_roll(&self) -> Vec<Result<(), String>> {
+        let tell = |node: &Node| self.tell(node, "/roll-call", "").map_err(|error| format!("{error:#}"));
+        self.with_each(|node| if node.keeps_data() { tell(node) } else { Ok(()) })
+    }
+
+    fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
         let (nodes, next) = (&self.cluster.nodes, AtomicUsize::new(0));
         let work = || {
             let ids = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            ids.map_while(|id| Some((id, self.ask(nodes.get(id)?).map_err(|it| it.to_string())))).collect::<Vec<_>>()
+            ids.map_while(|id| Some((id, request(nodes.get(id)?)))).collect::<Vec<_>>()
         };
         let mut answers: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = (0..nodes.len().min(MOST_AT_ONCE)).map(|_| scope.spawn(work)).collect();

@@ -20,6 +20,8 @@ pub struct Status {
     pub disk_low: bool,
     /// Whether the disk has lately been slow, so that the node leaves the lead to its peers.
     pub disk_slow: bool,
+    /// Whether the node refuses new writes, for want of space or because its disk has long been behind.
+    pub refuses_writes: bool,
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
     /// say that they can do without what it had.
     pub data_missing: bool,
@@ -63,6 +65,9 @@ pub struct Status {
     pub digest: u64,
     /// Peers that have been silent, or whose Raft log is far behind this leader's.
     pub lagging: Vec<NodeId>,
+    /// The nodes that have not answered this replica since it began to serve, or since the last
+    /// [roll call](crate::Node::call_the_roll).
+    pub unheard: Vec<NodeId>,
     /// The stuck external calls. Like `awaiting_version`, the list stops at 1,000.
     pub stuck_calls: Vec<StuckCall>,
     /// Workflows whose version this leader lacks.

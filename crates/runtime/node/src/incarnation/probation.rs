@@ -67,9 +67,8 @@ impl Witnesses {
 
 impl Lifecycle {
     pub fn ask_witnesses(&mut self, env: &mut Env, disk: &mut Disk) {
-        if self.is_serving() && !self.witnesses.have_seen_it_serve {
-            let nonce = self.witnesses.nonce.wrapping_add(1);
-            self.witnesses = Witnesses { have_seen_it_serve: true, ..Witnesses::new(env, nonce) };
+        if !self.witnesses.have_seen_it_serve {
+            self.call_the_roll(env);
         }
         if env.now >= self.witnesses.next_timer() {
             let pause = if self.is_on_probation() { ROUND } else { ASK_AGAIN_EVERY };
@@ -80,6 +79,18 @@ impl Lifecycle {
             silent.iter().for_each(|&(node, _)| env.outbox.send_durably(node, &Message::Recall(*nonce)));
         }
         self.end_probation_if_due(env, disk);
+    }
+
+    /// Begins to ask every witness anew, if this replica serves.
+    pub fn call_the_roll(&mut self, env: &Env) {
+        if self.is_serving() {
+            let nonce = self.witnesses.nonce.wrapping_add(1);
+            self.witnesses = Witnesses { have_seen_it_serve: true, ..Witnesses::new(env, nonce) };
+        }
+    }
+
+    pub fn silent_witnesses(&self) -> impl Iterator<Item = NodeId> {
+        self.witnesses.silent.iter().map(|it| it.0)
     }
 
     pub fn handle_recalled(&mut self, env: &Env, disk: &mut Disk, witness: NodeId, nonce: u32) {

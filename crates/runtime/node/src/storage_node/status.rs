@@ -35,6 +35,10 @@ impl StorageNode {
         self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress())
     }
 
+    pub fn call_the_roll(&mut self, env: &Env) {
+        self.lifecycle.call_the_roll(env);
+    }
+
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
         let (replica, progress) = (&self.replica, self.group_progress());
         let groups = || self.members.iter().map(|member| &member.group);
@@ -62,6 +66,8 @@ impl StorageNode {
         status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;
         status.disk_slow = self.disk.is_slow();
+        status.refuses_writes = self.disk.is_low || self.disk.is_slow() && self.disk.is_overloaded();
+        status.unheard = self.lifecycle.silent_witnesses().collect();
         status.snapshot_restarts = total(Group::snapshot_restarts) as u64;
         status.clock_is_slow = env.clocks.is_slow(now);
         status.groups = env.groups as u8;

@@ -246,6 +246,11 @@ impl Cluster {
         self.nodes[&node].status(self.clock(node))
     }
 
+    pub fn call_the_roll(&mut self, node: NodeId) {
+        let now = self.clock(node);
+        self.nodes.get_mut(&node).unwrap().call_the_roll(now);
+    }
+
     pub fn dispensable_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.nodes[&node].dispensable_incarnation(self.clock(node))
     }

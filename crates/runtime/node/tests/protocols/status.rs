@@ -17,6 +17,25 @@ fn a_peer_is_called_lagging_once_it_has_been_silent_for_a_second() {
 }
 
 #[test]
+fn a_roll_call_finds_a_link_that_is_cut_either_way_even_if_it_is_idle() {
+    for (caller, replica) in [(GATE, SETS[0]), (FLOWS[1], UNITS[2])] {
+        for link in [(caller, replica), (replica, caller)] {
+            let mut cluster = Cluster::new();
+            cluster.wait(SECOND);
+            cluster.cut_links.insert(link);
+            cluster.call_the_roll(replica);
+            assert_eq!(cluster.status(replica).unheard.len(), GATE as usize, "nobody has answered yet");
+            cluster.wait(3 * SECOND);
+            let status = cluster.status(replica);
+            assert!(status.ready && status.lagging.is_empty() && status.unheard == [caller]);
+            cluster.cut_links.clear();
+            cluster.wait(2 * SECOND);
+            assert_eq!(cluster.status(replica).unheard, []);
+        }
+    }
+}
+
+#[test]
 fn a_follower_is_called_lagging_when_it_is_ten_thousand_entries_behind() {
     let mut cluster = Cluster::new();
     cluster.disconnect(&[UNITS[0]], &[UNITS[1]]);

@@ -3,6 +3,7 @@
 mod clocks;
 mod mixtures;
 mod problems;
+mod readiness;
 #[cfg(test)]
 pub(crate) mod tests;
 mod text;
@@ -20,6 +21,7 @@ use crate::key;
 pub use clocks::WrongClock;
 pub(crate) use mixtures::odd_ones_out;
 pub use problems::Problem;
+pub use readiness::await_roll_call;
 
 const HOT_KEYS_SHOWN: usize = 5;
 
@@ -29,8 +31,8 @@ type Numbers = BTreeMap<String, u64>;
 pub struct Report {
     pub cluster: String,
     /// Every node is ready, every Raft group has a leader, no replica lags, each shard has room to write
-    /// without any one replica, and all nodes have the same layout and addresses. So it is safe to stop one replica of
-    /// each shard.
+    /// without any one replica, and all nodes have the same layout and addresses. After a roll call, every node must
+    /// also have answered every replica. It is then safe to stop one replica of each shard.
     pub ready: bool,
     /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
@@ -97,7 +99,7 @@ pub struct Totals {
 pub struct Shard {
     pub replicas: Vec<String>,
     pub has_majority: bool,
-    /// Whether most of its replicas would have room on their disks for new writes, whichever one was stopped.
+    /// Whether most of its replicas would have room for new writes, on their disks and in their backlogs, whichever one was stopped.
     pub has_room_to_spare: bool,
     /// The leader of each of its Raft groups, if that has one. A role with only lattices has no groups.
     pub leaders: Vec<Option<String>>,
@@ -253,7 +255,8 @@ impl Shard {
         Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
-            has_room_to_spare: statuses().filter(|it| it.disk_low).count() < (ids.len() / 2).max(1),
+            has_room_to_spare: statuses().filter(|it| it.disk_low || it.refuses_writes).count()
+                < (ids.len() / 2).max(1),
             leaders: (0..statuses().map(|status| status.groups).max().unwrap_or(0)).map(leader).collect(),
             needs_init: stall.is_some_and(|it| it.is_new()),
             recover_from: stall.filter(|it| !it.is_new()).map(|it| nodes[it.founder as usize].name.clone()),

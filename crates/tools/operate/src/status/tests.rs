@@ -105,3 +105,21 @@ fn a_cluster_is_not_ready_if_stopping_a_replica_would_leave_no_majority_with_roo
     };
     assert_eq!([1, 2].map(five), [true, false]);
 }
+
+#[test]
+fn a_cluster_is_not_ready_while_a_replica_with_a_backlog_refuses_writes() {
+    let slow =
+        |refuses_writes| report([Ok(well()), Ok(well()), Ok(Status { disk_slow: true, refuses_writes, ..well() })]);
+    assert_eq!([false, true].map(|it| slow(it).ready), [true, false]);
+}
+
+#[test]
+fn a_cluster_is_not_ready_while_a_node_of_its_file_misses_the_roll_call() {
+    let after_roll_call = |unheard| {
+        let answers = [Ok(well()), Ok(Status { unheard: vec![unheard], ..well() }), Ok(well())];
+        report(answers.clone()).with_roll_call(&answers)
+    };
+    let cut = after_roll_call(2);
+    assert!(!cut.ready && cut.to_string().contains("store-3 from store-2"), "{cut}");
+    assert!(after_roll_call(3).ready);
+}
