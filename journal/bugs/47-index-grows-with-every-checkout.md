@@ -1,6 +1,6 @@
 # 47. Memory grew with every checkout ever made
 
-**A fortieth of this is still open.**
+**This is still open for a store that is over a thousand times the size of its node's memory.**
 
 ## How it showed
 A store of 16 million keys was opened with a budget of 16 MiB, and pinned more than that at once. Answers and sealed keys are kept for ever, so a store only grows.
@@ -12,11 +12,24 @@ Every table's Bloom filter, and the array of where its blocks end, stayed in mem
 Those now get a quarter of the node's budget, newest tables first. The rest are read through the library's partitioned index and the page cache, with no filter.
 
 What is left is the top level of each table's index, which lsm-tree always keeps. For 415 MB of entries of 200 bytes, the index took 4,128 KB when all of it was resident, and 104 KB when none was.
-So memory still grows, by a four-thousandth of the store's size. The library's only other layout is an index in one piece, which each lookup would have to load whole. That was not tried.
-A full cure needs a reader of our own for that layout, or a change to the library.
+That is a four-thousandth of the store's size. It now comes out of the same quarter, with 1 KiB for each table, and filters make way for it. So pinned memory is level from when the filters
+first fill the quarter until there is room for none, which with a budget of 1 GiB is at a store of about 1 TiB. Beyond that it grows again.
+
+## An attempt that failed
+The library's only other layout is an index in one piece, which need not be pinned, but which a lookup then loads whole. It was tried, once, on a busy machine with the store in memory:
+
+| | Partitioned | In one piece |
+| --- | --- | --- |
+| Finding a key in 10 tables of 60 MB, none resident | 13 µs | 91 µs |
+| Their index, pinned | 61 KB | 0 |
+| The process's growth from 200 tiny tables to 2,000, for each | 0.9 KB | 0.7 KB |
+
+So it makes lookups seven times as slow, and memory still grows, since the library keeps a description of every table, and tables have a bounded size. A reader of our own would mend only the first.
+A cure needs a store that pages its list of tables too, which this library cannot do.
 
 ## Test
-`the_stores_index_stays_within_the_memory_budget_and_every_key_is_still_found` fails without the fix. `the_stores_index_stays_within_the_memory_budget_however_large_the_store` shows what is left,
+`the_stores_index_stays_within_the_memory_budget_and_every_key_is_still_found` fails without the fix. `a_store_ten_times_as_large_pins_no_more_memory` holds 40,000 keys and 400,000
+to the same quarter, and fails unless the tops of the indexes are charged to it. `the_stores_index_stays_within_the_memory_budget_however_large_the_store` shows what is left,
 and is expected to fail. The store of 16 million keys now takes 9 KB.
 
 ## Cost
