@@ -28,6 +28,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let (admin, id) = (Admin::new(&cluster, TIMEOUT)?, cluster.node_id(&args.node)?);
     force_recovery(&admin, id, Duration::from_secs(args.wait.into()))?;
-    println!("The shard goes on from {}. `becalm status --wait` shows when the others have caught up.", args.node);
+    println!(
+        "The shard goes on from {}. `becalm status --ready --wait 600` shows when the others have caught up.",
+        args.node
+    );
     Ok(())
 }

@@ -53,6 +53,7 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
         let host = format!("Host: {address}");
         for (request, body) in [
             ("POST /resolve", &*forged),
+            ("POST /roll-call", ""),
             ("POST /found", r#"{"after_term": 0, "only_if_blank": false}"#),
             ("POST /cancel", &*forged),
             ("GET /status", ""),

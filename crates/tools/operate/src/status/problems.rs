@@ -70,7 +70,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "errored_workflows" => (
             "Workflows have errored after an external call, or keys are in doubt after a forced recovery",
-            "`becalm workflows` lists them. Undo or accept each call with its service, then `becalm cancel`.",
+            "`becalm workflows` lists them. Undo or accept each call with its service, or for a key, look there for a payment. \
+             Then `becalm cancel`.",
         ),
         "rules_stopped" => (
             "A rule is over its budget, so some derived facts are missing",
@@ -82,7 +83,7 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Fix the external service. For one that is no longer retried, find out its fate and use `becalm resolve`.",
+            "Fix the external service. For one that is withheld or no longer retried, find out its fate and use `becalm resolve`.",
         ),
         _ => unreachable!("`{name}` has no advice"),
     }

@@ -12,14 +12,15 @@ const LINES_SHOWN: usize = 8;
 const IF_DOWN: &str =
     "See each node's log. A replica does not start if its volume is not mounted: mount it, and start it.";
 const IF_BLANK: &str = "If they have had data, mount its volumes and start the nodes again.\n  \
-                        If they are new, or all their disks are permanently gone, `becalm init` starts them empty.";
+                        If they are new, `becalm init` starts them empty.";
 const IF_SHORT: &str = "First mount any missing volume, or unmount an old one that hides newer data, and start that node again.\n  \
-                        Only if the data is permanently gone, read the manual on `becalm force-recover`, which loses writes.";
+                        Only if the data is permanently gone, read the manual, and run \
+                        `becalm force-recover CLUSTER NODE --accept-loss` with the one that has the most. That loses writes.";
 const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";
 
 /// The gauges that show files which a node keeps for the operator, with what to do about each.
 const KEPT_FILES: [(&str, &str); 2] = [
-    ("disk_damaged", "Damaged data was set aside; look at the disk, and then delete DATA/damaged"),
+    ("disk_damaged", "Damaged data was set aside; look at the disk, and delete DATA/damaged once `--ready` passes"),
     ("disk_leftovers", "Leftover files were kept; move DATA/leftovers away, or delete it once `--ready` passes"),
 ];
 
