@@ -32,9 +32,12 @@ all of them paused: the replica was then exposed 0.66 s after its start. The aud
 These are reasoned, and not measured on real machines.
 - A start takes one round trip and one sync more. With a node whose process is dead, it takes about 0.1 s, or 0.7 s through hubs.
 - While some machine outside the shard is silent, a restarted replica counts after 0.75 s, where it took up to 0.3 s.
-- Each replica connects to every node. With 600 nodes and no hubs, which is not the default, that takes about 1.6 s, and so more than the contract's second.
+- Each replica connects to every node. Without hubs, nodes in a cluster of over 166 dial faster than they did: 1,200 times a second with 600 nodes, where it was 333.
 - Two new messages and a new field in the log: format 13.
 
 ## Review
 A reader who had not written the code followed each way out of a probation, and each gate that a question or an answer passes, and found no fault. `protocols/probation.rs` was written to condemn a healthy replica, by crashes
 and pauses between any two syncs of three starts in a row, and did not. A machine that resumes with its memory asks no witness, which the assumptions exclude. Hubs and real processes were not tried.
+
+**The fix broke the contract's second in a large cluster without hubs.** A node dialed one peer in 3 ms, so a replica took 1.6 s to ask 600 nodes, and did not count until then. The gap now shrinks with the number of peers that are
+dialed directly, so that it takes half a second at most. `a_node_without_hubs_dials_all_others_in_half_a_second_however_many_they_are` had dialed 247 of 599 before. That test has a clock of its own; 600 real nodes were not run.

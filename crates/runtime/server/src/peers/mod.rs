@@ -43,6 +43,9 @@ use token_bucket::TokenBucket;
 /// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are expensive.
 const DIAL_BURST: u64 = 64;
 const DIAL_GAP: Micros = 3 * MILLISECOND;
+/// The gap is shorter if it would take longer than this to dial all the peers that are not reached through a hub. A
+/// replica that has restarted must hear from them before it serves.
+const ALL_DIALED_WITHIN: Micros = 500 * MILLISECOND;
 /// A leaf that has been quiet writes to its hub this many times without waiting for company.
 const HUB_BURST: u64 = 4;
 /// A link between two leaves of different shards is closed when it has carried nothing for one whole such period.
@@ -121,6 +124,7 @@ impl Peers {
 
     fn listen(directory: PeerDirectory, map: Map, hub_batch: Micros, registry: &Registry) -> anyhow::Result<Peers> {
         let (own, nodes) = (directory.hello.id, directory.members.len());
+        let dial_gap = DIAL_GAP.min(ALL_DIALED_WITHIN / map.direct.len().max(1) as Micros);
         let router = Router::new(own, nodes, map);
         let peer = |id: NodeId| {
             let batching = (router.is_hub(id) && !router.is_hub(own)).then(|| TokenBucket::new(hub_batch, HUB_BURST));
@@ -139,7 +143,7 @@ impl Peers {
             ready: Vec::new(),
             next_attempt: Time::MAX,
             unreached: 0,
-            dials: TokenBucket::new(DIAL_GAP, DIAL_BURST),
+            dials: TokenBucket::new(dial_gap, DIAL_BURST),
             next_sweep: Time::MAX,
             warnings: Vec::new(),
             input: vec![0; BUFFER_BYTES],

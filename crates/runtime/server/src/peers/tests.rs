@@ -312,3 +312,21 @@ fn nothing_waits_for_ever_or_without_bound() {
     a.iteration(Time(20 * SECOND));
     assert_eq!((a.peers.counts().packets_dropped, a.peers.links.len(), a.peers.next_iteration()), (20, 0, Time::MAX));
 }
+
+/// A replica that starts asks every node what that remembers of it, and must be serving within a second.
+#[test]
+fn a_node_without_hubs_dials_all_others_in_half_a_second_however_many_they_are() {
+    let (others, poll) = (1..600, Poll::new().unwrap());
+    let nodes = (0..others.end).map(|id: NodeId| (id.to_string(), "127.0.0.1:1".into()));
+    let directory = PeerDirectory::of(nodes, 0, ([127, 0, 0, 1], 0).into(), ClusterIdentity::default(), key(), None);
+    let map = Map { direct: others.clone().collect(), ..Map::default() };
+    let mut peers = Peers::listen(directory, map, 0, poll.registry()).unwrap();
+    for now in (SECOND..SECOND + 500 * MILLISECOND).step_by(250).map(Time) {
+        if now.0.is_multiple_of(50 * MILLISECOND) {
+            others.clone().for_each(|to| peers.send(now, to, b"a question".to_vec()));
+        }
+        peers.flush(now, poll.registry());
+    }
+    let dialed = BTreeSet::from_iter(peers.links.iter().filter_map(|(_, link)| link.dialed));
+    assert_eq!(dialed.len(), others.len());
+}
