@@ -1,5 +1,7 @@
 # 07. Workflows passed a limit without bound
 
+**Part of this is still open.**
+
 ## How it showed
 Adds went through a `once` into a set with `limit 50`, and waited while a slow payment held it. When they went on, the set grew to 6,574 facts, with no fault.
 The purchase that followed was charged, went over its budget, and was never answered. A leader's first merges into a full key passed its limit too.
@@ -33,8 +35,10 @@ The old volume was mounted again, and the fact appeared. So data is now *vetted*
 That leaves the replica with what a blank one would have, so it does not matter whether the stand-in ever caught up. Two simpler rules were rejected on paper. To erase such data when it is admitted would lose
 acknowledged facts if a second disk then failed. To have it wait for an operator would need the operator to erase it, at the same risk.
 
-**What this does not cover.** Forced recovery is outside the bound, and one that comes before the vetting has ended can bring back a refused fact: with a second disk gone, nothing tells that from an acknowledged one.
-So can an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
+**What this does not cover.** Forced recovery is outside the bound, and one that comes before the vetting has ended can bring back a refused fact. With the stand-in and a second disk gone, a fact that only the
+old volume has was either refused, or acknowledged by that volume and the disk that is gone. The disks that are left are the same in both cases, so no rule is right in both, and we keep the fact.
+`a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet` shows that, and is expected to fail.
+A refused fact can also come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
 
 ## Test
 `protocols/limits.rs`. Each of its tests failed on the old code, some of them in setting up, which relies on the check. Three also fail when only the refusal in rule 2 is taken out.

@@ -1,5 +1,7 @@
 # 10. A provider's new secret was sent to its old address
 
+**Part of this is still open.**
+
 ## How it showed
 The provider's address and secret were changed together, by a rolling restart, while one payment was being retried. The old address was sent the new secret.
 
@@ -14,7 +16,8 @@ its address is one that the leader's own settings pair with that secret, in the 
 The digest comes from the gateway, and not from the leader that admits the event. In a rolling restart a leader with the new secret admits events that have the old address.
 A first design stored in each group the pairs that its leaders had been configured with. Review on paper found that a program edit could make a false pair, and it would have held up a change of address alone.
 
-A node that is started with a new secret and the old address cannot be told from one whose secret was rotated, so the manual still forbids changing them one after the other for a new provider.
+**What is left.** An operator who is moving to another provider may change the secret in one restart, and the address in the next. In between, the node's settings are exactly those of a rotated secret, which must be sent to
+the address that it is configured with. No rule can tell the two apart, so the manual forbids that order. `a_new_providers_secret_is_withheld_from_the_old_one_when_its_address_comes_in_a_later_restart` shows it, and is expected to fail.
 
 ## Test
 `protocols/secrets.rs`. The two tests in which both values change fail without the rule. The other two show that either can still be changed alone.

@@ -15,10 +15,10 @@ The fixes changed what nodes store and send, from format 12 to 13. Each format [
 | 4 | [A rolled-back replica never asked the nodes that remembered it](04-rolled-back-replica-never-asks.md) | Fixed |
 | 5 | [A rule that went over its budget lost derived facts for ever](05-rule-over-its-budget-loses-facts.md) | Fixed |
 | 6 | [A seal by a key of another type was thawed while it was held](06-seal-by-a-key-of-another-type.md) | Fixed |
-| 7 | [Workflows passed a limit without bound](07-workflows-pass-a-limit.md) | Fixed |
+| 7 | [Workflows passed a limit without bound](07-workflows-pass-a-limit.md) | **Partly open** |
 | 8 | [A paid cart could never be read](08-a-paid-cart-could-never-be-read.md) | Fixed |
 | 9 | [One HTTP/2 connection takes unbounded memory](09-http2-connection-takes-all-memory.md) | Fixed |
-| 10 | [A provider's new secret was sent to its old address](10-new-secret-sent-to-old-address.md) | Fixed |
+| 10 | [A provider's new secret was sent to its old address](10-new-secret-sent-to-old-address.md) | **Partly open** |
 | 11 | [Dots beside a parameter sent a call to the parent path](11-dots-beside-a-parameter.md) | Fixed |
 | 12 | [With no mark, a delay decided an answer and stored state](12-unmarked-unavailable-arm.md) | Fixed |
 | 13 | [One runtime error stopped a key's rule for ever](13-runtime-error-stops-a-rule.md) | Fixed |

@@ -12,9 +12,8 @@ use crate::stocked;
 
 static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, ..WATCHED_SETS };
 
-#[test]
-fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
-    let replica = SETS[0];
+/// A cluster in which this replica has just been started on a volume with a fact for which a workflow was told `full`.
+fn with_a_refused_fact_back(replica: NodeId) -> Cluster {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
     cluster.disconnect(&[GATE], &[replica]);
@@ -36,6 +35,29 @@ fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_fu
 
     cluster.anchors.insert(replica, anchor);
     cluster.restart_with(replica, volume);
+    cluster
+}
+
+#[test]
+fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
+    let mut cluster = with_a_refused_fact_back(SETS[0]);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
+}
+
+// Expected to fail: see "Known issues" in the README. The disks that are left are like those in
+// `a_forced_recovery_keeps_all_of_a_volume_that_was_not_vetted_yet`, where the volume's own fact was acknowledged.
+#[test]
+#[should_panic(expected = "a merge that was told `full` leaves nothing")]
+fn a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet() {
+    let [replica, lost, survivor] = SETS;
+    let mut cluster = with_a_refused_fact_back(replica);
+    await_admission(&mut cluster, replica);
+    mount(&mut cluster, lost, Volume::default());
+    cluster.anchors.remove(&survivor);
+    cluster.start(survivor);
+    cluster.wait(3 * SECOND);
+    cluster.found(SETS.into_iter().find(|&node| cluster.status(node).needs_founding).expect("the shard waits"));
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
 }

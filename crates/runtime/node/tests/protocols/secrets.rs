@@ -96,3 +96,13 @@ fn an_old_secret_is_withheld_from_the_new_address_until_the_leader_has_the_new_o
     restart(&mut cluster, &FLOWS, "new", "second");
     assert_eq!(cluster.ask("two"), "new second");
 }
+
+// Expected to fail: see "Known issues" in the README. Until the second restart, this is the same as the first test.
+#[test]
+#[should_panic(expected = "the old provider was sent the new one's secret")]
+fn a_new_providers_secret_is_withheld_from_the_old_one_when_its_address_comes_in_a_later_restart() {
+    let mut cluster = with_a_call_in_flight();
+    restart(&mut cluster, &FLOWS, "old", "second");
+    restart(&mut cluster, &FLOWS, "new", "second");
+    assert_ne!(cluster.ask("one"), "old second", "the old provider was sent the new one's secret");
+}
