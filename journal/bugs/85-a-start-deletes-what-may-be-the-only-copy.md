@@ -35,7 +35,7 @@ The rule trusts the anchor. If old data *and* its anchor are copied over a folde
 
 ## Test
 Four tests in `server/src/disk/leftover_tests.rs` fail without the fix, one for each case above, and the fifth shows that a crash's debris is still deleted. The two tests named `leftovers_that_no_anchor_speaks_for_…` in
-`crashes/aside.rs` cut the power, fail, or fill the disk at every system call of such a start.
+`crashes/aside.rs` cut the power, fail, or fill the disk at every system call of such a start. All the other crash tests now also require that sound data with an anchor leaves no leftovers.
 
 ## Cost
 A restored backup often leaves a harmless folder of leftovers, with up to one log file and one compaction's tables, until an operator deletes it. A start that must copy a log file waits for room for that. The format does not change.

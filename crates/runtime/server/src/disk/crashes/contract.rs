@@ -44,6 +44,11 @@ impl Contract {
         self.checkpoints.len() == 1
     }
 
+    /// Whether the data is sound, and has an anchor to show that.
+    pub fn is_vouched_for(&self) -> bool {
+        self.anchor.is_some() && !self.is_damaged
+    }
+
     pub fn lose_anchor(&mut self) {
         self.anchor = None;
     }

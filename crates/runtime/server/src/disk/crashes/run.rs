@@ -176,7 +176,10 @@ impl CrashPoint {
         let check = || {
             let options = Options { look_every: TIMEOUT, end: |it| panic!("{it:?}"), ..options(folder.path()) };
             let mailbox = Mailbox::new(poll.registry()).unwrap().0;
+            let has_leftovers = || folder.path().join("data/leftovers").exists();
+            let may_have_leftovers = has_leftovers() || !self.contract.is_vouched_for();
             let (disk, mut recovered) = start(&options, &mailbox, self.contract.has_started).unwrap();
+            assert!(may_have_leftovers || !has_leftovers(), "what a crash left was kept for the operator");
             let after = self.contract.after(&mut recovered, folder.path().join("data/damaged").exists());
             after.check_store(&*recovered.store);
             // A compaction may be in flight, and must not write into a folder that is being deleted.
