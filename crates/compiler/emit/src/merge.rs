@@ -105,8 +105,13 @@ impl Emitter<'_> {
             let fields = fields.iter().copied().map(number);
             quote!(becalm_data::lattice::rule_input(&[#(#fields),*], #distributes))
         });
-        let entry =
-            quote!(becalm_node::Rule { table: #table, inputs: || Vec::from([#(#inputs),*]), derive: #function });
+        let target = self.constants.table(rule.merge.state);
+        let entry = quote!(becalm_node::Rule {
+            table: #table,
+            target: #target,
+            inputs: || Vec::from([#(#inputs),*]),
+            derive: #function,
+        });
         (entry, quote!(#heading #item))
     }
 }

@@ -68,6 +68,10 @@ impl RollbackDetector {
         self.unlogged.remove(&node);
     }
 
+    pub fn has_unlogged(&self) -> bool {
+        !self.unlogged.is_empty()
+    }
+
     /// Gives the incarnations that have been learnt since the last call, which must then be logged.
     pub fn take_unlogged(&mut self) -> impl Iterator<Item = (NodeId, Incarnation)> {
         let others = std::mem::take(&mut self.unlogged).into_iter().filter(|&node| node != self.own);

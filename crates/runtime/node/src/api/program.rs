@@ -162,6 +162,8 @@ pub enum Part {
 pub struct Rule {
     /// The table that the rule watches.
     pub table: TableId,
+    /// The table that it merges into.
+    pub target: TableId,
     /// Gives the parts of the watched value that the rule uses. None of them lies inside another.
     pub inputs: fn() -> Vec<RuleInput>,
     pub derive: RuleFn,

@@ -20,6 +20,7 @@ use hashbrown::hash_map::Entry;
 use super::delta::{Delta, ENTRY_BYTES};
 use super::large::LargeValues;
 use super::rule_run::{Effort, Run, write_bytes};
+use super::rule_sweep::Sweep;
 use super::spilled::SpilledKeys;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
@@ -43,6 +44,7 @@ pub struct RuleEvaluator {
     queue: VecDeque<Bytes>,
     max_listed: usize,
     spilled: SpilledKeys,
+    pub sweep: Sweep,
     /// How many more jobs may begin before spilled keys have a turn, though the backlog is long.
     jobs_before_unspilling: usize,
     /// The jobs that are between two passes.
@@ -88,13 +90,14 @@ struct Pass {
 
 impl RuleEvaluator {
     pub(super) fn recover(env: &Env, disk: &mut Disk, rules: &'static [Rule]) -> RuleEvaluator {
-        let (listed, spilled): (Vec<Bytes>, usize) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
+        let (listed, spilled, sweep): (Vec<Bytes>, usize, _) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
         let mut evaluator = RuleEvaluator {
             rules: rules.iter().map(|rule| (rule, (rule.inputs)())).collect(),
             listed: env.new_map(),
             queue: VecDeque::new(),
             max_listed: env.config.tuning.max_listed_keys,
             spilled: SpilledKeys::recover(disk.keys, spilled),
+            sweep: Sweep::recover(env, rules, sweep),
             jobs_before_unspilling: 0,
             paused: VecDeque::new(),
             resume_at: env.now,
@@ -117,7 +120,7 @@ impl RuleEvaluator {
 
     pub(super) fn checkpoint(&self) -> (Bytes, Bytes) {
         let listed = Vec::from_iter(self.listed.keys().chain(self.only_stalled_keys()));
-        Meta::RuleBacklog.entry(&(listed, self.spilled.count()))
+        Meta::RuleBacklog.entry(&(listed, self.spilled.count(), &self.sweep.saved))
     }
 
     fn only_stalled_keys(&self) -> BTreeSet<&Bytes> {
@@ -136,7 +139,7 @@ impl RuleEvaluator {
         if self.rules.is_empty() || recovering && planted(Bug::RuleBacklogNotDurable) {
             return Ok(());
         }
-        if !split(Space::Lattice, key).is_some_and(|(table, _)| self.rules.iter().any(|it| it.0.table == table)) {
+        if !self.is_watched(key) {
             return Ok(());
         }
         let has_room = self.backlog_bytes <= self.allowance / 2;
@@ -145,6 +148,10 @@ impl RuleEvaluator {
         }
         self.list(key, before.filter(|_| has_room), incoming);
         Ok(())
+    }
+
+    fn is_watched(&self, key: &[u8]) -> bool {
+        split(Space::Lattice, key).is_some_and(|(table, _)| self.rules.iter().any(|it| it.0.table == table))
     }
 
     /// Lists a key. Without `before`, its rules will run on its whole value.
@@ -170,10 +177,10 @@ impl RuleEvaluator {
     }
 
     /// Spilled keys fill only half of the backlog's room, so that new changes keep their deltas and do not spill in turn.
-    /// While new changes keep it fuller than that, spilled keys get up to half of the jobs.
+    /// While new changes keep it fuller than that, spilled keys get up to half of the jobs. A sweep's keys count as spilled.
     fn can_unspill(&self) -> bool {
         let quarters = if self.jobs_before_unspilling == 0 { 3 } else { 1 };
-        self.spilled.count() > 0
+        (self.spilled.count() > 0 || self.sweep.is_under_way())
             && self.backlog_bytes <= self.allowance / 4 * quarters
             && self.listed.len() <= self.max_listed / 2 * quarters
     }
@@ -181,7 +188,11 @@ impl RuleEvaluator {
     fn unspill(&mut self, env: &Env, disk: &mut Disk) {
         // A listed key takes up to some twenty times the bytes of its mark.
         let budget = env.config.tuning.chunk_bytes.min(self.allowance / 8) / 20;
-        let keys = self.spilled.take(disk.keys, &mut disk.cache, budget);
+        let mut keys = self.sweep.take(disk, budget);
+        keys.retain(|key| self.is_watched(key));
+        if self.spilled.count() > 0 {
+            keys.extend(self.spilled.take(disk.keys, &mut disk.cache, budget));
+        }
         keys.iter().for_each(|key| self.list(key, None, FactsRef::default()));
         self.jobs_before_unspilling = 1 + 2 * keys.len();
     }
@@ -364,7 +375,7 @@ impl RuleEvaluator {
     }
 
     pub fn backlog(&self) -> usize {
-        self.listed.len() + self.spilled.count() + self.only_stalled_keys().len()
+        self.listed.len() + self.spilled.count() + self.only_stalled_keys().len() + usize::from(self.sweep.is_under_way())
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -6,7 +6,7 @@
 use crate::Bytes;
 use crate::sim_hooks::covered;
 use crate::storage::Cache;
-use crate::storage::key::{Keys, Space, in_space};
+use crate::storage::key::{Hashes, Keys, Space, in_space};
 
 /// One look for marks covers at most this fraction of the buckets, since it also passes over all that is cached there,
 /// and over the marks that have been deleted.
@@ -38,11 +38,15 @@ impl SpilledKeys {
 
     /// Removes and returns the next keys, of about `budget` bytes in all. There may be none in this look.
     pub fn take(&mut self, keys: Keys, cache: &mut Cache, budget: usize) -> Vec<Bytes> {
-        let last_bucket = keys.bucket_of_hash(self.next_hash as u32) + keys.buckets().div_ceil(LOOKS_IN_A_LAP);
-        let (marks, end) = cache.scan_hashes(Space::RuleBacklog, self.next_hash..keys.start_of(last_bucket), budget);
+        let (marks, end) = cache.scan_hashes(Space::RuleBacklog, next_look(keys, self.next_hash), budget);
         self.next_hash = if end < keys.start_of(keys.buckets()) { end } else { keys.start_of(0) };
         self.count -= marks.len();
         marks.iter().for_each(|(mark, _)| cache.put(mark, &[]));
         marks.iter().map(|(mark, _)| in_space(Space::Lattice, mark)[..].into()).collect()
     }
+}
+
+/// The hashes that a look covers which begins at `from`.
+pub fn next_look(keys: Keys, from: u64) -> Hashes {
+    from..keys.start_of(keys.bucket_of_hash(from as u32) + keys.buckets().div_ceil(LOOKS_IN_A_LAP))
 }

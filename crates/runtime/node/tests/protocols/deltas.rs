@@ -22,7 +22,7 @@ pub static WATCHED_SETS: Program = Program {
         route: |_, _| unreachable!("it is no front"),
         workflows: &[],
         folds: &[],
-        rules: &[Rule { table: 0, inputs: || [b"a", b"b"].map(distributing).into(), derive: join }],
+        rules: &[Rule { table: 0, target: 0, inputs: || [b"a", b"b"].map(distributing).into(), derive: join }],
     },
     earlier: &[],
 };

@@ -26,6 +26,7 @@ static PAIRED_SETS: Program = Program {
         folds: &[],
         rules: &[Rule {
             table: 0,
+            target: 0,
             inputs: || vec![RuleInput { prefix: b"a"[..].into(), distributes: false }],
             derive: pair,
         }],
