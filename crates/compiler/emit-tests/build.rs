@@ -5,12 +5,13 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 6] = [
+const PROGRAMS: [(&str, &str); 7] = [
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
     ("limited", "programs/limited.calm"),
     ("echo", "programs/echo.calm"),
     ("wide", "programs/wide.calm"),
+    ("poll", "../../../examples/poll/poll.calm"),
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
 ];
 

@@ -47,6 +47,9 @@ impl Constants {
         for operation in &block.operations {
             if let Some(words) = words(operation, plan.program) {
                 self.steps.add(operation.step.id, &format!("{request} {words}"), print::id(operation.step.id));
+                if let Action::Close { second_read: Some(id), .. } = operation.action {
+                    self.steps.add(id, &format!("{request} {words} again"), print::id(id));
+                }
             }
             operation.arms.iter().for_each(|arm| self.add_steps(plan, request, &arm.body));
             if let Action::Once { role, workflow, .. } = operation.action {
@@ -69,6 +72,10 @@ impl Constants {
 
     pub fn step(&self, step: &Step) -> TokenStream {
         self.steps.path(step.id)
+    }
+
+    pub fn second_read(&self, id: StepId) -> TokenStream {
+        self.steps.path(id)
     }
 
     pub fn version(&self, once: &Step) -> TokenStream {

@@ -11,7 +11,7 @@ use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
     pub fn read(&mut self, operation: &Operation, read: Read, name: VarId, until: Option<&Expr>) -> TokenStream {
-        let outcome = self.fetch(operation, read);
+        let outcome = self.fetch(self.constants.step(operation.step), read);
         let cases = vec![self.sealed(operation, read.place.state, name), self.unavailable(operation)];
         let read = self.branch(outcome, quote!(Read::Value), Some(name), cases);
         let Some(threshold) = until else { return read };
@@ -27,7 +27,7 @@ impl Emitter<'_> {
     }
 
     /// An expression that gives a `Read`.
-    fn fetch(&mut self, operation: &Operation, Read { place, may_give_up }: Read) -> TokenStream {
+    fn fetch(&mut self, step: TokenStream, Read { place, may_give_up }: Read) -> TokenStream {
         let Place { state, key, clauses } = place;
         let (method, keys) = if clauses.is_empty() {
             (quote!(read), self.sent(&key.value))
@@ -39,7 +39,7 @@ impl Emitter<'_> {
         };
         let is_ordered = matches!(self.program.states[state].kind, StateKind::Ordered { .. });
         let fault = (is_ordered || !clauses.is_empty()).then(|| quote!(?));
-        let (state, step) = (&self.globals.states[state], self.constants.step(operation.step));
+        let state = &self.globals.states[state];
         quote!(#state.#method(&cx, #step, #keys, #may_give_up).await #fault)
     }
 
@@ -64,14 +64,18 @@ impl Emitter<'_> {
     }
 
     pub fn close(&mut self, operation: &Operation) -> TokenStream {
-        let Action::Close { read, path, item, identity, manifest, name } = operation.action else {
+        let Action::Close { read, path, item, identity, manifest, second_read, name } = operation.action else {
             unreachable!("this is called for a `close`")
         };
         let StateKind::Lattice { lattice, .. } = &self.program.states[read.place.state].kind else {
             unreachable!("only a set is closed")
         };
+        let (first, step) = (self.constants.step(operation.step), self.temporary("step"));
+        let look_again = second_read
+            .map(|id| self.constants.second_read(id))
+            .map(|second| quote!(Closing::Closed(_) if #step == #first => { #step = #second; continue; }));
         let body = self.block_scope(|this| {
-            let (outcome, unavailable) = (this.fetch(operation, read), this.unavailable(operation));
+            let (outcome, unavailable) = (this.fetch(quote!(#step), read), this.unavailable(operation));
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
             let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
             let each = this.block_scope(|this| {
@@ -88,14 +92,15 @@ impl Emitter<'_> {
                 #keys
                 #each
                 match flow::close(#identified, #manifest) {
+                    #look_again
                     Closing::Closed(it) => break it,
                     Closing::Incomplete => {}
                     #conflict
                 }
             }
         });
-        let (name, step) = (self.bind(name, Kind::Place), self.constants.step(operation.step));
-        quote!(let #name = loop { { #body } flow::again(&cx, #step).await; };)
+        let name = self.bind(name, Kind::Place);
+        quote!(let mut #step = #first; let #name = loop { { #body } flow::again(&cx, #step).await; };)
     }
 
     /// An iterator over the set at the end of the path, if there is one, and the statements that must come before it.

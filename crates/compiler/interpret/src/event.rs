@@ -30,6 +30,8 @@ pub struct Event<'p> {
     /// Set while the holds of an event that errored are being released.
     fault: Option<Fault>,
     has_called: bool,
+    /// The id of the second read of the `close` that the event is at, once the first has met the manifest.
+    second_read: Option<StepId>,
     /// Set at a `once` if what follows it uses more than the budget can hand over.
     too_large: Option<Fault>,
     next: Next,
@@ -60,6 +62,8 @@ pub enum Resumed {
 /// Where a step sends its event.
 enum Turn {
     Onward,
+    /// The step begins again.
+    Again,
     /// The step takes the arm for this outcome, with the value that the arm may bind.
     Arm(ir::Outcome, Option<Value>),
     Ask(Action),
@@ -86,6 +90,7 @@ impl<'p> Event<'p> {
             holds: BTreeMap::new(),
             fault: None,
             has_called: false,
+            second_read: None,
             too_large: None,
             next,
         };
@@ -156,6 +161,7 @@ impl<'p> Event<'p> {
         loop {
             match turn {
                 Ok(Turn::Onward) => self.steps = &self.steps[1..],
+                Ok(Turn::Again) => {}
                 Ok(Turn::Arm(outcome, value)) => {
                     let arm = self.steps[0].arm(&outcome).expect("every outcome that can happen has an arm");
                     if let (Some(name), Some(value)) = (arm.binds, value) {
@@ -163,7 +169,9 @@ impl<'p> Event<'p> {
                     }
                     (self.steps, self.end) = (&arm.flow.steps, &arm.flow.end);
                 }
-                Ok(Turn::Ask(action)) => return Next::Action { step: self.steps[0].id, action },
+                Ok(Turn::Ask(action)) => {
+                    return Next::Action { step: self.second_read.unwrap_or(self.steps[0].id), action };
+                }
                 Ok(Turn::Answer(answer)) => return Next::Answer(answer),
                 Ok(Turn::Stay(_)) => unreachable!("only an outcome can leave an event where it is"),
                 Err(fault) if self.has_called => return Next::Errored(fault),
@@ -314,8 +322,13 @@ impl<'p> Event<'p> {
                 if found.len() < manifest.len() {
                     return Ok(Turn::Stay(Resumed::NotYet));
                 }
+                let is_first_read = self.second_read.take().is_none();
                 if named.len() > found.len() {
                     return Ok(Turn::Arm(ir::Outcome::Conflict, None));
+                }
+                if is_first_read && let Some(id) = scope.context.program.second_read(&self.steps[0]) {
+                    self.second_read = Some(id);
+                    return Ok(Turn::Again);
                 }
                 scope.bind(*name, Value::Set(named));
                 Ok(Turn::Onward)

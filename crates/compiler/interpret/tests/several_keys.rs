@@ -45,6 +45,24 @@ fn two_reads_of_one_key_can_each_see_a_merge_that_the_other_misses() {
 }
 
 #[test]
+fn but_two_closes_never_go_on_with_different_elements_for_one_identity() {
+    let program = r#"
+        role File by file: Int, replicas 3
+        state parts at File: Set<{ number: Int, version: Int }>
+        request send(version: Int) = POST "/send/{version}"
+        request finish() = POST "/finish"
+        send |> merge { number: 0, version } into parts[0] |> reply {}
+        finish
+          |> close parts[0] by part => part.number expecting set([0]) as all ordered "a second version spoils it"
+               else conflict => error 409 "conflict" ""
+          |> reply [part.version for part in all]"#;
+    let race = Race { program, ..Race::of(&["POST /send/1", "POST /send/2", "POST /finish", "POST /finish"]) };
+    let all =
+        ["[1] [1]", "[1] conflict", "[2] [2]", "[2] conflict", "conflict [1]", "conflict [2]", "conflict conflict"];
+    assert_eq!(race.answers(), all.map(|it| format!("{{}} {{}} {it}")));
+}
+
+#[test]
 fn keys_that_can_be_merged_are_and_sealed_wins_over_full() {
     let before = &["POST /shut/0/0 []", "POST /enter/1 [1]", "POST /enter/2 [1]"];
     let race = Race { before, after: &["GET /inside/2"], ..Race::of(&["POST /enter/3 [0,1,2]"]) };

@@ -99,7 +99,8 @@ pub enum Op {
     ///
     /// Waits until the set has an element for each identity in the manifest (a set), and gives those elements.
     /// Arm: `conflict`, if it then has two for one of them. It is optional if the identity has all of the element. A
-    /// missing manifest is for `check` to report.
+    /// missing manifest is for `check` to report. Where there can be a conflict, it makes a
+    /// [second read](crate::Program::second_read) before it goes on.
     Close {
         state: StateId,
         key: Key,

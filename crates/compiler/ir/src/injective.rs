@@ -2,7 +2,7 @@
 //!
 //! The test looks only at how values are put together, and says no to whatever it does not understand.
 
-use crate::{Expr, ExprKind, Program, Type, VarId};
+use crate::{Expr, ExprKind, Op, Program, Step, StepId, Type, VarId};
 
 impl Program {
     /// Whether the values of these expressions, taken together, tell the value of the variable.
@@ -10,6 +10,15 @@ impl Program {
         let kept = exprs.into_iter().flat_map(kept_parts);
         let paths: Vec<_> = kept.filter_map(|part| field_path(part, variable)).collect();
         covers(&paths, &[], &self.variables[variable].ty)
+    }
+
+    /// The id of the second read of a `close`, which makes one if two elements can share an identity.
+    ///
+    /// Two reads at the same time can each show an element that the other lacks. But a read shows all that was shown to
+    /// anyone before it began, so of two events that have met their manifests, the later sees both elements next time.
+    pub fn second_read(&self, step: &Step) -> Option<StepId> {
+        let Op::Close { item, identity, .. } = &step.op else { return None };
+        (!self.is_injective([identity], *item)).then(|| (step.id + 1) % StepId::MAX)
     }
 }
 

@@ -98,8 +98,12 @@ impl Timeline {
         }
         let start = self.now;
         operation.messages.iter().for_each(|&message| self.send(message, start, outcome));
-        if let Action::Settle { .. } = operation.action {
-            self.wait_until(self.outstanding);
+        match operation.action {
+            Action::Settle { .. } => self.wait_until(self.outstanding),
+            Action::Close { second_read: Some(_), .. } if outcome.is_none() => {
+                self.now = self.now + crate::Mechanism::MajorityRead.round_trip()
+            }
+            _ => {}
         }
         self.answer_needs_commit &= operation.commit != Commit::IntentAndAnswer;
     }

@@ -83,7 +83,8 @@ impl<'a> Lowering<'a> {
             }
             Op::Close { state, ref key, ref path, item, ref identity, ref manifest, name } => {
                 let manifest = manifest.as_ref().expect("`check` asks for a manifest");
-                Action::Close { read: read(at(state, key)), path, item, identity, manifest, name }
+                let second_read = self.plan.program.second_read(step);
+                Action::Close { read: read(at(state, key)), path, item, identity, manifest, second_read, name }
             }
             Op::Once { ref identity, role, ref key } => {
                 Action::Once { role, workflow: self.workflow(role, steps, end, scope), key, identity }

@@ -1,7 +1,7 @@
 //! Operations: what one step computes, what it journals, and the messages that it sends and waits for.
 
 use becalm_ir::{
-    self as ir, Clause, End, Expr, Key, Merge, PathPart, Pattern, RoleId, ServiceId, StateId, Step, VarId,
+    self as ir, Clause, End, Expr, Key, Merge, PathPart, Pattern, RoleId, ServiceId, StateId, Step, StepId, VarId,
 };
 
 use crate::{Input, Mechanism, Pass};
@@ -52,6 +52,8 @@ pub enum Action<'a> {
         item: VarId,
         identity: &'a Expr,
         manifest: &'a Expr,
+        /// The id of the read that looks again for a conflict, if there can be one.
+        second_read: Option<StepId>,
         name: VarId,
     },
     /// Hands the event to the workflow with this index among those of the role.

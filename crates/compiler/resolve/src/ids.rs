@@ -83,7 +83,10 @@ pub(crate) fn collisions(program: &Program) -> impl Iterator<Item = Diagnostic> 
             )
             .hint(format!("rename `{}` or `{}`, whichever has no data yet", first.name, second.name))
     });
-    let steps = repeats(step_names(program), |(name, _)| step(name)).map(|((_, first), (_, second))| {
+    let all = program.requests.iter().flat_map(|request| request.flow.all_steps());
+    let second_reads = all.filter_map(|step| Some((program.second_read(step)?, step.span)));
+    let ids = step_names(program).into_iter().map(|(name, span)| (step(&name), span)).chain(second_reads);
+    let steps = repeats(ids, |(id, _)| *id).map(|((_, first), (_, second))| {
         Diagnostic::new("two steps have the same id", second, "this step")
             .also(first, "has the id of this one")
             .explain(

@@ -60,6 +60,7 @@ impl ProgramUnderTest {
         let has_limit = |state: &ir::State| matches!(state.kind, StateKind::Lattice { limit: Some(_), .. });
         let limits: &[usize] = if program.states.iter().any(has_limit) { &[usize::MAX, 8, 3] } else { &[usize::MAX] };
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+        let ids = |step: &Step| [step.id].into_iter().chain(program.second_read(step));
         ProgramUnderTest {
             source: source.to_owned(),
             variants: limits
@@ -67,7 +68,7 @@ impl ProgramUnderTest {
                 .map(|&limit| Variant::new(program.clone(), optimised, unoptimised, limit))
                 .collect(),
             literals: Literals::of(source),
-            steps: steps.map(|step| (step.id, step.clone())).collect(),
+            steps: steps.flat_map(|step| ids(step).map(|id| (id, step.clone()))).collect(),
         }
     }
 

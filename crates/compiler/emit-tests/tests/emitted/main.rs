@@ -1,6 +1,7 @@
 //! Emitted flows, driven by hand: the tests play the runtime's part.
 
 mod budget;
+mod closes;
 mod ids;
 mod largest_carts;
 mod requests;

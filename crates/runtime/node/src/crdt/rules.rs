@@ -375,7 +375,10 @@ impl RuleEvaluator {
     }
 
     pub fn backlog(&self) -> usize {
-        self.listed.len() + self.spilled.count() + self.only_stalled_keys().len() + usize::from(self.sweep.is_under_way())
+        self.listed.len()
+            + self.spilled.count()
+            + self.only_stalled_keys().len()
+            + usize::from(self.sweep.is_under_way())
     }
 
     pub fn is_stalled(&self) -> bool {
