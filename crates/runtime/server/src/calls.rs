@@ -1,6 +1,7 @@
 //! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own. The node decides how
 //! many there may be.
 
+mod certificates;
 mod connection;
 mod responses;
 
@@ -11,7 +12,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_node::{Call, CallId};
+use becalm_node::{Call, CallId, Time};
 use http_body_util::Full;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
@@ -22,7 +23,8 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::mailbox::{Mailbox, Report};
-use crate::{net, os};
+use crate::os;
+use certificates::Verifier;
 use connection::{Abrupt, Upload};
 use responses::Responses;
 
@@ -36,6 +38,7 @@ type Failure = Box<dyn Error + Send + Sync>;
 pub struct Calls {
     /// The runtime of the calling thread. The first call starts it, because most nodes never make one.
     runtime: Option<Handle>,
+    verifier: Arc<Verifier>,
     shared: Arc<CallsState>,
 }
 
@@ -52,15 +55,24 @@ struct CallsState {
 
 impl Calls {
     pub fn new(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox) -> Calls {
+        Calls::with_verifier(own_ip, max_calls, mailbox, Verifier::for_public_services())
+    }
+
+    fn with_verifier(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox, verifier: Arc<Verifier>) -> Calls {
         let shared = CallsState {
-            local: client(own_ip.is_loopback().then_some(own_ip)),
-            remote: client(None),
+            local: client(own_ip.is_loopback().then_some(own_ip), &verifier),
+            remote: client(None, &verifier),
             in_flight: Mutex::default(),
             responses: Responses::new(max_calls),
             mailbox,
             last_warning: Mutex::new(None),
         };
-        Calls { runtime: None, shared: Arc::new(shared) }
+        Calls { runtime: None, verifier, shared: Arc::new(shared) }
+    }
+
+    /// Gives the time by the shard's clocks, at which services' certificates are checked if this machine's clock is wrong.
+    pub fn set_shard_time(&self, time: Time) {
+        self.verifier.set_shard_time(time);
     }
 
     pub fn start(&mut self, id: CallId, key: String, call: Call) -> io::Result<()> {
@@ -140,15 +152,14 @@ fn start_runtime() -> io::Result<Handle> {
     Ok(handle)
 }
 
-fn client(from: Option<IpAddr>) -> Client {
+fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>) -> Client {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_LIMIT));
     tcp.set_local_address(from);
     let connector = HttpsConnectorBuilder::new()
-        .with_provider_and_webpki_roots(net::cryptography())
-        .expect("the provider supports TLS 1.2 and 1.3")
+        .with_tls_config(verifier.client_config())
         .https_or_http()
         .enable_http1()
         .wrap_connector(Abrupt(tcp));
@@ -172,7 +183,7 @@ mod tests {
         (Calls::new([127, 0, 0, 1].into(), 1, mailbox), reports)
     }
 
-    fn call_to(url: String) -> Call {
+    pub fn call_to(url: String) -> Call {
         Call {
             service: "test",
             method: "POST",
@@ -280,7 +291,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
         // An address of its own, since other connections may share a port of the usual one.
-        let call = start_runtime().unwrap().spawn(client(Some([127, 255, 254, 1].into())).get(uri));
+        let client = client(Some([127, 255, 254, 1].into()), &Verifier::for_public_services());
+        let call = start_runtime().unwrap().spawn(client.get(uri));
         let (mut service, port) = listener.accept().unwrap();
         service.read_exact(&mut [0; 3]).unwrap();
         call.abort();

@@ -382,3 +382,19 @@ fn an_answer_from_before_a_pause_corrects_no_other_clock() {
     cluster.wait(30 * SECOND);
     assert!(cluster.last_call <= woke, "called {} s after it began", (cluster.last_call - began) / SECOND);
 }
+
+#[test]
+fn certificates_are_checked_at_the_right_time_whichever_one_clock_is_wrong() {
+    let is_right = |cluster: &Cluster, node| (cluster.now + HOURS).abs_diff(cluster.shard_time(node).0) < SECOND;
+    for wrong in [0, 2 * HOURS] {
+        let mut cluster = Cluster::new();
+        cluster.fast.extend(FLOWS.into_iter().zip([wrong, HOURS, HOURS]));
+        cluster.wait(5 * SECOND);
+        assert!(FLOWS.iter().all(|&node| is_right(&cluster, node)));
+
+        // The last reading of a replica that is away does not count, and of two clocks the later does.
+        cluster.kill(FLOWS[2]);
+        cluster.wait(10 * SECOND);
+        assert_eq!(is_right(&cluster, FLOWS[0]), wrong < HOURS);
+    }
+}

@@ -250,6 +250,10 @@ impl Cluster {
         self.nodes[&node].dispensable_incarnation(self.clock(node))
     }
 
+    pub fn shard_time(&self, node: NodeId) -> Time {
+        self.nodes[&node].shard_time()
+    }
+
     pub fn is_drained(&self, node: NodeId) -> bool {
         self.nodes[&node].is_drained()
     }
