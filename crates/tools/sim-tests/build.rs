@@ -26,8 +26,12 @@ const PROGRAMS: [(&str, &str); 14] = [
 ];
 
 /// Copies of examples that have been edited since seeds were pinned on them.
-const PINNED: [(&str, &str); 3] =
-    [("pinned_chat", "pinned/chat.calm"), ("pinned_ledger", "pinned/ledger.calm"), ("pinned_poll", "pinned/poll.calm")];
+const PINNED: [(&str, &str); 4] = [
+    ("pinned_auction", "pinned/auction.calm"),
+    ("pinned_chat", "pinned/chat.calm"),
+    ("pinned_ledger", "pinned/ledger.calm"),
+    ("pinned_poll", "pinned/poll.calm"),
+];
 
 /// The shop's second versions, which between them have every kind of edit that the fingerprint accepts.
 const SHOP_EDITS: [&[(&str, &str)]; 3] = [

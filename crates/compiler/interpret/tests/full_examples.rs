@@ -3,7 +3,7 @@
 #[allow(dead_code)]
 mod support;
 
-use becalm_interpret::{Context, EVENT_BUDGET};
+use becalm_interpret::{Action, Context, EVENT_BUDGET, Next, Resumed};
 use serde_json::{Value as Json, json};
 use support::{Machine, TOKEN, load};
 
@@ -68,6 +68,30 @@ fn ledger() {
         assert_eq!(pages[0]["cents"], cents);
         assert_eq!(pages.map(|page| page["entries"].as_array().unwrap().len()), [MOST, entries - MOST, 0]);
     }
+}
+
+#[test]
+fn auction() {
+    let program = load(include_str!("../../../../examples/auction/auction.calm")).program;
+    let given = [("admin_token", TOKEN), ("pay_url", "http://pay"), ("pay_key", "key")];
+    let settings = becalm_interpret::settings(program, &given.map(|(name, value)| (name.into(), value.into())));
+    let context = Context { program, settings: settings.unwrap().leak() };
+    let (mut house, lots) = (Machine::new(context), 50_000);
+    for lot in (0..lots).map(|lot| format!("/lots/{lot:032}")) {
+        write(&mut house, &format!(r#"PUT {lot} {{"reserve": 1}}"#));
+        write(&mut house, &format!(r#"POST {lot}/bids {{"bidder": "ada", "amount": 1, "card": "good"}}"#));
+        let hammer = house.start(&format!(r#"POST {lot}/close {{"attempt": "1"}}"#)).unwrap();
+        house.settle();
+        let Next::Action { action: Action::Call(call), .. } = house.events[hammer].next() else { panic!("it charges") };
+        let paid = call.outcome(context, 200, br#"{"id": "r"}"#).unwrap();
+        assert_eq!(house.events[hammer].resume(paid), Resumed::Moved);
+        house.settle();
+        house.events.clear();
+    }
+    for page in ["", "?page=9"] {
+        assert_eq!(read(&mut house, &format!("GET /bidders/ada/wins{page}"))["lots"].as_array().unwrap().len(), MOST);
+    }
+    assert_eq!(read(&mut house, "GET /bidders/ada/wins?page=10"), json!({ "lots": [] }));
 }
 
 // Expected to fail: see "Known issues" in the README.
