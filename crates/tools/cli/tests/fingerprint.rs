@@ -86,6 +86,20 @@ fn these_edits_give_one_workflow_a_new_version() {
     }
 }
 
+/// A workflow is replayed only by its own version, so a replay is charged exactly what the first run was.
+#[test]
+fn an_edit_that_changes_only_what_a_workflow_spends_gives_it_a_new_version() {
+    for (old, new) in [
+        ("doubled(price)", "2 * price"),
+        ("= 2 * n", "= let spare = [n, n]; 2 * n"),
+        ("fn tag;;= 2 * n", "fn twice(n: Int) -> Int = 2 * n\nfn tag;;= twice(n)"),
+        ("|> commit stock", "|> commit stock |> let kept_through_the_call = id"),
+        ("before + price", "let spare = [qty]; before + price"),
+    ] {
+        assert_eq!(new_versions(old, new), [true, false], "`{old}` to `{new}`");
+    }
+}
+
 #[test]
 fn every_other_edit_is_refused_by_name() {
     let (shipment, returned) = ("enum Shipment { shipment(Text) }\n", "enum Return { order(Text) }\n");

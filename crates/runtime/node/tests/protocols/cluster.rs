@@ -25,6 +25,13 @@ pub struct Data {
     pub index_bytes: usize,
 }
 
+impl Data {
+    /// The length of the longest value in the last checkpoint.
+    pub fn longest_value(&self) -> usize {
+        self.store.values().map(Vec::len).max().unwrap_or(0)
+    }
+}
+
 #[derive(Clone, Default)]
 struct SharedStore(Rc<RefCell<Data>>);
 

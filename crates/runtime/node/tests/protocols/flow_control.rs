@@ -257,3 +257,23 @@ fn keys_whose_workflows_were_expensive_take_turns_while_there_are_ordinary_ones(
     cluster.cut_links.clear();
     pays.into_iter().for_each(|pay| assert_eq!(cluster.answer(pay), "Done"));
 }
+
+// Expected to fail: see "Known issues" in the README.
+/// The counters' leader lacks the version of the folds, so it never answers them, and they fill the window to it.
+#[test]
+#[should_panic(expected = "the take was never sent")]
+fn requests_that_are_resent_for_ever_do_not_keep_the_window_from_others() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 32..=32);
+    (0..40).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+    run(&mut cluster, Some(&crate::program::GREEDY));
+    cluster.edited_gateway = Some(&crate::program::GREEDY_GATEWAY);
+    cluster.start(GATE);
+    for n in 0..40 {
+        cluster.send(&format!("say k {n}"));
+        cluster.wait(7 * MILLISECOND);
+    }
+    cluster.wait(SECOND);
+    for buy in Vec::from_iter((0..10).map(|n| cluster.send(&format!("buy k{n} 1")))) {
+        assert_eq!(cluster.answer(buy), "sealed ", "the take was never sent");
+    }
+}
