@@ -92,7 +92,7 @@ fn an_edit_that_changes_only_what_a_workflow_spends_gives_it_a_new_version() {
     for (old, new) in [
         ("doubled(price)", "2 * price"),
         ("= 2 * n", "= let spare = [n, n]; 2 * n"),
-        ("fn tag;;= 2 * n", "fn twice(n: Int) -> Int = 2 * n\nfn tag;;= twice(n)"),
+        ("= 2 * n", "= twice(n)\nfn twice(n: Int) -> Int = 2 * n"),
         ("|> commit stock", "|> commit stock |> let kept_through_the_call = id"),
         ("before + price", "let spare = [qty]; before + price"),
     ] {
