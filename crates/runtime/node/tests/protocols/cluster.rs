@@ -25,6 +25,13 @@ pub struct Data {
     pub index_bytes: usize,
 }
 
+impl Data {
+    /// The length of the longest value in the last checkpoint.
+    pub fn longest_value(&self) -> usize {
+        self.store.values().map(Vec::len).max().unwrap_or(0)
+    }
+}
+
 #[derive(Clone, Default)]
 struct SharedStore(Rc<RefCell<Data>>);
 
@@ -248,6 +255,10 @@ impl Cluster {
 
     pub fn dispensable_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.nodes[&node].dispensable_incarnation(self.clock(node))
+    }
+
+    pub fn shard_time(&self, node: NodeId) -> Time {
+        self.nodes[&node].shard_time()
     }
 
     pub fn is_drained(&self, node: NodeId) -> bool {
