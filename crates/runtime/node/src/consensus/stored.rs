@@ -6,7 +6,7 @@ use crate::bytes::{decode, encode};
 use crate::storage::Disk;
 use crate::storage::key::{Key, Space, split};
 use crate::wire::OperationId;
-use crate::{Bytes, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
+use crate::{Bytes, GroupId, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
 /// name that key is given the partition.
@@ -22,7 +22,7 @@ pub enum Name<'a> {
     },
     /// The units of one counter that a take holds, while its workflow is suspended.
     Hold(OperationId, &'a Bytes),
-    /// A suspended workflow's journal, and a key that it has frozen, in the partition of its answer.
+    /// A suspended workflow's journal, and a key that it has locked, in the partition of its answer.
     Journal(#[serde(skip)] Partition, WorkflowId),
     Lock(#[serde(skip)] Partition, &'a Bytes),
     /// A suspended workflow's entry in the directory, which gives its partition. This and the calendar are in the group's
@@ -31,6 +31,10 @@ pub enum Name<'a> {
     /// An entry of the calendar, by its second and its number; and how many entries a second has.
     Due(#[serde(skip)] Partition, u64, u32),
     DueCount(#[serde(skip)] Partition, u64),
+    /// How many suspended workflows await a fold at this group. It is in the first partition too.
+    SuspendedFolds(#[serde(skip)] Partition, GroupId),
+    /// The outcome of a fold of this key, whose workflow may have been suspended before it heard that.
+    Folded(OperationId, &'a Bytes),
 }
 
 /// What is stored under [`Name::Answer`].
@@ -38,6 +42,8 @@ pub enum Name<'a> {
 pub enum Answer {
     Given(Reply),
     Suspended(WorkflowId),
+    /// The answer was stored with a decision, and its workflow was suspended before it could tell it.
+    Withheld(WorkflowId, Reply),
 }
 
 impl Name<'_> {
@@ -53,12 +59,14 @@ impl Name<'_> {
             Name::Value(key)
             | Name::Increment(Increment { key, .. })
             | Name::Answer { key, .. }
-            | Name::Hold(_, key) => disk.keys.partition(key),
+            | Name::Hold(_, key)
+            | Name::Folded(_, key) => disk.keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
-            | Name::DueCount(partition, _) => partition,
+            | Name::DueCount(partition, _)
+            | Name::SuspendedFolds(partition, _) => partition,
         };
         disk.keys.of_group(partition, table, &encode(self))
     }

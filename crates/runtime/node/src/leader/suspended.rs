@@ -1,7 +1,10 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
 //! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, unless it has
-//! answered already, and so does one [`Reminder`] in the calendar. The keys that it holds frozen are stored too.
+//! answered already, and so does one [`Reminder`] in the calendar.
+//!
+//! A look at it does what a new leader does with an inherited journal, and sends again whatever may be unacknowledged.
+//! All that a new leader would know besides is stored too: its [`Claims`], and the [`Notes`] that no journal has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::calendar::Calendar;
+use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
-use crate::consensus::journal::Fence;
-use crate::consensus::{Answer, Change, Name, Resident};
+use crate::consensus::{Change, Name, Resident};
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
-use crate::{Bytes, Partition, TableId, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, GroupId, Partition, TableId, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
@@ -46,6 +49,36 @@ pub struct Reminder {
     pub waited: u64,
 }
 
+/// What others must know of a suspended workflow without looking at it.
+pub struct Claims {
+    /// Were one of these missing, its key would be thawed, and could be paid for again.
+    pub locks: Vec<(LockKey, Lock)>,
+    /// The group at which it awaits a fold, and which must remember whether it has made that.
+    pub fold_at: Option<GroupId>,
+}
+
+/// What a suspended workflow knew that its journal does not say.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Notes {
+    /// Whether any of its settlements had yet to be acknowledged.
+    pub owes: bool,
+    /// Whether it had found a hold lost in a forced recovery, and so waits for an operator.
+    pub has_lost_a_hold: bool,
+}
+
+/// A workflow's entry in the directory.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    partition: Partition,
+    work: usize,
+    notes: Notes,
+}
+
+pub struct StoredJournal {
+    pub bytes: Bytes,
+    pub notes: Notes,
+}
+
 impl SuspendedSet {
     pub fn new(home: Partition, from: &Resident) -> SuspendedSet {
         SuspendedSet {
@@ -57,37 +90,54 @@ impl SuspendedSet {
     }
 
     /// Suspends a workflow: moves its journal from the group's memory to the store.
-    pub fn put<'a>(
-        &mut self,
-        cx: &mut Context,
-        reminder: Reminder,
-        (name, is_answered): (&Key, bool),
-        journal: &[u8],
-        frozen: impl Iterator<Item = &'a Fence>,
-    ) {
+    pub fn put(&mut self, cx: &mut Context, reminder: Reminder, name: &Key, journal: StoredJournal, claims: Claims) {
         let (id, partition) = (reminder.workflow, partition_of(name));
-        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &(partition, reminder.work));
-        cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &Bytes::from(journal));
-        if !is_answered {
-            cx.proposer.put(name.clone(), &Answer::Suspended(id));
+        let entry = Entry { partition, work: reminder.work, notes: journal.notes };
+        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
+        cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &journal.bytes);
+        for ((table, key), lock) in claims.locks {
+            cx.proposer.put(Name::Lock(partition, &key).key(cx.disk, table), &(id, lock));
         }
-        frozen.for_each(|fence| cx.proposer.put(Name::Lock(partition, &fence.key).key(cx.disk, fence.table), &id));
+        self.count_fold(cx, claims.fold_at, 1);
         cx.proposer.change(&Change::End(id));
         self.resize(cx, self.len.saturating_add(1));
         self.remind(cx, reminder, false);
     }
 
-    /// Moves a suspended workflow's journal from the store back into memory. Its answer key still says "suspended"
-    /// until it replies. That is harmless, because `admit` looks among the running workflows before it reads that key.
-    pub fn take<'a>(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, frozen: impl Iterator<Item = &'a Fence>) {
+    /// Moves a suspended workflow's journal from the store back into memory. Its `claims` must be as they were put.
+    pub fn take(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, claims: Claims) {
         let partition = partition_of(name);
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
-        cx.proposer.change(&Change::Journal(id, &journal));
+        cx.proposer.change(&Change::Journal(id, &journal.bytes));
         cx.proposer.remove(Name::Journal(partition, id).key(cx.disk, 0));
         cx.proposer.remove(Name::Suspended(self.home, id).key(cx.disk, 0));
-        frozen.for_each(|fence| cx.proposer.remove(Name::Lock(partition, &fence.key).key(cx.disk, fence.table)));
+        for ((table, key), _) in claims.locks {
+            cx.proposer.remove(Name::Lock(partition, &key).key(cx.disk, table));
+        }
+        self.count_fold(cx, claims.fold_at, -1);
         self.troubled.remove(&id);
         self.resize(cx, self.len.saturating_sub(1));
+    }
+
+    /// Notes that all of a suspended workflow's settlements are acknowledged, so that later looks send none.
+    pub fn owes_nothing(&mut self, cx: &mut Context, id: WorkflowId) {
+        let mut entry = self.locate(cx, id).expect("a suspended workflow is in the directory");
+        entry.notes.owes = false;
+        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
+    }
+
+    /// How many suspended workflows await a fold at this group.
+    pub fn folds_at(&self, cx: &Context, group: GroupId) -> u64 {
+        self.read(cx, Name::SuspendedFolds(self.home, group), 0).unwrap_or(0)
+    }
+
+    fn count_fold(&self, cx: &mut Context, group: Option<GroupId>, change: i64) {
+        let Some(group) = group else { return };
+        let key = Name::SuspendedFolds(self.home, group).key(cx.disk, 0);
+        match self.folds_at(cx, group).saturating_add_signed(change) {
+            0 => cx.proposer.remove(key),
+            count => cx.proposer.put(key, &count),
+        }
     }
 
     fn resize(&mut self, cx: &mut Context, len: u64) {
@@ -99,10 +149,10 @@ impl SuspendedSet {
     /// reminder is written at once, so the workflow has one whatever becomes of this look, or of this leader.
     ///
     /// While some looks are left out, their order `must_shuffle`, or the same ones would be left out every time.
-    pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, Bytes)> {
+    pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, StoredJournal)> {
         let reminder: Reminder = self.calendar.pop(cx)?;
         let id = reminder.workflow;
-        let journal = self.journal(cx, id).filter(|journal| journal.len() == reminder.journal_bytes)?;
+        let journal = self.journal(cx, id).filter(|journal| journal.bytes.len() == reminder.journal_bytes)?;
         self.remind(cx, reminder, must_shuffle);
         Some((id, journal))
     }
@@ -133,16 +183,17 @@ impl SuspendedSet {
         }
     }
 
-    pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<Bytes> {
-        self.read(cx, Name::Journal(self.locate(cx, id)?.0, id), 0)
+    pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<StoredJournal> {
+        let Entry { partition, notes, .. } = self.locate(cx, id)?;
+        Some(StoredJournal { bytes: self.read(cx, Name::Journal(partition, id), 0)?, notes })
     }
 
     /// Whether a look at this workflow takes much more work than most do.
     pub fn is_expensive(&self, cx: &Context, id: WorkflowId) -> bool {
-        self.locate(cx, id).is_some_and(|(_, work)| work > WORK_OF_A_LOOK)
+        self.locate(cx, id).is_some_and(|entry| entry.work > WORK_OF_A_LOOK)
     }
 
-    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<(Partition, usize)> {
+    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<Entry> {
         self.read(cx, Name::Suspended(self.home, id), 0)
     }
 
@@ -162,10 +213,10 @@ impl SuspendedSet {
         (found.collect(), (end < home.end).then_some(end - home.start))
     }
 
-    /// Whether a suspended workflow holds this key frozen. The checker sees to it that all workflows which seal a key
+    /// The suspended workflow that has locked this key, if any. The checker sees to it that all workflows which seal a key
     /// have one key at their `once`, and so one `partition`.
-    pub fn locks(&self, cx: &Context, partition: Partition, (table, key): &(TableId, Bytes)) -> bool {
-        self.read::<WorkflowId>(cx, Name::Lock(partition, key), *table).is_some()
+    pub fn lock(&self, cx: &Context, partition: Partition, (table, key): &LockKey) -> Option<(WorkflowId, Lock)> {
+        self.read(cx, Name::Lock(partition, key), *table)
     }
 
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {

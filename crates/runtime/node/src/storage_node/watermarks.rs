@@ -25,10 +25,12 @@ impl StorageNode {
             }
             Message::GetWatermark(route, _) => {
                 covered("watermark asked for");
-                self.lead(env, caller, route.to, |leader, _| leader.handle_get_watermark(from, None, route));
+                self.lead(env, caller, route.to, |leader, parts| leader.handle_get_watermark(parts, from, None, route));
             }
             Message::GetWatermarkFor(asker, route) if shard == self.lifecycle.shard => {
-                self.lead(env, caller, route.to, |leader, _| leader.handle_get_watermark(from, Some(asker), route));
+                self.lead(env, caller, route.to, |leader, parts| {
+                    leader.handle_get_watermark(parts, from, Some(asker), route)
+                });
             }
             Message::WatermarkFor(asker, route, watermark)
                 if shard == self.lifecycle.shard && (asker as usize) < env.config.layout.nodes =>

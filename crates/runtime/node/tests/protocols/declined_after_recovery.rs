@@ -52,9 +52,7 @@ fn a_workflow_that_errs_after_its_call_is_cancelled_first_and_then_its_key() {
     cluster.quiesce();
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "releases that wait for an operator keep other workflows out")]
 fn releases_that_wait_for_an_operator_leave_room_for_other_workflows() {
     let mut cluster = cramped(1);
     run(&mut cluster, Some(&DECLINES));
@@ -67,4 +65,14 @@ fn releases_that_wait_for_an_operator_leave_room_for_other_workflows() {
     assert_eq!((suspended(&cluster), cluster.ask("buy i 1")), (40, "sealed ".into()));
     recover(&mut cluster);
     assert_eq!(cluster.ask("buy j 1"), "sealed ", "releases that wait for an operator keep other workflows out");
+
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(20 * SECOND);
+    assert_eq!(["buy k7 1", "add k7 a"].map(|it| cluster.ask(it)), ["504"; 2]);
+    let leader = cluster.leader(FLOWS);
+    let in_doubt = cluster.status(leader).errored;
+    assert_eq!(in_doubt.len(), 40);
+    in_doubt.into_iter().for_each(|workflow| cluster.input(leader, Input::Cancel { workflow }));
+    cluster.quiesce();
+    assert_eq!(["buy k7 1", "add k7 a"].map(|it| cluster.ask(it)), ["sealed ", "Done"]);
 }

@@ -7,18 +7,7 @@ use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 use crate::edits::run;
 use crate::program::{pay, role, ship};
 use crate::stocked;
-use crate::suspension::{begin, cramped, suspended};
-
-/// A workflow may not answer until the counter has heard of its release, and stays in memory until then.
-#[test]
-#[should_panic(expected = "a workflow that needs no counter is refused")]
-fn takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
-    let mut cluster = cramped(1);
-    assert_eq!(cluster.ask("pay first 1"), "Done");
-    cluster.cut_off.extend(crate::cluster::UNITS);
-    begin(&mut cluster, (0..40).map(|n| format!("buy k{n} 1")));
-    assert_eq!(cluster.ask("pay second 1"), "Done", "a workflow that needs no counter is refused");
-}
+use crate::suspension::{begin, suspended};
 
 /// One partition, between the workflows and the sets, begins just after a fence has arrived. The gateway reaches everyone.
 #[test]

@@ -46,7 +46,8 @@ impl Scheduler {
                     next = Some(position);
                     break;
                 }
-                let (replayed, cost) = metered(|| self.replay(cx, id, &suspended.journal(cx, id)?, true));
+                let (replayed, cost) =
+                    metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
                 workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, now)));
                 (work, last) = (work + cost, Some(position));
             }

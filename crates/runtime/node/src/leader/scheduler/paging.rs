@@ -7,7 +7,7 @@ use crate::consensus::{Answer, Resident};
 use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Context;
-use crate::leader::suspended::WORK_OF_A_LOOK;
+use crate::leader::suspended::{StoredJournal, WORK_OF_A_LOOK};
 use crate::leader::workflow::{Footprint, Workflow};
 use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
@@ -35,8 +35,6 @@ pub struct Paging {
     refunded: usize,
     /// Whether the next look waits for something other than the time.
     is_held_up: bool,
-    /// Whether the last answered workflow to leave memory had waited for its settlements in vain.
-    pub are_settlements_stuck: bool,
 }
 
 impl Paging {
@@ -45,7 +43,6 @@ impl Paging {
         self.total.journal = self.total.journal + after.journal - before.journal;
         self.total.memory = self.total.memory + after.memory - before.memory;
         self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
-        self.total.settling = self.total.settling + after.settling - before.settling;
         self.total.expected_cost = self.total.expected_cost + after.expected_cost - before.expected_cost;
         env.memory.update(Holder::Workflows, before.memory, after.memory);
     }
@@ -111,6 +108,9 @@ impl Scheduler {
         let Footprint { journal, memory, looked_at, .. } = self.paging.total;
         assert!(!self.running.is_empty() || journal + memory + looked_at == 0, "each change of a footprint is counted");
         self.evict(cx, resident);
+        if self.is_crowded() {
+            self.end_overdue_looks(cx, self.paging.is_short, memory_for_looks(cx.env) / 2);
+        }
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
         if !self.shared.suspended.calendar.is_behind() {
@@ -121,7 +121,13 @@ impl Scheduler {
     pub(super) fn next_look(&self) -> Time {
         let calendar = &self.shared.suspended.calendar;
         let is_wanted = calendar.is_behind() && !self.paging.is_held_up;
-        calendar.next_tick().min(if is_wanted { self.paging.paid_at } else { Time::MAX })
+        let sweep_at = if self.is_crowded() { self.looks.next_sweep() } else { Time::MAX };
+        calendar.next_tick().min(sweep_at).min(if is_wanted { self.paging.paid_at } else { Time::MAX })
+    }
+
+    /// Whether the looks in memory may be keeping out other looks, or new workflows.
+    fn is_crowded(&self) -> bool {
+        self.paging.is_short || self.paging.is_held_up && self.shared.suspended.calendar.is_behind()
     }
 
     fn evict(&mut self, cx: &mut Context, resident: &Resident) {
@@ -152,15 +158,23 @@ impl Scheduler {
     fn look(&mut self, cx: &mut Context) {
         // Looks are made in bursts, so that their writes share an entry.
         while self.shared.suspended.calendar.is_behind() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
-            self.paging.is_held_up = self.paging.total.looked_at >= memory_for_looks(cx.env) || !cx.proposer.has_room();
+            let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
+            self.paging.is_held_up = is_out_of_memory || !cx.proposer.has_room();
             if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
-            let due = self.shared.suspended.next_due(cx, self.paging.are_settlements_stuck);
+            let due = self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now));
             match due.filter(|(id, _)| !self.running.contains_key(id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
                 None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
             }
+        }
+    }
+
+    /// Looks at the suspended workflows whose locks others are waiting for.
+    pub(super) fn look_at_wanted(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.shared.locks.wanted) {
+            self.with_any(cx, id, |_, _, _| {});
         }
     }
 
@@ -180,8 +194,8 @@ impl Scheduler {
         }
     }
 
-    /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response or an operator, and is no
-    /// look, so it is not charged.
+    /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response, an operator or a seal,
+    /// and is no look, so it is not charged.
     pub(super) fn with_any(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
@@ -190,7 +204,13 @@ impl Scheduler {
         }
     }
 
-    fn look_at(&mut self, cx: &mut Context, id: WorkflowId, journal: &[u8], waiter: Option<(NodeId, CorrelationId)>) {
+    fn look_at(
+        &mut self,
+        cx: &mut Context,
+        id: WorkflowId,
+        journal: &StoredJournal,
+        waiter: Option<(NodeId, CorrelationId)>,
+    ) {
         let work = self.page_in(cx, id, journal, waiter, |_, _, _| {});
         if Paging::is_chargeable(work, waiter.is_some()) {
             self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
@@ -203,25 +223,28 @@ impl Scheduler {
         &mut self,
         cx: &mut Context,
         id: WorkflowId,
-        journal: &[u8],
+        journal: &StoredJournal,
         waiter: Option<(NodeId, CorrelationId)>,
         after: impl Act,
     ) -> usize {
-        let (replayed, work) = metered(|| self.replay(cx, id, journal, true));
+        let (replayed, work) = metered(|| self.replay(cx, id, &journal.bytes, Some(journal.notes)));
         cx.run_queue.charge(cx.env, work);
         let Some(mut replayed) = replayed else { return work };
-        if let Some(Answer::Given(_)) = cx.proposer.read_once(cx.disk, &replayed.workflow.name) {
-            // Looks that wait for a dead shard must not hold up the others. One that is left out has its next reminder.
-            if !self.paging.are_settlements_stuck || self.paging.total.settling < memory_for_looks(cx.env) / 2 {
-                self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
-            }
+        self.looks.begin(cx.env.now, id);
+        let answer = cx.proposer.read_once(cx.disk, &replayed.workflow.name);
+        if let Some(Answer::Given(_)) = answer {
+            self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
             return work;
         }
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
             waiter.into_iter().for_each(|(node, correlation_id)| workflow.add_waiter(cx, node, correlation_id));
-            workflow.go_on(cx, shared, next);
+            workflow.send_settlements(cx, shared);
+            match answer {
+                Some(Answer::Withheld(_, reply)) => workflow.go_on_to(cx, shared, reply),
+                _ => workflow.go_on(cx, shared, next),
+            }
             after(workflow, cx, shared);
         });
         work
@@ -231,7 +254,7 @@ impl Scheduler {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
-        self.paging.are_settlements_stuck |= workflow.is_answered();
+        self.looks.forget(id);
         self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
         self.paging.update(cx.env, workflow.footprint(), Footprint::default());
         workflow.suspend(cx, &mut self.shared, journal);

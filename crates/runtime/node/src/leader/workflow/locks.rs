@@ -3,14 +3,16 @@
 //! Those that wait behind a fence share what it finds. So they do not take turns, and however many there are, none waits
 //! for more than one settlement and one fence that succeed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
 
 use crate::env::{Env, HashMap};
 use crate::{Bytes, StepId, TableId, WorkflowId};
 
-type LockKey = (TableId, Bytes);
+pub type LockKey = (TableId, Bytes);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lock {
     Held,
     /// The lock's owner is about to hold the key, or to let go of it.
@@ -34,41 +36,55 @@ pub enum News {
 type Waiter = (WorkflowId, StepId);
 
 pub struct Locks {
-    /// Each lock, with the workflows that wait for it to change. Some of those may have given up since.
-    locks: HashMap<LockKey, (Lock, Vec<Waiter>)>,
+    locks: HashMap<LockKey, Lock>,
+    /// The workflows that wait for each lock to change. Its owner may be suspended.
+    waiters: HashMap<LockKey, BTreeSet<Waiter>>,
     /// The workflows whose lock has changed, and that have yet to look at it again.
     pub woken: VecDeque<(Waiter, News)>,
+    /// The suspended workflows whose locks are being waited for, and which are to be looked at now.
+    pub wanted: Vec<WorkflowId>,
 }
 
 impl Locks {
     pub fn new(env: &Env) -> Locks {
-        Locks { locks: env.new_map(), woken: VecDeque::new() }
+        Locks { locks: env.new_map(), waiters: env.new_map(), woken: VecDeque::new(), wanted: Vec::new() }
     }
 
     pub fn get(&self, key: &LockKey) -> Option<Lock> {
-        self.locks.get(key).map(|(lock, _)| *lock)
+        self.locks.get(key).copied()
     }
 
     pub fn insert(&mut self, key: LockKey, lock: Lock) {
-        let before = self.locks.insert(key, (lock, Vec::new()));
-        self.wake(before, if lock == Lock::Held { News::Held } else { News::Nothing });
+        self.wake(&key, if lock == Lock::Held { News::Held } else { News::Nothing });
+        self.locks.insert(key, lock);
     }
 
     pub fn remove(&mut self, key: &LockKey, news: News) {
-        let before = self.locks.remove(key);
-        self.wake(before, news);
+        self.locks.remove(key);
+        self.wake(key, news);
     }
 
-    fn wake(&mut self, lock: Option<(Lock, Vec<Waiter>)>, news: News) {
-        self.woken.extend(lock.into_iter().flat_map(|(_, waiters)| waiters).map(|waiter| (waiter, news)));
+    fn wake(&mut self, key: &LockKey, news: News) {
+        self.woken.extend(self.waiters.remove(key).into_iter().flatten().map(|waiter| (waiter, news)));
     }
 
     pub fn wait_for(&mut self, key: &LockKey, waiter: Waiter) {
-        self.locks.get_mut(key).expect("only a lock that is here can be changing").1.push(waiter);
+        self.waiters.entry(key.clone()).or_default().insert(waiter);
+    }
+
+    pub fn stop_waiting(&mut self, key: &LockKey, waiter: Waiter) {
+        if self.waiters.get_mut(key).is_some_and(|waiters| waiters.remove(&waiter) && waiters.is_empty()) {
+            self.waiters.remove(key);
+        }
     }
 
     /// Takes over the locks of a workflow that has been replayed.
     pub fn absorb(&mut self, replayed: &mut Locks) {
-        replayed.locks.drain().for_each(|(key, (lock, _))| self.insert(key, lock));
+        self.locks.extend(replayed.locks.drain());
+    }
+
+    /// Leaves a lock to the store, as its owner is suspended. That changes nothing for those that wait for it.
+    pub fn leave_to_store(&mut self, key: &LockKey) {
+        self.locks.remove(key);
     }
 }

@@ -1,18 +1,16 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
-use super::locks::News;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
-use crate::caller::Due;
 use crate::consensus::Answer;
 use crate::consensus::Name;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
-use crate::leader::suspended::Reminder;
+use crate::leader::suspended::{Notes, Reminder, StoredJournal};
 use crate::sim_hooks::covered;
-use crate::{Micros, Next, Op, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
+use crate::{Micros, Next, Op, Reply, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
 /// How long a workflow has gone without progress, and how far its retries have backed off.
 #[derive(Clone, Copy)]
@@ -24,8 +22,8 @@ pub struct WaitHistory {
 
 /// A number of failures that is enough to take any backoff to its limit.
 const MANY_FAILURES: u32 = 16;
-/// A read or a merge that takes longer than this is waiting for a frozen key, or for a shard that is down.
-const TIME_TO_READ: Micros = 3 * SECOND;
+/// What takes longer than this is waiting for a frozen key or an operator, or for a shard that is down.
+const TIME_TO_ANSWER: Micros = 3 * SECOND;
 
 const MOST_BYTES_LISTED: usize = 1000;
 
@@ -45,27 +43,37 @@ impl WaitHistory {
 
 impl Workflow {
     /// Whether the workflow could be dropped from memory and replayed later, with nothing lost or left undone. A call
-    /// may be in flight, since its response resumes the workflow.
-    ///
-    /// A read or a ReadIndex round begins again each time the workflow is resumed, so it is given time to finish.
-    /// Otherwise a slow one would never end.
-    fn may_be_suspended(&self, now: Time) -> bool {
+    /// may be in flight, since its response resumes the workflow. Whatever else it has sent, a look sends again.
+    pub fn can_be_dropped(&self) -> bool {
         let only_waits = match &self.state {
-            // These settlements need no lock, and are sent again at each look.
-            State::Answered => {
-                let are_sent =
-                    self.obligations.unsent.is_empty() && self.unacknowledged.iter().all(|&due| due == Due::BeforeEnd);
-                return are_sent && now >= self.wait.since + TIME_TO_READ;
-            }
             State::Calling(_, calling) => !matches!(calling.attempt, Attempt::Timing { .. }),
-            State::Watching { .. } => true,
-            State::Blocked => !self.has_lost_a_hold,
-            State::Working { give_up_at: None, .. } | State::Checking { .. } => {
-                (self.obligations.pending.is_none() || self.is_merging()) && now >= self.wait.since + TIME_TO_READ
+            // A watermark would pass the id of a take that was suspended. One that gives up has no need to be.
+            State::Working { give_up_at, .. } => give_up_at.is_none() || self.journal.suspended,
+            State::Settling { until, .. } => *until == Time::MAX,
+            State::Checking { .. }
+            | State::Confirming { .. }
+            | State::Doubting { .. }
+            | State::Watching { .. }
+            | State::Blocked
+            | State::Answering(_)
+            | State::Answered => true,
+            State::Running | State::Ready { .. } | State::Logging(_) | State::Queued { .. } | State::Retiming(..) => {
+                false
             }
-            _ => false,
         };
-        only_waits && self.has_no_settlements() && !self.has_forced_intent
+        only_waits && self.obligations.unsent.is_empty() && !self.has_forced_intent
+    }
+
+    /// Whether the workflow needs an answer from some shard, which it would have to ask for again if it were dropped.
+    pub fn awaits_a_shard(&self) -> bool {
+        let has_asked = matches!(self.state, State::Working { .. } | State::Checking { .. } | State::Confirming { .. });
+        has_asked || !self.has_no_settlements()
+    }
+
+    /// A shard is given time to answer, or a slow one never could.
+    fn may_be_suspended(&self, now: Time) -> bool {
+        let will_give_up = matches!(self.state, State::Working { give_up_at: Some(_), .. });
+        self.can_be_dropped() && !will_give_up && (!self.awaits_a_shard() || now >= self.wait.since + TIME_TO_ANSWER)
     }
 
     /// Whether the workflow should leave memory now. One that is only being looked at leaves as soon as it may.
@@ -93,18 +101,19 @@ impl Workflow {
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
             State::Calling(_, calling) => matches!(calling.attempt, Attempt::BackingOff { .. }),
-            state => matches!(state, State::Watching { .. } | State::Blocked),
+            state => matches!(state, State::Watching { .. } | State::Doubting { .. } | State::Blocked),
         };
-        between_attempts && self.waiters.is_empty()
+        between_attempts && self.waiters.is_empty() && self.has_no_settlements()
     }
 
     /// Prepares the workflow to be dropped from memory, moving its journal to the store. `journal` is needed unless it
     /// is suspended already.
     pub fn suspend(&self, cx: &mut Context, shared: &mut SchedulerState, journal: Option<&[u8]>) {
-        assert!(self.may_be_suspended(cx.env.now) && self.journal.suspended == journal.is_none());
-        self.stop_work(cx);
+        assert!(self.can_be_dropped() && self.journal.suspended == journal.is_none());
+        self.stop_waiting(cx, shared);
         self.settlement_rpcs.iter().for_each(|&rpc| cx.caller.cancel(cx.env, rpc));
-        self.obligations.frozen().for_each(|fence| shared.locks.remove(&fence.lock_key(), News::Nothing));
+        let claims = self.obligations.claims(cx.env);
+        claims.locks.iter().for_each(|(key, _)| shared.locks.leave_to_store(key));
         if let Some(journal) = journal {
             covered("workflow suspended");
             let reminder = Reminder {
@@ -115,16 +124,35 @@ impl Workflow {
                 // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
                 waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };
-            shared.suspended.put(cx, reminder, (&self.name, self.is_answered()), journal, self.obligations.frozen());
+            let notes = Notes { owes: !self.has_no_settlements(), has_lost_a_hold: self.has_lost_a_hold };
+            shared.suspended.put(cx, reminder, &self.name, StoredJournal { bytes: journal.into(), notes }, claims);
+            if !self.is_answered() {
+                let withheld = self.untold_answer().map(|reply| Answer::Withheld(self.id, reply));
+                cx.proposer.put(self.name.clone(), &withheld.unwrap_or(Answer::Suspended(self.id)));
+            }
         }
         shared.suspended.note(self.summary(cx.env, cx.env.now));
     }
 
     /// Moves a suspended workflow's journal back into memory. This must come before anything is added to the journal.
+    ///
+    /// Its answer key may say "suspended" until it replies. That is harmless, because `admit` looks among the running
+    /// workflows before it reads that key.
     pub(super) fn unsuspend(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if std::mem::take(&mut self.journal.suspended) {
             covered("workflow unsuspended");
-            shared.suspended.take(cx, self.id, &self.name, self.obligations.frozen());
+            shared.suspended.take(cx, self.id, &self.name, self.obligations.claims(cx.env));
+            if let Some(reply) = self.untold_answer() {
+                cx.proposer.put(self.name.clone(), &Answer::Given(reply));
+            }
+        }
+    }
+
+    /// The answer that was stored with a decision, until it is told.
+    fn untold_answer(&self) -> Option<Reply> {
+        match &self.body {
+            Body::Ending(reply) if self.is_answer_stored && !self.is_answered() => Some(reply.clone()),
+            _ => None,
         }
     }
 
@@ -151,10 +179,10 @@ impl Workflow {
     pub fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if self.may_be_cancelled() {
             covered("workflow cancelled");
-            self.stop_work(cx);
+            self.stop_waiting(cx, shared);
             self.log(cx, shared, &encode(&JournalEntry::Cancelled));
             (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
-            self.has_forced_intent = false;
+            (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
             // An answer may have been stored with a decision that has been withdrawn.
             if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
                 cx.proposer.put(self.name.clone(), &Answer::Given(reply.clone()));

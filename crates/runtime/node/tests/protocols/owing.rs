@@ -1,0 +1,180 @@
+//! Workflows that are suspended before their answer, while they owe a settlement or wait for an effect.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::edits::run;
+use crate::program::{HASTY, ROLES, SCHEMA, pay, role, ship, show};
+use crate::stocked;
+use crate::suspension::{begin, cramped, suspended};
+
+#[test]
+fn takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
+    let mut cluster = cramped(1);
+    assert_eq!(cluster.ask("pay first 1"), "Done");
+    cluster.cut_off.extend(UNITS);
+    begin(&mut cluster, (0..40).map(|n| format!("buy k{n} 1")));
+    assert_eq!(cluster.ask("pay second 1"), "Done", "a workflow that needs no counter is refused");
+}
+
+#[test]
+fn a_suspended_workflow_answers_only_once_its_unit_is_released() {
+    let mut cluster = stocked(1);
+    cluster.disconnect(&UNITS, &FLOWS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), 1);
+    cluster.start(cluster.leader(FLOWS));
+    assert_eq!(["buy k 1", "count u"].map(|it| cluster.ask(it)), ["504", "Units([0])"]);
+    cluster.cut_links.clear();
+    assert_eq!(["buy k 1", "count u"].map(|it| cluster.ask(it)), ["Unavailable", "Units([1])"]);
+    cluster.deliver_again(cluster.lost.clone());
+    cluster.quiesce();
+    assert_eq!(cluster.ask("buy j 1"), "sealed ");
+}
+
+/// In this program the sets report the keys that stay frozen, and the leader thaws those that no workflow has locked.
+static THAWED: Schema =
+    Schema { tables: &[Table { sealed_at: Some(1), ..SCHEMA.tables[0] }, Table { ..SCHEMA.tables[1] }], ..SCHEMA };
+static REPORTING_SETS: Program = Program { schema: &THAWED, ..ROLES[0] };
+static THAWING: Program = Program { schema: &THAWED, ..role(1, &[(0, 1, buy_and_answer_early)]) };
+static THAWING_WITHOUT_THE_VERSION: Program = Program { schema: &THAWED, ..HASTY };
+
+/// Seals the set and calls out, and stores its answer with its commit.
+fn buy_and_answer_early(cx: Cx, event: &[u8]) -> Flow {
+    let (url, body) = (String::new(), Bytes::from(event));
+    Box::pin(async move {
+        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: body.clone() }).await;
+        if let Outcome::SealedValue(_) = sealed_value {
+            let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+            cx.perform(3, Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }).await;
+            let holds = vec![(1, Verdict::Commit { payload: Bytes::default() })];
+            cx.schedule(Schedule { answer_with_decision: true, ..Schedule::default() });
+            cx.perform(4, Op::Settle { holds }).await;
+        }
+        show(sealed_value)
+    })
+}
+
+/// The workflow has paid, and the sets do not hear of its commit. They still report the key.
+fn owing_the_commit_of_a_seal() -> Cluster {
+    let mut cluster = stocked(0);
+    cluster.edited_sets = Some(&REPORTING_SETS);
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    run(&mut cluster, Some(&THAWING));
+    assert_eq!(cluster.ask("add k a"), "Done");
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.disconnect(&FLOWS, &SETS);
+    cluster.answer_calls();
+    cluster.stuck = None;
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), 1);
+    cluster
+}
+
+#[test]
+fn a_paid_key_is_neither_thawed_nor_paid_for_again_while_its_commit_is_suspended() {
+    for (delay, restarts) in (0..12).flat_map(|delay| [(delay, false), (delay, true)]) {
+        let mut cluster = owing_the_commit_of_a_seal();
+        if restarts {
+            cluster.start(cluster.leader(FLOWS));
+        }
+        cluster.wait(delay * SECOND / 3);
+        let (add, second) = (cluster.send("add k b"), cluster.send("buy k 2"));
+        cluster.wait(SECOND / 10);
+        cluster.cut_links.clear();
+        assert_eq!([cluster.answer(second), cluster.ask("buy k 1")], ["Sealed", "sealed a"]);
+        assert_ne!(cluster.answer(add), "Done");
+        cluster.quiesce();
+        assert_eq!(cluster.calls.len(), 1);
+    }
+}
+
+#[test]
+fn an_answer_that_was_stored_with_a_commit_is_not_told_before_it_and_outlasts_its_version() {
+    let mut cluster = owing_the_commit_of_a_seal();
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["504", "Unavailable"]);
+    run(&mut cluster, Some(&THAWING_WITHOUT_THE_VERSION));
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.cut_links.clear();
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+}
+
+#[test]
+fn folds_at_a_dead_shard_leave_room_for_other_workflows() {
+    let mut cluster = cramped(0);
+    cluster.ask("say first");
+    cluster.cut_off.extend(UNITS);
+    begin(&mut cluster, (0..40).map(|n| format!("say k{n}")));
+    assert_eq!(cluster.ask("pay k"), "Done");
+    cluster.cut_off.clear();
+    cluster.quiesce();
+}
+
+static RESTOCKING: Program = role(1, &[(0, 1, restock), (20, 1, pay)]);
+
+fn restock(cx: Cx, event: &[u8]) -> Flow {
+    let increments = vec![Increment { key: b"u"[..].into(), identity: event.into(), amount: 1 }];
+    Box::pin(async move { show(cx.perform(1, Op::Increment { table: 1, increments }).await) })
+}
+
+#[test]
+fn increments_at_a_dead_shard_leave_room_for_other_workflows_and_each_counts_once() {
+    let mut cluster = cramped(0);
+    run(&mut cluster, Some(&RESTOCKING));
+    cluster.disconnect(&UNITS, &FLOWS);
+    (0..3).for_each(|round| begin(&mut cluster, (0..4).map(|n| format!("buy k{round}{n}"))));
+    assert_eq!(cluster.ask("pay k"), "Done");
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!(cluster.ask("count u"), "Units([12])");
+}
+
+/// Between two looks, another fold of the same key makes the watermark pass the first, which has been made or has not.
+#[test]
+fn a_fold_is_made_once_although_a_watermark_has_passed_it_while_it_was_suspended() {
+    for was_made in [false, true] {
+        let mut cluster = stocked(0);
+        if was_made {
+            cluster.disconnect(&UNITS, &FLOWS)
+        } else {
+            cluster.disconnect(&FLOWS, &UNITS)
+        }
+        // So many are suspended that the pauses between looks are long.
+        begin(&mut cluster, (0..300).map(|n| format!("say k{n} 1")));
+        cluster.wait(100 * SECOND);
+        assert_eq!(suspended(&cluster), 300);
+        cluster.history.clear();
+        cluster.cut_links.clear();
+        cluster.ask("say other");
+        cluster.quiesce();
+        cluster.deliver_again([cluster.lost.clone(), cluster.history.clone()].concat());
+        for n in 0..300 {
+            assert!(cluster.ask(&format!("say k{n} 1")).starts_with("Folded { before: None"));
+        }
+    }
+}
+
+static WAITING: Program = role(1, &[(0, 1, ship), (10, 1, ship), (20, 1, pay)]);
+
+#[test]
+fn looks_that_wait_for_a_read_of_a_dead_shard_do_not_hold_up_those_of_another() {
+    const DEAD: [NodeId; 3] = [10, 11, 12];
+    let roles = vec![vec![SETS.into(), DEAD.into()], vec![FLOWS.into()], vec![UNITS.into()]];
+    let mut cluster = Cluster::with_shards(1, roles);
+    cluster.tune = Some(|tuning| tuning.flow_bytes = 8 * 4096);
+    cluster.start(GATE);
+    run(&mut cluster, Some(&WAITING));
+    begin(&mut cluster, (0..100).map(|n| format!("ship k{n}")));
+    assert_eq!(suspended(&cluster), 100);
+    cluster.cut_off.extend(DEAD);
+    let paid = (0..100).filter(|n| cluster.ask(&format!("add k{n} a")) == "Done").count() as u64;
+    cluster.wait(5 * SECOND);
+    assert!(paid > 20 && suspended(&cluster) == 100 - paid, "{paid} {}", suspended(&cluster));
+}
