@@ -25,7 +25,7 @@ The audit's `force_recover` now reopens the carts that are listed, as the manual
 
 ## Cost
 The format changes. After a forced recovery, every seal of that shard takes two more hops, for ever. A cart whose checkout was in flight, and is then rejected or declined, needs an operator even if nothing was lost.
-An inherited workflow with a seal waits for every replica of its key, in memory, and cannot be cancelled meanwhile if it has paid. These are reasoned, and not measured.
+An inherited workflow with a seal waits for every replica of its key, and cannot be cancelled meanwhile if it has paid. These are reasoned, and not measured.
 
 ## Review
 Someone who had not written the fix read it, and scripted what they suspected.
@@ -49,7 +49,6 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **A call on another branch also ended the doubt.** A workflow paid in what was forgotten, found its take unavailable the second time, reported that to a service, and released the paid key.
   That was the third hole in the exception for workflows that have made a call, so the exception is gone: every release of a key from before the recovery waits for an operator.
   `a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for` failed before.
-- **Still open: releases that wait for an operator stay in memory.** Without that exception, every suspended checkout whose payment is declined after the recovery comes back into memory, and stays until its key is cancelled.
-  With room for about eight workflows and 40 of these, the shard took no new workflow. In a variant with a take, all were listed, and the shard went on once they were cancelled.
-  `releases_that_wait_for_an_operator_leave_room_for_other_workflows` shows it, and is expected to fail. No fix has been tried: the replay of a suspended workflow would have to send its release again.
-  [What is left of 35](35-dead-shard-stops-all-checkouts.md) needs the same. The change was kept, since a second charge is worse.
+- **Releases that waited for an operator stayed in memory.** Without that exception, every suspended checkout whose payment was declined after the recovery came back into memory, and stayed until its key was cancelled.
+  With room for about eight workflows and 40 of these, the shard took no new workflow. [Any workflow that waits long can now be suspended](35-dead-shard-stops-all-checkouts.md), also one that confirms or has lost a hold.
+  `releases_that_wait_for_an_operator_leave_room_for_other_workflows` failed before. Only a workflow whose intent the recovery itself committed stays in memory, and those do not accumulate.

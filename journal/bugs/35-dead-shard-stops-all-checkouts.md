@@ -1,7 +1,5 @@
 # 35. One dead shard of carts stopped the checkouts of all the others
 
-**Part of this is still open.**
-
 ## How it showed
 One of two shards of carts lost its majority, and shoppers went on trying to check its carts out. Soon every checkout got 503, also when all traffic to that shard had stopped.
 
@@ -9,19 +7,28 @@ One of two shards of carts lost its majority, and shoppers went on trying to che
 A seal that gives up owes a reopening of its key, which a dead shard never acknowledges. Its workflow had answered, but could neither end nor be suspended, and these filled the group's memory.
 
 ## Fix
-A workflow that has told its answer may be suspended, once it has waited 3 s for settlements that nobody waits for: a reopening, or a take's commit. It owes no seal's decision by then, so it has no lock.
-Its stored answer is left as it is, which is also how a look knows to do nothing but send those settlements again.
+A workflow may be suspended in any state that has no deadline, once it has waited 3 s for a shard. A look at it does what a new leader does with an inherited journal, and sends again its effect and its settlements.
+What a new leader would know besides is stored with it (`leader/suspended.rs`):
+
+- **Its locks,** also that of a commit which no majority has yet. Without that, the next thaw would reopen a paid key. A seal that meets such a lock waits, and has its owner looked at.
+- **An answer that was stored with its commit** is *withheld*: it is neither told early nor lost.
+- **A fold that it awaits.** Watermarks pass a suspended workflow, so the fold's shard is told to move its records to the store meanwhile, and never turns the workflow's own copies away.
+- **Whether it owes anything,** and whether it has [lost a hold](22-forced-recovery-reopens-a-paid-cart.md).
+
+Looks that wait for a dead shard must not hold up the others, whatever they have asked of it. When room is wanted, a look that has taken four times as long as most is dropped, unless it is among those that are spared, which have half of the room (`scheduler/looks.rs`).
+
+The first fix suspended only workflows that had answered. That left releases, increments and folds at a dead shard to fill the group.
 
 Dropping the reopening, and leaving the key to be thawed, would have been shorter. But not every state's keys are thawed, and the simulator's "no hold is left" would have had to be eased.
 
-**What is left.** A workflow that may not answer yet still stays in memory: one whose take gave up on a dead shard, and waits for its release to be acknowledged. By reading, so do increments and folds there.
-
 ## Test
 In `protocols/suspension.rs`, `seals_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows` failed before. Two more show that such a workflow keeps its answer, and still reopens its key or commits its take.
-`takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows` is expected to fail.
+`protocols/owing.rs` has the rest: takes, increments, folds and reads at a dead shard, and a suspended commit under thaws, restarts and edits. Each failed with the first fix alone.
 
 ## Cost
-Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory for 3 s. No format changes.
+Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory for up to 3 s. What is owed is sent at the next look, and so can be a pause late unless a client asks.
+While folds for a group are suspended, that group keeps the outcomes of the same sender's other folds on disk, for ever. Each look at a fold costs a Raft entry. The format changes. These are reasoned, and not measured.
+A forced recovery that forgets the end of a fold may now make it again, where the workflow used to wait for ever.
 
 ## Review
 Someone who had not written the fix scripted `protocols/answered.rs`. A restart of either leader at each of 60 packets after the commit arrives, late copies of it, `cancel`, `resolve` and an edit
@@ -34,3 +41,8 @@ retried once it was suspended, and so needed an operator. While settlements are 
 That fix had a flaw of its own. A small suspended set is looked at every second, always in the same order, so the same workflows were left out every time, and a commit for a shard that was back
 waited as long as another shard was dead. While settlements are timing out, reminders now come after one or two seconds at random, which may delay any look by a second.
 `looks_at_a_dead_shard_do_not_keep_a_commit_from_a_shard_that_is_back` failed before.
+
+The rule that now drops overdue looks has replaced that half for answered workflows, and passes both tests.
+
+Review on paper of the second fix found that a fold could be made twice: a leader looked at a workflow whose suspension was not yet committed, was deposed, and its copy arrived after the record was gone.
+A look now waits for a commit before it sends a fold. `a_fold_is_made_once_although_a_leader_that_was_deposed_had_suspended_it` fails without that.

@@ -161,6 +161,26 @@ fn a_fold_is_made_once_although_a_watermark_has_passed_it_while_it_was_suspended
     }
 }
 
+/// The leader is cut off from its followers, so it suspends the workflow in an entry that is never committed.
+#[test]
+fn a_fold_is_made_once_although_a_leader_that_was_deposed_had_suspended_it() {
+    let mut cluster = stocked(0);
+    cluster.tune = Some(|tuning| tuning.suspend_after = 4 * SECOND);
+    run(&mut cluster, None);
+    let leader = cluster.leader(FLOWS);
+    cluster.disconnect(&[leader], &UNITS);
+    cluster.send("say k 1");
+    cluster.wait(3800 * MILLISECOND);
+    cluster.disconnect(&[leader], &FLOWS);
+    cluster.wait(5 * SECOND);
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    let late = Vec::from_iter(cluster.lost.iter().filter(|it| UNITS.contains(&it.1)).cloned());
+    late.iter().for_each(|(from, to, bytes)| cluster.input(*to, Input::Packet { from: *from, bytes }));
+    cluster.drain();
+    assert_eq!(cluster.figure(UNITS[0], "dedup_records"), 0, "a late copy is folded again");
+}
+
 static WAITING: Program = role(1, &[(0, 1, ship), (10, 1, ship), (20, 1, pay)]);
 
 #[test]

@@ -266,9 +266,8 @@ fn while_there_is_room_a_workflow_stays_in_memory_until_it_has_got_nowhere_for_3
     assert_eq!(suspended(&cluster), 1);
 }
 
-/// A suspended workflow sends nothing, so the counter would never hear of the commit.
 #[test]
-fn a_workflow_whose_commit_has_not_been_heard_is_not_suspended() {
+fn a_workflow_that_waits_at_a_threshold_still_sends_a_commit_that_has_not_been_heard() {
     let mut cluster = cramped(1);
     cluster.send("book k 1");
     cluster.wait(SECOND);
