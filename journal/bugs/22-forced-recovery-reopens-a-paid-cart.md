@@ -52,3 +52,8 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **Releases that waited for an operator stayed in memory.** Without that exception, every suspended checkout whose payment was declined after the recovery came back into memory, and stayed until its key was cancelled.
   With room for about eight workflows and 40 of these, the shard took no new workflow. [Any workflow that waits long can now be suspended](35-dead-shard-stops-all-checkouts.md), also one that confirms or has lost a hold.
   `releases_that_wait_for_an_operator_leave_room_for_other_workflows` failed before. Only a workflow whose intent the recovery itself committed stays in memory, and those do not accumulate.
+- **After two forced recoveries, a seal that waited for a key in doubt fenced over the evidence, and paid.** Its own token was by then from before a recovery, and such a seal did not probe. Now every seal of a recovered group does.
+- **`cancel` could reopen a key whose forgotten commit had reached one replica that was down.** That seal later spread, and erased acknowledged adds. The operator's reopening now waits for all of the key's replicas.
+  The reviewer who found these two wrote their tests, in `forgotten_holds.rs`, saw both fail, and wrote the fixes.
+- **Of two seals that were confirmed together, one that was committed hid one that was lost.** A lost hold now has an outcome of its own, which outranks all others. This was found by reading, and has only a unit test, in `caller/work.rs`.
+- A recovery of the key's own shard alone is bug [105](105-forced-recovery-forgets-a-seal.md).

@@ -176,6 +176,8 @@ pub enum Outcome {
         key: Bytes,
         token: u64,
     },
+    /// A key is no longer frozen under the token that was to be confirmed. Nor is any flow given this.
+    HoldLost,
 }
 
 /// Turns a key's facts into the encoding of its value.

@@ -22,10 +22,13 @@ pub struct Probe {
 pub enum Purpose {
     /// To reopen the key under the token, unless it is sealed or in doubt.
     Reopen,
+    /// To reopen a key in doubt for an operator, unless it is sealed. A forgotten commit may have reached any one replica,
+    /// so all must answer.
+    EndDoubt,
     /// To fence the key under the token, unless it is in doubt. That would erase the evidence.
     Fence,
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
-    /// The outcome is `Sealed` if this very hold has been committed, and `Busy` if it is lost.
+    /// The outcome is `Sealed` if this very hold has been committed, and `HoldLost` if it is lost.
     Confirm,
 }
 
@@ -33,6 +36,8 @@ impl Probe {
     /// The token of the freeze that is in doubt, if the `greatest` phase that the probe has found is one, and the probe's
     /// own token would end it.
     pub fn doubt(self, greatest: Phase) -> Option<FencingToken> {
-        greatest.freezing_token().filter(|&frozen| frozen < self.doubted_below && frozen <= self.token)
+        // A fence that finds its own token was inherited, and ends nothing.
+        let is_ended = |frozen| frozen < self.token || frozen == self.token && self.purpose != Purpose::Fence;
+        greatest.freezing_token().filter(|&frozen| frozen < self.doubted_below && is_ended(frozen))
     }
 }

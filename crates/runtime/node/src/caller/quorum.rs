@@ -48,7 +48,7 @@ pub struct Quorum {
     suppliers: u8,
     votes: u8,
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
-    /// `facts`.
+    /// `facts`. For a commit, those that have missed its fence.
     flagged: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
@@ -297,7 +297,7 @@ impl Quorum {
             }
             (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
                 let is_own = SealPayload::decode(payload).token == token;
-                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::Busy });
+                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
             | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
@@ -325,13 +325,18 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose == Purpose::Reopen => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
             (FromReplica::Stored(phase), Stage::Probe(_)) => {
                 self.probed = self.probed.max(phase);
                 self.votes |= voter;
+            }
+            (FromReplica::Stored(phase), Stage::SealDecision { phase: Phase::SEALED, .. })
+                if phase != Phase::SEALED =>
+            {
+                self.flagged |= voter
             }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
@@ -380,7 +385,8 @@ impl Quorum {
         if let Stage::Sealed { before, .. } = &mut self.stage {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
-        (self.stage, self.facts) = match self.stage {
+        (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
+            commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
             Stage::Fence { token } | Stage::FenceRepair { token } => (Stage::Fence { token }, Facts::default()),
@@ -446,6 +452,18 @@ impl Quorum {
             }
             Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
             Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
+            Stage::SealDecision { ref payload, .. } if self.votes != 0 && self.flagged != 0 => {
+                let (payload, outcome) = (payload.clone(), Some(Box::new(Outcome::Done)));
+                let before = Box::new((replace(&mut self.stage, Stage::Read), self.facts.clone()));
+                (self.stage, self.suppliers) = (Stage::Sealed { payload, outcome, before }, self.votes);
+                let unfenced = std::mem::take(&mut self.flagged);
+                self.write_seal_back(env, correlation_id, unfenced);
+            }
+            // Only a forced recovery can make a majority forget a fence. The commit is forgotten with it.
+            Stage::SealDecision { .. } if majority(self.flagged) => {
+                env.notice("a key's shard has forgotten a fence, so the key stays open although its seal is committed");
+                return SubRequestStatus::Done(Outcome::Done);
+            }
             Stage::Fence { token }
                 if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
             {
@@ -491,16 +509,19 @@ impl Quorum {
             (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
         self.stage = match (probe.purpose, probe.doubt(self.probed)) {
             (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
-                return SubRequestStatus::Done(Outcome::Busy);
+                return SubRequestStatus::Done(Outcome::HoldLost);
             }
             (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
             (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
-            (_, Some(FencingToken(token))) => {
+            (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
+            (Purpose::Fence | Purpose::Reopen, Some(FencingToken(token))) => {
                 covered("key in doubt");
                 return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
             }
             (Purpose::Fence, None) => Stage::Fence { token },
-            (Purpose::Reopen, None) => Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() },
+            (Purpose::Reopen | Purpose::EndDoubt, _) => {
+                Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() }
+            }
         };
         (self.votes, self.round) = (0, self.round + 1);
         self.send(env, correlation_id, u8::MAX);

@@ -35,6 +35,8 @@ pub enum Name<'a> {
     SuspendedFolds(#[serde(skip)] Partition, GroupId),
     /// The outcome of a fold of this key, whose workflow may have been suspended before it heard that.
     Folded(OperationId, &'a Bytes),
+    /// That a workflow of this group has sealed the key for good. A forced recovery of the key's own shard may forget that.
+    Sealed(&'a Bytes),
 }
 
 /// What is stored under [`Name::Answer`].
@@ -60,7 +62,8 @@ impl Name<'_> {
             | Name::Increment(Increment { key, .. })
             | Name::Answer { key, .. }
             | Name::Hold(_, key)
-            | Name::Folded(_, key) => disk.keys.partition(key),
+            | Name::Folded(_, key)
+            | Name::Sealed(key) => disk.keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
             | Name::Suspended(partition, _)

@@ -125,6 +125,34 @@ fn a_key_stays_frozen_when_every_replica_of_its_workflow_is_lost() {
     assert_eq!(charges(&cluster), 1, "the key of a forgotten workflow is open");
 }
 
+#[test]
+fn a_seal_that_waits_for_a_key_in_doubt_goes_on_waiting_after_another_recovery() {
+    let mut cluster = with_a_forgotten_checkout();
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("buy k 2"), "504");
+    recover(&mut cluster);
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
+
+#[test]
+fn an_operator_does_not_reopen_a_key_that_a_forgotten_commit_has_sealed_at_one_replica() {
+    let mut cluster = with_a_forgotten_checkout();
+    cluster.disconnect(&FLOWS, &SETS[1..]);
+    cluster.disconnect(&SETS[..1], &SETS[1..]);
+    cluster.stuck = None;
+    cluster.wait(5 * SECOND);
+    cluster.kill(SETS[0]);
+    recover(&mut cluster);
+    // This request finds the key in doubt. It will release the key, since its take gives up.
+    cluster.disconnect(&FLOWS, &UNITS);
+    assert_eq!(cluster.ask("buy k 2"), "504");
+    cancel_what_is_listed(&mut cluster);
+    let is_acknowledged = cluster.ask("add k b") == "Done";
+    cluster.start(SETS[0]);
+    cluster.wait(10 * SECOND);
+    assert!(!is_acknowledged || cluster.ask("read k").contains('b'), "a seal has erased an acknowledged add");
+}
+
 // Expected to fail: see "Known issues" in the README.
 #[test]
 #[should_panic(expected = "the key is paid for twice")]

@@ -2,17 +2,18 @@
 //!
 //! Either a leader fenced it and never committed the intent, or that replica missed a decision. But if the key was frozen
 //! before a forced recovery, its workflow may be forgotten, and may have paid for it. It is then *in doubt*: it is listed
-//! like a workflow that waits for an operator, under its token, and only cancelling that reopens it.
+//! like a workflow that waits for an operator, under its token, and only cancelling that reopens it. So is a key that this
+//! group has sealed, if its replicas have forgotten that.
 
 use std::collections::BTreeMap;
 
 use super::Scheduler;
-use crate::caller::{Owner, Work};
+use crate::caller::{Owner, Probe, Purpose, Work};
 use crate::consensus::journal::Fence;
 use crate::env::{Env, HashMap};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
-use crate::leader::workflow::abridged;
+use crate::leader::workflow::{abridged, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{Bytes, FencingToken, Outcome, TableId, WaitsFor, WorkflowId, WorkflowSummary};
 
@@ -67,24 +68,25 @@ impl Scheduler {
     }
 
     pub fn reopen(&mut self, cx: &mut Context, fence: Fence) {
-        self.reopen_unless_doubted(cx, fence, self.shared.doubted_below);
+        self.begin_reopening(cx, fence, Purpose::Reopen);
     }
 
     /// Reopens the key that is in doubt under this token, if any. That token is below those of all later holds.
     pub(super) fn end_doubt(&mut self, cx: &mut Context, token: WorkflowId) {
-        if let Some((table, key)) = self.thaws.in_doubt.get(&token).cloned() {
+        if let Some((table, key)) = self.thaws.in_doubt.get(&token).cloned()
+            && !self.thaws.by_token.contains_key(&token)
+        {
             covered("key in doubt reopened by an operator");
-            self.reopen_unless_doubted(cx, Fence { table, key, token: FencingToken(token.0) }, FencingToken::default());
+            self.begin_reopening(cx, Fence { table, key, token: FencingToken(token.0) }, Purpose::EndDoubt);
         }
     }
 
-    fn reopen_unless_doubted(&mut self, cx: &mut Context, fence: Fence, doubted_below: FencingToken) {
+    fn begin_reopening(&mut self, cx: &mut Context, fence: Fence, purpose: Purpose) {
         let number = WorkflowId(fence.token.0);
-        cx.caller.begin(
-            cx.env,
-            Owner::Thaw(number),
-            Work::reopen(cx.env, fence.table, fence.key.clone(), fence.token, doubted_below),
-        );
+        let is_sealed = was_sealed(cx, fence.table, &fence.key);
+        let doubted_below = if is_sealed { FencingToken(u64::MAX) } else { self.shared.doubted_below };
+        let probe = Probe { purpose, token: fence.token, doubted_below };
+        cx.caller.begin(cx.env, Owner::Thaw(number), Work::probe(cx.env, [(fence.table, fence.key.clone(), probe)]));
         self.thaws.by_token.insert(number, fence);
     }
 

@@ -7,15 +7,43 @@
 //! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
 //! service knows whether it was made; and a commit is withdrawn.
+//!
+//! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
 use super::{Body, SchedulerState, State, Workflow};
 use crate::caller::{Owner, Probe, Purpose, Work};
+use crate::consensus::Name;
 use crate::consensus::journal::{Fence, Intent};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Next, Op, Outcome, StepId, Verdict};
+use crate::{Bytes, Next, Op, Outcome, StepId, TableId, Verdict};
+
+/// Whether a majority of the key's replicas has acknowledged a commit of this group's.
+pub fn was_sealed(cx: &Context, table: TableId, key: &Bytes) -> bool {
+    cx.proposer.read_once(cx.disk, &Name::Sealed(key).key(cx.disk, table)).unwrap_or(false)
+}
 
 impl Workflow {
+    /// Remembers the seals of the pending commit, if there is one, in the entry that ends it and lets go of its locks.
+    pub(super) fn remember_seals(&self, cx: &mut Context) {
+        for (table, key) in self.obligations.sealing() {
+            cx.proposer.put(Name::Sealed(key).key(cx.disk, *table), &true);
+        }
+    }
+
+    /// The outcome of the pending step. A key that was sealed is not sealed again, whatever its replicas now say.
+    pub(super) fn unless_sealed_before(&self, cx: &Context, outcome: Outcome) -> Outcome {
+        match (&self.obligations.pending, &outcome) {
+            (Some((_, Intent::Op { op: Op::Seal { table, key }, .. })), Outcome::SealedValue(_))
+                if was_sealed(cx, *table, key) =>
+            {
+                covered("seal that its key had forgotten");
+                Outcome::Sealed
+            }
+            _ => outcome,
+        }
+    }
+
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
         let below = shared.doubted_below;
         let committing = self.obligations.committing().filter(|_| self.has_forced_intent);

@@ -1,0 +1,84 @@
+//! A forced recovery of a key's own shard forgets its fence or its seal, while the shard that decided those is intact.
+
+use std::collections::BTreeSet;
+
+use becalm_node::{NodeId, SECOND};
+
+use crate::cluster::{Cluster, Data, SETS};
+use crate::stocked;
+
+const SURVIVOR: NodeId = SETS[2];
+
+fn with_a_key() -> Cluster {
+    let mut cluster = stocked(2);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(5 * SECOND);
+    cluster
+}
+
+/// Loses the disks of all but the survivor, which has been cut off, and founds the shard from that.
+fn recover(cluster: &mut Cluster) {
+    SETS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.clear();
+    cluster.found(SURVIVOR);
+    cluster.wait(10 * SECOND);
+}
+
+fn charges(cluster: &Cluster) -> usize {
+    BTreeSet::from_iter(&cluster.calls).len()
+}
+
+#[test]
+fn a_key_whose_survivor_missed_only_the_commit_is_not_thawed_and_paid_for_again() {
+    let mut cluster = with_a_key();
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 10);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = None;
+    cluster.answer_calls();
+    assert_eq!(cluster.answer(buy), "sealed a");
+    recover(&mut cluster);
+    cluster.ask("buy k 2");
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
+
+#[test]
+fn a_key_whose_survivor_missed_the_fence_is_not_paid_for_again() {
+    let mut cluster = with_a_key();
+    cluster.cut_off.insert(SURVIVOR);
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    recover(&mut cluster);
+    cluster.ask("buy k 2");
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
+
+#[test]
+fn a_commit_does_not_erase_an_add_that_was_acknowledged_after_its_fence_was_forgotten() {
+    let mut cluster = with_a_key();
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    recover(&mut cluster);
+    let is_acknowledged = cluster.ask("add k b") == "Done";
+    cluster.stuck = None;
+    cluster.wait(10 * SECOND);
+    assert!(!is_acknowledged || cluster.ask("read k").contains('b'), "a commit has erased an acknowledged add");
+    assert_eq!(
+        (["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), charges(&cluster)),
+        (["sealed a", "Sealed"].map(String::from), 1)
+    );
+}
+
+#[test]
+fn a_commit_reaches_a_majority_through_a_replica_that_missed_its_fence() {
+    let mut cluster = with_a_key();
+    cluster.cut_off.insert(SETS[2]);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 10);
+    cluster.cut_off = [SETS[0]].into();
+    cluster.disconnect(&SETS, &SETS);
+    cluster.answer_calls();
+    assert_eq!([cluster.answer(buy), cluster.ask("add k b")], ["sealed a", "Sealed"]);
+}
