@@ -10,6 +10,7 @@ use std::rc::Rc;
 use crate::caller::{Account, Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
+use crate::reopenings::Reopenings;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,
@@ -35,6 +36,7 @@ pub struct Gateway {
     tick_at: Time,
     started_at: Time,
     ready: bool,
+    pub reopenings: Reopenings,
 }
 
 struct Task {
@@ -80,6 +82,7 @@ impl Gateway {
             tick_at: env.now,
             started_at: env.now,
             ready: false,
+            reopenings: Reopenings::default(),
         }
     }
 
@@ -151,6 +154,10 @@ impl Gateway {
         if let Outcome::Unavailable = outcome {
             return task.give_up(env, caller, id, overloaded);
         }
+        let outcome = match outcome {
+            Outcome::AnswerAndReopen(answer) => Outcome::Answer(self.reopenings.take_on(env, caller, *answer)),
+            outcome => outcome,
+        };
         task.wrote |= matches!(waited_for, TaskWait::Write(_));
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
         self.resume(env, caller, id, task, Some(outcome));

@@ -40,7 +40,7 @@ numbers! {
     /// Tells one take or fold from all others that the same Raft group asks for.
     pub(crate) OperationNumber,
     /// Tells one attempt to seal a key from the others. A replica obeys only the greatest that it has seen.
-    pub(crate) FencingToken,
+    pub FencingToken,
     /// Tells a workflow from all others of its shard, for ever.
     pub(crate) WorkflowId,
 }

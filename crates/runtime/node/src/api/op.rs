@@ -7,7 +7,9 @@ use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Facts, Flow, LastRead, Reply, RoleId, Seen, Settings, StepId, TableId, Version};
+use crate::{
+    Bytes, Facts, FencingToken, Flow, LastRead, Reply, RoleId, Seen, Settings, Shard, StepId, TableId, Version,
+};
 
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
 /// The variants from `Seal` on are for workflows only.
@@ -178,6 +180,8 @@ pub enum Outcome {
     },
     /// A key is no longer frozen under the token that was to be confirmed. Nor is any flow given this.
     HoldLost,
+    /// The answer of a workflow that gave up on some seals. A gateway reopens their keys, and gives its flow an `Answer`.
+    AnswerAndReopen(Box<AnswerAndReopen>),
 }
 
 /// Turns a key's facts into the encoding of its value.
@@ -188,6 +192,23 @@ pub type Reducer = Rc<dyn Fn(&Facts) -> Bytes>;
 pub struct Reduced {
     pub value: Bytes,
     pub digest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerAndReopen {
+    pub reply: Reply,
+    pub fences: Vec<Fence>,
+    /// The workflow's shard, and the token below which that takes a frozen key to be in doubt.
+    pub decider: Shard,
+    pub doubted_below: FencingToken,
+}
+
+/// One attempt to seal one key, under a fencing token that no other attempt has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub table: TableId,
+    pub key: Bytes,
+    pub token: FencingToken,
 }
 
 impl Outcome {

@@ -13,7 +13,8 @@ use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers, ToReplica,
+    CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
+    ToReplica,
 };
 use crate::{
     Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
@@ -57,6 +58,8 @@ pub struct Quorum {
     coordinator: Option<NodeId>,
     /// On whose behalf this is, if it is a merge into a state that has a size limit.
     merger: Option<Merger>,
+    /// On whose word this is, if it is a gateway's reopening.
+    decider: Option<Box<Decider>>,
 }
 
 pub enum Stage {
@@ -117,7 +120,12 @@ impl Quorum {
             frozen_at: Phase::default(),
             coordinator: None,
             merger: None,
+            decider: None,
         }
+    }
+
+    pub fn on_the_word_of(self, decider: Decider) -> Quorum {
+        Quorum { decider: Some(Box::new(decider)), ..self }
     }
 
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
@@ -262,7 +270,11 @@ impl Quorum {
 
     fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
         let correlation_id = CorrelationId { round: self.round, ..correlation_id };
-        let message = Message::ToReplica(correlation_id, KeyRef { table: self.table, key: &self.key }, request);
+        let key = KeyRef { table: self.table, key: &self.key };
+        let message = match (&self.stage, &self.decider) {
+            (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
+            _ => Message::ToReplica(correlation_id, key, request),
+        };
         for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
             if replica_mask & 1 << replica_index != 0 {
                 env.outbox.send(node, &message);
@@ -290,6 +302,7 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             // A key is sealed only once, so one replica can tell whose seal it is.
             (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);

@@ -11,7 +11,7 @@ use crate::bytes::decode_each;
 use crate::clocks::ClockReadings;
 use crate::env::Env;
 use crate::wire::Admission;
-use crate::{Bytes, FencingToken, Op, Outcome, Run, StepId, TableId, Trace, WorkflowId};
+use crate::{Bytes, Op, Outcome, Run, StepId, Trace, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
 pub enum JournalEntry {
@@ -35,13 +35,6 @@ pub enum Intent {
     /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
     /// response, so it may as well rebuild the request too.
     Call { since: ClockReadings },
-}
-
-/// One attempt to seal one key, under a fencing token that no other attempt has.
-pub struct Fence {
-    pub table: TableId,
-    pub key: Bytes,
-    pub token: FencingToken,
 }
 
 /// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.

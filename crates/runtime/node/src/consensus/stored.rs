@@ -6,7 +6,7 @@ use crate::bytes::{decode, encode};
 use crate::storage::Disk;
 use crate::storage::key::{Key, Space, split};
 use crate::wire::OperationId;
-use crate::{Bytes, GroupId, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
+use crate::{Bytes, Fence, GroupId, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
 /// name that key is given the partition.
@@ -42,7 +42,8 @@ pub enum Name<'a> {
 /// What is stored under [`Name::Answer`].
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
-    Given(Reply),
+    /// The answer, and the fences of the seals that gave up on the way to it.
+    Given(Reply, Vec<Fence>),
     Suspended(WorkflowId),
     /// The answer was stored with a decision, and its workflow was suspended before it could tell it.
     Withheld(WorkflowId, Reply),

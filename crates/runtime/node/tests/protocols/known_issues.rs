@@ -3,27 +3,11 @@
 
 use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
 
-use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::cluster::{Cluster, GATE, SETS};
 use crate::edits::run;
 use crate::program::{pay, role, ship};
 use crate::stocked;
 use crate::suspension::{begin, suspended};
-
-/// One partition, between the workflows and the sets, begins just after a fence has arrived. The gateway reaches everyone.
-#[test]
-#[should_panic(expected = "the key is still frozen")]
-fn adds_go_on_in_a_partition_once_the_seal_has_been_rejected() {
-    let mut cluster = stocked(1);
-    assert_eq!(cluster.ask("add k a"), "Done");
-    let buy = cluster.send("buy k 1");
-    cluster.disconnect(&SETS, &FLOWS);
-    cluster.run_until(|cluster| SETS.into_iter().all(|node| cluster.figure(node, "frozen_keys") == 1));
-    cluster.disconnect(&FLOWS, &SETS);
-    assert_eq!(cluster.answer(buy), "Unavailable");
-    cluster.wait(60 * SECOND);
-    assert_eq!(cluster.ask("add j a"), "Done");
-    assert_eq!(cluster.ask("add k b"), "Done", "the key is still frozen");
-}
 
 /// The service takes 4 s over each call, and there are many times more workflows than it has places.
 #[test]

@@ -337,7 +337,8 @@ fn seals_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
     assert!(cluster.ask("say second 1").starts_with("Folded"), "a workflow that needs no set is refused");
 }
 
-/// No replica reports a key of this program that stays frozen, so only the workflow can reopen it.
+/// No replica reports a key of this program that stays frozen, and each gateway that has told the answer is restarted before it
+/// reaches the sets. So only the workflow can reopen the key.
 #[test]
 fn a_workflow_that_is_suspended_after_its_answer_keeps_that_and_reopens_its_key_under_a_new_leader() {
     let mut cluster = stocked(1);
@@ -345,15 +346,19 @@ fn a_workflow_that_is_suspended_after_its_answer_keeps_that_and_reopens_its_key_
     let buy = cluster.send("buy k 1");
     cluster.wait(SECOND);
     cluster.disconnect(&FLOWS, &SETS);
+    cluster.disconnect(&[GATE], &SETS);
     assert_eq!(cluster.answer(buy), "Unavailable");
     cluster.wait(60 * SECOND);
     assert_eq!(suspended(&cluster), 1);
     cluster.start(cluster.leader(FLOWS));
     cluster.wait(5 * SECOND);
-    assert_eq!(["buy k 1", "add k a"].map(|it| cluster.ask(it)), ["Unavailable", "504"]);
+    assert_eq!(cluster.ask("buy k 1"), "Unavailable");
+    cluster.start(GATE);
+    cluster.cut_links.retain(|link| link.0 != GATE);
+    assert_eq!(cluster.ask("add k a"), "504");
     cluster.cut_links.clear();
     cluster.wait(10 * SECOND);
-    assert_eq!(["buy k 1", "add k a"].map(|it| cluster.ask(it)), ["Unavailable", "Done"]);
+    assert_eq!(["add k a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", "Unavailable"]);
     assert_eq!(cluster.figure(cluster.leader(FLOWS), "workflows_in_flight"), 0);
 }
 

@@ -9,13 +9,12 @@ use std::collections::BTreeMap;
 
 use super::Scheduler;
 use crate::caller::{Owner, Probe, Purpose, Work};
-use crate::consensus::journal::Fence;
 use crate::env::{Env, HashMap};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::leader::workflow::{abridged, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, FencingToken, Outcome, TableId, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// The thaws under way, by token; and their keys.
 pub struct Thaws {

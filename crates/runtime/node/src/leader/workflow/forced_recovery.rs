@@ -13,10 +13,10 @@
 use super::{Body, SchedulerState, State, Workflow};
 use crate::caller::{Owner, Probe, Purpose, Work};
 use crate::consensus::Name;
-use crate::consensus::journal::{Fence, Intent};
+use crate::consensus::journal::Intent;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Bytes, Next, Op, Outcome, StepId, TableId, Verdict};
+use crate::{Bytes, Fence, Next, Op, Outcome, StepId, TableId, Verdict};
 
 /// Whether a majority of the key's replicas has acknowledged a commit of this group's.
 pub fn was_sealed(cx: &Context, table: TableId, key: &Bytes) -> bool {

@@ -143,7 +143,7 @@ impl Workflow {
             covered("workflow unsuspended");
             shared.suspended.take(cx, self.id, &self.name, self.obligations.claims(cx.env));
             if let Some(reply) = self.untold_answer() {
-                cx.proposer.put(self.name.clone(), &Answer::Given(reply));
+                self.store_answer(cx, reply);
             }
         }
     }
@@ -185,7 +185,7 @@ impl Workflow {
             (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
             // An answer may have been stored with a decision that has been withdrawn.
             if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
-                cx.proposer.put(self.name.clone(), &Answer::Given(reply.clone()));
+                self.store_answer(cx, reply.clone());
             }
             let next = self.body.resume(&self.obligations, None);
             self.perform(cx, shared, next);
