@@ -83,10 +83,12 @@ fn a_paid_key_is_neither_thawed_nor_paid_for_again_while_its_commit_is_suspended
         if restarts {
             cluster.start(cluster.leader(FLOWS));
         }
-        cluster.wait(delay * SECOND / 3);
-        let (add, second) = (cluster.send("add k b"), cluster.send("buy k 2"));
-        cluster.wait(SECOND / 10);
+        cluster.wait(5 * SECOND);
+        cluster.run_until(|cluster| cluster.figure(cluster.leader(FLOWS), "workflow_bytes") == 0);
         cluster.cut_links.clear();
+        let add = cluster.send("add k b");
+        cluster.wait(delay * SECOND / 10);
+        let second = cluster.send("buy k 2");
         assert_eq!([cluster.answer(second), cluster.ask("buy k 1")], ["Sealed", "sealed a"]);
         assert_ne!(cluster.answer(add), "Done");
         cluster.quiesce();
@@ -146,8 +148,13 @@ fn a_fold_is_made_once_although_a_watermark_has_passed_it_while_it_was_suspended
         } else {
             cluster.disconnect(&FLOWS, &UNITS)
         }
-        // So many are suspended that the pauses between looks are long.
-        begin(&mut cluster, (0..300).map(|n| format!("say k{n} 1")));
+        (0..300).for_each(|n| _ = cluster.send(&format!("say k{n} 1")));
+        cluster.wait(5 * SECOND);
+        cluster.disconnect(&FLOWS, &UNITS);
+        cluster.wait(50 * SECOND);
+        // With little memory, few are being looked at when the links are mended.
+        cluster.tune = Some(|tuning| tuning.flow_bytes = 8 * 4096);
+        run(&mut cluster, None);
         cluster.wait(100 * SECOND);
         assert_eq!(suspended(&cluster), 300);
         cluster.history.clear();
