@@ -90,6 +90,8 @@ pub struct Cluster {
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
     pub calls: Vec<String>,
+    /// The body of each call.
+    pub bodies: Vec<Bytes>,
     pub last_call: Micros,
     pub notices: Vec<(NodeId, String)>,
     /// How long each request is said to have waited at the gateway's door.
@@ -168,7 +170,8 @@ impl Cluster {
     /// Gives the command once, and does not wait for what comes of it.
     pub fn ask_to_found(&mut self, node: NodeId) {
         let after_term = self.nodes.keys().map(|&node| self.status(node).highest_term).max().unwrap();
-        let is_new = self.nodes.keys().all(|&other| !self.status(other).remembers.contains(&node));
+        let shard = self.layout().roles.into_iter().flatten().find(|shard| shard.contains(&node)).unwrap();
+        let is_new = self.nodes.keys().flat_map(|&other| self.status(other).remembers).all(|it| !shard.contains(&it));
         self.input(node, Input::Found { after_term, is_new });
     }
 
@@ -428,6 +431,7 @@ impl Cluster {
                 }
                 Effect::Call { id, idempotency_key, call } => {
                     self.calls.push(idempotency_key);
+                    self.bodies.push(call.body.clone());
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {
