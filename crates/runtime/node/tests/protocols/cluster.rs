@@ -256,6 +256,11 @@ impl Cluster {
         self.nodes[&node].status(self.clock(node))
     }
 
+    pub fn call_the_roll(&mut self, node: NodeId) {
+        let now = self.clock(node);
+        self.nodes.get_mut(&node).unwrap().call_the_roll(now);
+    }
+
     pub fn dispensable_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.nodes[&node].dispensable_incarnation(self.clock(node))
     }
@@ -333,6 +338,11 @@ impl Cluster {
             Reply { status: 200, body } => String::from_utf8(body.0).unwrap(),
             reply => reply.status.to_string(),
         }
+    }
+
+    /// Like [`Cluster::answer`], but it does not wait.
+    pub fn answer_so_far(&mut self, id: RequestId) -> Option<String> {
+        self.replies.contains_key(&id).then(|| self.answer(id))
     }
 
     pub fn ask(&mut self, target: &str) -> String {
