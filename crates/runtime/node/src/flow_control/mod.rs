@@ -4,6 +4,7 @@
 //! a shard's credits. Whatever has begun is charged to one account of [`Memory`]. Both serve the smallest share first,
 //! and drop from the largest.
 
+mod congestion;
 mod grant;
 mod memory;
 mod queue;

@@ -11,6 +11,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use super::Queue;
+use super::congestion::Congestion;
 use crate::sim_hooks::covered;
 use crate::{CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 
@@ -45,6 +46,8 @@ pub struct Ticket {
     pub step: StepId,
     pub service: &'static str,
     pub urgency: Urgency,
+    /// Whether this is the first attempt of a workflow that has holds.
+    pub is_holding_up: bool,
     pub resolves: fn(u16, &[u8]) -> bool,
     pub body_bytes: usize,
 }
@@ -71,6 +74,7 @@ struct Window {
     /// A moving average of the time that the service takes to answer.
     usual: Micros,
     queue: Queue<Ticket>,
+    congestion: Congestion,
 }
 
 impl Services {
@@ -84,14 +88,19 @@ impl Services {
         let free = self.places.saturating_sub(self.taken);
         let window = self.windows.entry(ticket.service).or_default();
         let class = ticket.urgency as usize;
-        let is_granted = window.queue.first_class().is_none_or(|first| class < first) && window.admits(class, free);
+        window.congestion.end_promise(ticket.workflow);
+        let is_next = ticket.is_holding_up || window.queue.first_class().is_none_or(|first| class < first);
+        let is_granted = is_next && window.congestion.queued() == 0 && window.admits(class, free);
         if is_granted {
             window.taken[class] += ticket.places();
             self.taken += ticket.places();
             self.attempts.insert(ticket.id, Place { ticket, sent_at: None });
         } else {
             covered("call waited for a place");
-            window.queue.push(now, class, ticket);
+            match ticket.is_holding_up {
+                true => window.congestion.push(now, ticket),
+                false => window.queue.push(now, class, ticket),
+            }
         }
         is_granted
     }
@@ -101,9 +110,7 @@ impl Services {
     pub fn poll(&mut self, now: Time) -> Option<(Ticket, bool)> {
         let free = self.places.saturating_sub(self.taken);
         for window in self.windows.values_mut() {
-            while window.queue.first_class().is_some_and(|class| window.admits(class, free))
-                && let Some((_, ticket)) = window.queue.pop(now)
-            {
+            while let Some(ticket) = window.pop(now, free) {
                 // A workflow that was suspended while it queued may have queued again.
                 if self.attempts.try_insert(ticket.id, Place { ticket, sent_at: None }).is_ok() {
                     window.taken[ticket.urgency as usize] += ticket.places();
@@ -118,19 +125,49 @@ impl Services {
         None
     }
 
-    /// Chooses an overdue attempt that must make way for a first attempt. Retries are never chosen, so a service that
-    /// has become slow is given the time to answer some, and to show how long it takes now.
+    /// Chooses an overdue attempt that must make way for a first attempt. Retries and the very oldest are never chosen, so a
+    /// service that has become slow is given the time to answer some, and to show how long it takes now.
     pub fn poll_abandoned(&mut self, now: Time) -> Option<CallId> {
+        let free = self.places.saturating_sub(self.taken);
         self.windows.values_mut().find_map(|window| {
-            let &(sent_at, id) = window.abandonable.first()?;
-            let is_wanted = window.queue.len_of(Urgency::First as usize) > window.abandoned;
-            (is_wanted && now >= sent_at + (OVERDUE * window.usual).max(SECOND)).then(|| {
+            let waiting = window.queue.len_of(Urgency::First as usize) + window.congestion.queued();
+            let &(sent_at, id) =
+                (waiting > window.abandoned).then(|| window.abandonable.iter().nth(window.spared(free)))??;
+            let overdue_after = if window.congestion.is_pressing(now) { SECOND } else { window.overdue_after() };
+            (now >= sent_at + overdue_after).then(|| {
                 covered("overdue call abandoned");
-                window.abandonable.pop_first();
+                window.abandonable.remove(&(sent_at, id));
                 window.abandoned += 1;
                 id
             })
         })
+    }
+
+    /// Whether a workflow that will call this service, with holds, may be admitted. Attempts that are overdue count as
+    /// room, so calls that hang cannot close admission.
+    pub fn admits(&mut self, now: Time, service: &str) -> bool {
+        let free = self.places.saturating_sub(self.taken);
+        let Some(window) = self.windows.get_mut(service).filter(|it| it.congestion.is_congested(now)) else {
+            return true;
+        };
+        let (room, overdue_after) = (window.room(free), window.overdue_after());
+        let mut abandonable = window.abandonable.iter().skip(window.spared(free));
+        let is_overdue = |&(sent_at, _): &(Time, CallId)| now >= sent_at + overdue_after;
+        let has_room =
+            |ahead: usize| ahead.checked_sub(room).is_none_or(|n| abandonable.nth(n).is_some_and(is_overdue));
+        window.congestion.admits(now, has_room)
+    }
+
+    /// Keeps a place in mind for a workflow that has been admitted, if the service is congested.
+    pub fn promise(&mut self, now: Time, service: &str, workflow: WorkflowId) {
+        if let Some(window) = self.windows.get_mut(service).filter(|it| it.congestion.is_congested(now)) {
+            window.congestion.promise(now, workflow);
+        }
+    }
+
+    /// Forgets what was promised to a workflow that has answered, or has left memory.
+    pub fn end_promises(&mut self, workflow: WorkflowId) {
+        self.windows.values_mut().for_each(|window| window.congestion.end_promise(workflow));
     }
 
     pub fn mark_sent(&mut self, now: Time, id: CallId) {
@@ -157,6 +194,7 @@ impl Services {
         let places = self.attempts.iter().filter(|(_, place)| place.ticket.workflow.group() == group);
         let ids: Vec<_> = places.map(|(&id, _)| id).collect();
         ids.into_iter().for_each(|id| self.give_back(id));
+        self.windows.values_mut().for_each(|window| window.congestion.forget_group(group));
     }
 
     /// Frees the place of an attempt that is over.
@@ -169,6 +207,7 @@ impl Services {
             if ticket.urgency == Urgency::First && !window.abandonable.remove(&(sent_at, id)) {
                 window.abandoned -= 1;
             }
+            window.congestion.note_call(now, now.since(sent_at));
             if is_answered {
                 window.usual = (15 * window.usual + now.since(sent_at)) / 16;
             }
@@ -186,6 +225,29 @@ impl Services {
 }
 
 impl Window {
+    /// Takes the next queued attempt, if there is a place for it.
+    fn pop(&mut self, now: Time, free: usize) -> Option<Ticket> {
+        if self.congestion.queued() > 0 {
+            return self.admits(Urgency::First as usize, free).then(|| self.congestion.pop())?;
+        }
+        self.queue.first_class().filter(|&class| self.admits(class, free))?;
+        self.queue.pop(now).map(|(_, ticket)| ticket)
+    }
+
+    fn overdue_after(&self) -> Micros {
+        (OVERDUE * self.usual).max(SECOND)
+    }
+
+    /// How many more places the window may take.
+    fn room(&self, free: usize) -> usize {
+        (4 * free).saturating_sub(self.taken.iter().sum()).div_ceil(5)
+    }
+
+    /// How many of the oldest first attempts are never abandoned. They are an eighth of the window.
+    fn spared(&self, free: usize) -> usize {
+        (self.taken.iter().sum::<usize>() + free) / 10
+    }
+
     fn admits(&self, class: usize, free: usize) -> bool {
         let [first, awaited, background] = self.taken;
         let all = first + awaited + background;

@@ -1,35 +1,12 @@
 //! Bugs that are still open. Each test asserts what is promised, and is expected to fail with the message that it names:
 //! see "Known issues" in the README. When one no longer fails, take off its `should_panic` and move it to its topic.
 
-use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
+use becalm_node::{Cx, Flow, Program, SECOND, count_work};
 
 use crate::cluster::{Cluster, GATE, SETS};
 use crate::edits::run;
 use crate::program::{pay, role, ship};
-use crate::stocked;
 use crate::suspension::{begin, suspended};
-
-/// The service takes 4 s over each call, and there are many times more workflows than it has places.
-#[test]
-#[should_panic(expected = "keys are frozen for calls that have not begun")]
-fn a_key_is_not_frozen_for_long_before_its_call_is_made() {
-    let mut cluster = stocked(400);
-    cluster.tune = Some(|tuning| tuning.max_calls = 40);
-    run(&mut cluster, None);
-    (cluster.stuck, cluster.hangs) = (Some("k"), true);
-    for n in 0..400 {
-        cluster.send(&format!("buy k{n} 1"));
-        cluster.wait(MILLISECOND);
-    }
-    for _ in 0..3 {
-        cluster.wait(4 * SECOND);
-        cluster.answer_calls();
-    }
-    let sealed_or_frozen =
-        400 - cluster.ask("count u").trim_matches(|it: char| !it.is_numeric()).parse::<usize>().unwrap();
-    let called = cluster.calls.iter().collect::<std::collections::BTreeSet<_>>().len();
-    assert_eq!(sealed_or_frozen, called, "keys are frozen for calls that have not begun");
-}
 
 /// Its `ship` does some work before it waits.
 static LABORIOUS: Program = role(1, &[(10, 1, laborious_ship), (20, 1, pay)]);

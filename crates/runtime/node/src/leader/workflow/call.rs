@@ -40,6 +40,8 @@ pub struct Calling {
     /// Whether no attempt is made, because the workflow has lost a hold in a forced recovery, and none may have been made.
     pub has_lost_a_hold: bool,
     pub attempt: Attempt,
+    /// Whether no leader has sent any attempt yet.
+    is_unsent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +92,7 @@ impl Workflow {
             is_withheld,
             has_lost_a_hold: self.has_forced_intent,
             attempt,
+            is_unsent: matches!(attempt, Attempt::First { .. }),
         })
     }
 
@@ -128,13 +131,21 @@ impl Workflow {
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
+        let has_holds = self.obligations.holds().next().is_some();
+        let is_holding_up = has_holds && calling.is_unsent;
         let urgency = match calling.attempt {
+            _ if is_holding_up => Urgency::First,
             Attempt::First { .. } => Urgency::First,
             // A caller that is still waiting asks again before its lease is over.
             _ if env.now < self.asked_at + 3 * WAIT_LEASE => Urgency::Awaited,
             _ => Urgency::Background,
         };
         let (service, resolves, body_bytes) = (calling.call.service, calling.resolves, calling.call.body.len());
+        let ticket =
+            Ticket { id, workflow: self.id, step: *step, service, urgency, is_holding_up, resolves, body_bytes };
+        if has_holds {
+            shared.called_with_holds.insert((self.step, service));
+        }
         let needs_no_round = calling.needs_no_round(env);
         if env.services.is_in_flight(id) {
             // It was sent before the workflow was suspended.
@@ -147,10 +158,7 @@ impl Workflow {
         } else if !needs_no_round && calling.is_expired(env, env.now) {
             covered("call expired");
             self.back_off(env, shared);
-        } else if !env
-            .services
-            .request(env.now, Ticket { id, workflow: self.id, step: *step, service, urgency, resolves, body_bytes })
-        {
+        } else if !env.services.request(env.now, ticket) {
             calling.attempt = Attempt::Queued;
         } else if needs_no_round {
             calling.send(env, id);
@@ -158,6 +166,13 @@ impl Workflow {
             covered(if urgency == Urgency::First { "first attempt timed" } else { "retry timed" });
             self.ask_the_clocks(cx, shared);
         }
+    }
+
+    /// Whether the workflow has holds, and its call has yet to be sent. Were it suspended, that would count as a retry.
+    pub(super) fn is_holding_up(&self) -> bool {
+        let is_first = |calling: &Calling| calling.is_unsent && calling.attempt == Attempt::Queued;
+        matches!(&self.state, State::Calling(_, calling) if is_first(calling))
+            && self.obligations.holds().next().is_some()
     }
 
     pub fn is_queued_at(&self, step: StepId) -> bool {
@@ -260,7 +275,7 @@ impl Calling {
 
     fn send(&mut self, env: &mut Env, id: CallId) {
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
-        self.attempt = Attempt::Sent;
+        (self.attempt, self.is_unsent) = (Attempt::Sent, false);
         env.services.mark_sent(env.now, id);
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
@@ -285,6 +300,11 @@ impl Calling {
 }
 
 impl SchedulerState {
+    /// The services that workflows of this `once` step have been seen to call while they had holds.
+    pub fn services_of(&self, step: StepId) -> impl Iterator<Item = &'static str> {
+        self.called_with_holds.range((step, "")..).take_while(move |it| it.0 == step).map(|it| it.1)
+    }
+
     /// Whether this attempt is of this leader's term.
     pub fn has_made(&self, ticket: Ticket) -> bool {
         ticket.id == self.call_id(ticket.workflow, ticket.step)

@@ -81,7 +81,8 @@ impl Workflow {
     /// A merge leaves only if memory `is_short`, because one that is begun again needs every replica to say `full`.
     pub fn should_be_suspended(&self, now: Time, suspend_after: Micros, is_short: bool) -> bool {
         let has_waited = now >= self.wait.since + suspend_after && !self.is_merging();
-        (is_short || has_waited || self.journal.suspended && self.waiters.is_empty()) && self.may_be_suspended(now)
+        (is_short && !self.is_holding_up() || has_waited || self.journal.suspended && self.waiters.is_empty())
+            && self.may_be_suspended(now)
     }
 
     fn is_merging(&self) -> bool {
@@ -112,6 +113,7 @@ impl Workflow {
         assert!(self.can_be_dropped() && self.journal.suspended == journal.is_none());
         self.stop_waiting(cx, shared);
         self.settlement_rpcs.iter().for_each(|&rpc| cx.caller.cancel(cx.env, rpc));
+        cx.env.services.end_promises(self.id);
         let claims = self.obligations.claims(cx.env);
         claims.locks.iter().for_each(|(key, _)| shared.locks.leave_to_store(key));
         if let Some(journal) = journal {
