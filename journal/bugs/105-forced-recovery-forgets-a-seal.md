@@ -9,7 +9,7 @@ Only a key's replicas knew that it was sealed. And a commit replaced whatever th
 
 ## Fix
 - The group that commits a seal remembers that for ever. A later fence that finds the key unsealed gives `sealed` all the same, and a thaw lists the key as in doubt.
-- A replica takes a commit only if it has seen the fence, or from one that is sealed. If a majority has not seen it, the commit changes nothing.
+- A replica takes a commit only while its fence has the key frozen, or from one that is sealed. If a majority is not so frozen, the commit changes nothing.
 
 The key is then as it would be had the lost disks acknowledged the commit just before they died: open, with an order that is confirmed. That is a loss which `--accept-loss` accepts, and the manual now lists it.
 To seal the key again would erase what has been acknowledged since.
@@ -20,3 +20,12 @@ To seal the key again would erase what has been acknowledged since.
 
 ## Cost
 Each seal takes a lookup in its group's store, and each commit a stored key, for ever. A commit that needs a replica which missed its fence takes one more round trip. The format changes. These are reasoned, and not measured.
+
+## Review
+The reviewer who found the bug ran 2,400 random schedules of recoveries on the fix, with no second charge, and found three flaws.
+
+- At first any later phase took the commit too, so a late copy erased adds once another checkout had fenced the key. `a_late_copy_of_a_forgotten_commit_does_not_erase_adds_…` failed before.
+- Each checkout of such a key left it frozen, for an operator to reopen. Its fence is now lifted at once.
+- A leader panicked when a recovery had left more suspended workflows in its store than it had counted. A recovered group no longer trusts that count to skip a lookup. Only a random schedule showed this, and no scripted test does.
+
+A packet with the forgotten fence that is delayed for the whole of the recovery would freeze the key again, and let the commit erase later adds. That was found on paper, and is not guarded against.

@@ -49,7 +49,7 @@ pub struct Quorum {
     suppliers: u8,
     votes: u8,
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
-    /// `facts`. For a commit, those that have missed its fence.
+    /// `facts`. For a commit, those that are not frozen under its token.
     flagged: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,

@@ -16,7 +16,7 @@ use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
 use crate::consensus::{Change, Name, Resident};
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
-use crate::{Bytes, GroupId, Partition, TableId, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, GroupId, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
@@ -30,6 +30,8 @@ pub struct SuspendedSet {
     home: Partition,
     /// The size of the set, with this leader's uncommitted changes.
     len: u64,
+    /// A forced recovery may have put the store and `len` together from two different moments.
+    may_be_miscounted: bool,
     pub calendar: Calendar,
     /// Up to 1,000 of the suspended workflows that are awaiting their version, errored or stuck at a call, as they were
     /// last seen.
@@ -84,6 +86,7 @@ impl SuspendedSet {
         SuspendedSet {
             home,
             len: from.suspended,
+            may_be_miscounted: from.forced_in > Term::default(),
             calendar: Calendar::new(home, from.calendar),
             troubled: BTreeMap::new(),
         }
@@ -201,7 +204,7 @@ impl SuspendedSet {
     /// some workflows with their positions, and the position that follows them, if there is one.
     pub fn list(&self, cx: &Context, from: u64, bytes: usize) -> (BTreeSet<(u64, WorkflowId)>, Option<u64>) {
         let home = hashes(&(self.home..self.home + 1));
-        if self.len == 0 || from >= 1 << BITS_IN_PARTITION {
+        if self.is_empty() || from >= 1 << BITS_IN_PARTITION {
             return (BTreeSet::new(), None);
         }
         let (stored, end) = cx.disk.cache.scan_groups(home.start + from..home.end, bytes);
@@ -219,7 +222,11 @@ impl SuspendedSet {
         self.read(cx, Name::Lock(partition, key), *table)
     }
 
+    fn is_empty(&self) -> bool {
+        self.len == 0 && !self.may_be_miscounted
+    }
+
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
-        (self.len > 0).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
+        (!self.is_empty()).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
     }
 }

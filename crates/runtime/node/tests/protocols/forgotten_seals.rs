@@ -51,6 +51,7 @@ fn a_key_whose_survivor_missed_the_fence_is_not_paid_for_again() {
     recover(&mut cluster);
     cluster.ask("buy k 2");
     assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+    assert_eq!(cluster.ask("add k b"), "Done", "a client has frozen the key");
 }
 
 #[test]
@@ -81,4 +82,22 @@ fn a_commit_reaches_a_majority_through_a_replica_that_missed_its_fence() {
     cluster.disconnect(&SETS, &SETS);
     cluster.answer_calls();
     assert_eq!([cluster.answer(buy), cluster.ask("add k b")], ["sealed a", "Sealed"]);
+}
+
+#[test]
+fn a_late_copy_of_a_forgotten_commit_does_not_erase_adds_once_the_key_is_fenced_again() {
+    let mut cluster = with_a_key();
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    recover(&mut cluster);
+    let before = cluster.history.len();
+    cluster.stuck = None;
+    cluster.wait(10 * SECOND);
+    let is_to_the_key = |(from, to, _): &&(NodeId, NodeId, Vec<u8>)| !SETS.contains(from) && SETS.contains(to);
+    let copies = Vec::from_iter(cluster.history[before..].iter().filter(is_to_the_key).cloned());
+    assert_eq!(cluster.ask("add k b"), "Done");
+    cluster.ask("buy k 2");
+    cluster.deliver_again(copies);
+    assert!(cluster.ask("read k").contains('b'), "a commit has erased an acknowledged add");
 }

@@ -16,7 +16,7 @@ use crate::consensus::Name;
 use crate::consensus::journal::Intent;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Bytes, Fence, Next, Op, Outcome, StepId, TableId, Verdict};
+use crate::{Bytes, Fence, FencingToken, Next, Op, Outcome, StepId, TableId, Verdict};
 
 /// Whether a majority of the key's replicas has acknowledged a commit of this group's.
 pub fn was_sealed(cx: &Context, table: TableId, key: &Bytes) -> bool {
@@ -32,12 +32,15 @@ impl Workflow {
     }
 
     /// The outcome of the pending step. A key that was sealed is not sealed again, whatever its replicas now say.
-    pub(super) fn unless_sealed_before(&self, cx: &Context, outcome: Outcome) -> Outcome {
+    /// No leader can make a hold of such a fence, so it is lifted at once.
+    pub(super) fn unless_sealed_before(&self, cx: &mut Context, shared: &SchedulerState, outcome: Outcome) -> Outcome {
         match (&self.obligations.pending, &outcome) {
-            (Some((_, Intent::Op { op: Op::Seal { table, key }, .. })), Outcome::SealedValue(_))
+            (Some((_, Intent::Op { op: Op::Seal { table, key }, number, .. })), Outcome::SealedValue(_))
                 if was_sealed(cx, *table, key) =>
             {
                 covered("seal that its key had forgotten");
+                let work = Work::reopen(cx.env, *table, key.clone(), FencingToken(*number), shared.doubted_below);
+                cx.caller.begin(cx.env, Owner::Reopening, work);
                 Outcome::Sealed
             }
             _ => outcome,
