@@ -14,6 +14,9 @@ The first attempt missed that, and review on paper found that it would have left
 
 Looks that achieve nothing are still held to 2,000 a second. So during an outage, or behind over 100,000 calls that fail for good, a call is retried less often than once a minute.
 
+**No rule can remove that.** Any number of calls can wait, and each attempt takes a place in the service's window and some of the leader's time. Whatever rate *r* of attempts those allow, more than 60 *r* calls cannot each be retried in a minute.
+A higher rate only moves the number, at the expense of new work and of a service that is already failing. The only other way is to refuse new workflows once that many wait, which lets one stuck service, or one client, close the shop to everyone.
+
 ## Test
 `calls_that_waited_through_an_outage_are_retried_as_fast_as_they_succeed`, in `protocols/retries.rs`, has 30,000 calls and a service that takes 200 ms. It fails without the refund.
 `every_call_is_retried_within_a_minute_while_its_service_is_down` shows what is left, and is expected to fail.

@@ -23,7 +23,8 @@ pub enum Change<'a> {
     End(WorkflowId),
     Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
     Watermark(GroupId, Watermark),
-    Suspended(u64),
+    /// The number of suspended workflows, and their weight.
+    Suspended(u64, u64),
     Calendar(CalendarState),
     /// A forced recovery has founded the group again, in this term.
     Forced(Term),
@@ -39,6 +40,8 @@ pub struct Resident {
     pub dedup_records: DedupTable,
     /// How many workflows have left memory for the store.
     pub suspended: u64,
+    /// How many ordinary looks it would take to look at them all.
+    pub suspended_weight: u64,
     pub calendar: CalendarState,
     /// The term of the last forced recovery, or 0. What leaders did before it may be forgotten.
     pub forced_in: Term,
@@ -84,7 +87,7 @@ impl Resident {
                 }
                 Change::Dedup(operation_id, dedup_record) => self.dedup_records.set(operation_id, dedup_record),
                 Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
-                Change::Suspended(size) => self.suspended = size,
+                Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
                 Change::Calendar(state) => self.calendar = state,
                 Change::Forced(term) => self.forced_in = term,
                 Change::ForcedJournal(workflow) => {

@@ -24,12 +24,18 @@ pub const MAX_REPORTED: usize = 1000;
 pub const WORK_OF_A_LOOK: usize = 100_000;
 /// There is no need to back off any further than keeps a group to this many ordinary looks a second.
 const FEW_LOOKS: u64 = 100;
+/// No pause is longer than this many seconds, unless it would then take more than `MANY_LOOKS` a second to look at the
+/// whole set. That is half of what looks may do, which leaves the retries of calls their turns.
+const LONGEST_PAUSE: u64 = 30;
+const MANY_LOOKS: u64 = 1000;
 
 pub struct SuspendedSet {
     /// The group's first partition, which has the set's directory.
     home: Partition,
     /// The size of the set, with this leader's uncommitted changes.
     len: u64,
+    /// The sum of the weights of its workflows.
+    weight: u64,
     /// A forced recovery may have put the store and `len` together from two different moments.
     may_be_miscounted: bool,
     pub calendar: Calendar,
@@ -86,6 +92,7 @@ impl SuspendedSet {
         SuspendedSet {
             home,
             len: from.suspended,
+            weight: from.suspended_weight,
             may_be_miscounted: from.forced_in > Term::default(),
             calendar: Calendar::new(home, from.calendar),
             troubled: BTreeMap::new(),
@@ -103,13 +110,14 @@ impl SuspendedSet {
         }
         self.count_fold(cx, claims.fold_at, 1);
         cx.proposer.change(&Change::End(id));
-        self.resize(cx, self.len.saturating_add(1));
+        self.resize(cx, 1, reminder.work);
         self.remind(cx, reminder, false);
     }
 
     /// Moves a suspended workflow's journal from the store back into memory. Its `claims` must be as they were put.
     pub fn take(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, claims: Claims) {
         let partition = partition_of(name);
+        let work = self.locate(cx, id).map_or(0, |entry| entry.work);
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
         cx.proposer.change(&Change::Journal(id, &journal.bytes));
         cx.proposer.remove(Name::Journal(partition, id).key(cx.disk, 0));
@@ -119,7 +127,7 @@ impl SuspendedSet {
         }
         self.count_fold(cx, claims.fold_at, -1);
         self.troubled.remove(&id);
-        self.resize(cx, self.len.saturating_sub(1));
+        self.resize(cx, -1, work);
     }
 
     /// Notes that all of a suspended workflow's settlements are acknowledged, so that later looks send none.
@@ -143,9 +151,10 @@ impl SuspendedSet {
         }
     }
 
-    fn resize(&mut self, cx: &mut Context, len: u64) {
-        self.len = len;
-        cx.proposer.change(&Change::Suspended(len));
+    fn resize(&mut self, cx: &mut Context, change: i64, work: usize) {
+        self.len = self.len.saturating_add_signed(change);
+        self.weight = self.weight.saturating_add_signed(change * weight_of(work) as i64);
+        cx.proposer.change(&Change::Suspended(self.len, self.weight));
     }
 
     /// Takes the next reminder that is due, and gives its workflow and journal unless it is stale. The following
@@ -163,11 +172,12 @@ impl SuspendedSet {
     /// Schedules the next look. The pause grows with the wait so far and with the work of a look, but only as far as
     /// the size of the set makes that worthwhile. A call's grows in any case, for the sake of its service.
     fn remind(&mut self, cx: &mut Context, mut reminder: Reminder, must_shuffle: bool) {
-        let weight = (1 + reminder.work / WORK_OF_A_LOOK) as u64;
+        let weight = weight_of(reminder.work);
         let by_age = reminder.waited.saturating_mul(weight) / 30;
         // A pause of one second leaves no room for jitter.
         let least = if must_shuffle { 2 } else { 1 };
-        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).max(least);
+        let longest = LONGEST_PAUSE.max(self.weight / MANY_LOOKS);
+        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).clamp(least, longest);
         let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
         let pause = pause - cx.env.random() % (pause / 2 + 1);
@@ -229,4 +239,9 @@ impl SuspendedSet {
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
         (!self.is_empty()).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
     }
+}
+
+/// How many ordinary looks a look of this much work counts as.
+fn weight_of(work: usize) -> u64 {
+    (1 + work / WORK_OF_A_LOOK) as u64
 }

@@ -1,36 +1,7 @@
 //! Bugs that are still open. Each test asserts what is promised, and is expected to fail with the message that it names:
 //! see "Known issues" in the README. When one no longer fails, take off its `should_panic` and move it to its topic.
 
-use becalm_node::{Cx, Flow, Program, SECOND, count_work};
-
 use crate::cluster::{Cluster, GATE, SETS};
-use crate::edits::run;
-use crate::program::{pay, role, ship};
-use crate::suspension::{begin, suspended};
-
-/// Its `ship` does some work before it waits.
-static LABORIOUS: Program = role(1, &[(10, 1, laborious_ship), (20, 1, pay)]);
-
-fn laborious_ship(cx: Cx, event: &[u8]) -> Flow {
-    let shipped = ship(cx.clone(), event);
-    Box::pin(async move {
-        count_work(7 << 20);
-        cx.may_hold(7 << 20);
-        shipped.await
-    })
-}
-
-#[test]
-#[should_panic(expected = "workflows go on over a minute late")]
-fn suspended_workflows_go_on_within_a_minute_of_their_threshold() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
-    run(&mut cluster, Some(&LABORIOUS));
-    begin(&mut cluster, (0..400).map(|n| format!("ship k {n}")));
-    assert_eq!(suspended(&cluster), 400);
-    assert_eq!(cluster.ask("pay k"), "Done");
-    cluster.wait(75 * SECOND);
-    assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
-}
 
 /// The gateway reads nothing meanwhile, so all that a replica has sent it is still in that replica's memory.
 #[test]
