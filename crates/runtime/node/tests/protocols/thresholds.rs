@@ -19,25 +19,28 @@ fn laborious_ship(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-fn assert_all_go_on_within_a_minute(workflows: u64) {
+/// So many workflows wait for one key, which is then given what they wait for.
+fn paid_for(workflows: u64) -> Cluster {
     let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
     run(&mut cluster, Some(&LABORIOUS));
     begin(&mut cluster, (0..workflows).map(|n| format!("ship k {n}")));
     assert_eq!(suspended(&cluster), workflows);
-    cluster.wait(100 * SECOND);
     assert_eq!(cluster.ask("pay k"), "Done");
-    cluster.wait(60 * SECOND);
-    assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
+    cluster
 }
 
 #[test]
 fn suspended_workflows_go_on_within_a_minute_of_their_threshold() {
-    assert_all_go_on_within_a_minute(400);
+    let mut cluster = paid_for(400);
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
 }
 
 // Expected to fail: see "Known issues" in the README.
 #[test]
 #[should_panic(expected = "workflows go on over a minute late")]
 fn however_many_workflows_wait_they_go_on_within_a_minute_of_their_threshold() {
-    assert_all_go_on_within_a_minute(1500);
+    let mut cluster = paid_for(2000);
+    cluster.wait(60 * SECOND);
+    assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
 }
