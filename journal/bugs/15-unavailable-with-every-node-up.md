@@ -13,13 +13,17 @@ they try again with 3 s afresh, and after a fence that gave up they keep their d
 
 Only renewing the deadline would have let one cart's queue grow without bound, in memory that cannot be suspended.
 
-The 3 s of a step still run while its node is too overloaded to send or to commit, as they do for every step that may give up. Review on paper pointed that out, and it is not changed.
+The 3 s of a step also ran while it queued for credits at its own node, while that node stood still, and while a lock's owner waited for a slow commit. Each gave a final `unavailable` with every node up.
+A step now gives up only once its shard has been tried in vain: six sends of its own, or six rounds of timeouts in its window, with no answer. Until then it gets more time, and goes to the front of the queue.
+A seal that waits for a lock gets more time while its own group is slow to commit or has a queue for the key's shard, unless that shard is silent.
 
 ## Test
 `protocols/lock_queue.rs`. The tests for a key that is held briefly, and for one that is sealed, failed before. The third guards against waiters' giving up one after another.
+The three tests in `protocols/giving_up.rs` failed before steps were given more time.
 
 ## Cost
 Checkouts of one empty cart that overlap now get `contended`, where they took turns to get `empty_cart`. A journal may have a seal that ends `sealed` without having begun.
+On an overloaded node a step, and so its holds, can last longer than 3 s.
 
 ## Review
 An independent review simulated a program in which many workflows seal four keys, and mostly release them: 6,000 seeds with the optimiser and 6,000 without. No `busy` or `sealed` was untrue.

@@ -13,12 +13,16 @@ A workflow first *checks* for room: a dry run of the merge at a majority, before
 and until it is over the workflow can be suspended, inherited or cancelled. A check of several keys does not wait for a frozen one, whose holder might be waiting for another.
 The merge that follows leaves out any replica that has not answered the check.
 
-**What is left.** The check may find room, and the key fill before the merge arrives. If a replica also goes silent after the check, or one is away when the merge is inherited or resumed, the
-workflow waits for that replica. The fact may be on it, and would then spread, so neither `full` nor a cancellation would be true. Forcing it is bug [7](07-workflows-pass-a-limit.md).
+Nor does it wait for a replica that [its peers vouch for](37-full-key-gets-504.md), also when it is inherited or resumed.
+
+**What is left.** The check may find room, and the key fill before the merge arrives. If a replica that may have been sent the merge then goes silent before its peers know that it is full too, the workflow waits for it, suspended if need be.
+The fact may be on it, and would then spread, so neither `full` nor a cancellation would be true. Forcing it is bug [7](07-workflows-pass-a-limit.md), since any number of workflows can pass one check.
+So waiting is the only right thing, as long as the check reserves nothing. A check that stored a reservation would end this, for a further sync and a way to reclaim reservations. That has not been built.
 
 ## Test
 In `protocols/limits.rs`: `a_workflow_is_told_full_at_once_when_a_replica_has_just_gone_silent`, `a_workflow_that_waits_at_a_frozen_key_can_be_cancelled_and_stores_nothing` and
-`a_merge_leaves_out_a_replica_that_has_not_answered_its_check`. What is left is shown by `a_merge_whose_key_filled_after_its_check_ends_while_a_replica_is_away`, which is expected to fail.
+`a_merge_leaves_out_a_replica_that_has_not_answered_its_check`. Two more failed before replicas vouched, `a_merge_whose_key_filled_after_its_check_ends_while_a_replica_is_away` and `an_inherited_merge_is_full_without_a_replica_…`.
+What is left is shown by `a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full`, which is expected to fail.
 The simulator excused any merge at a limit while a replica was cut off. It now excuses only a workflow that has journalled its intent.
 
 ## Cost

@@ -13,16 +13,22 @@ A replica that is catching up answers pings but no merges, so it never counted a
 Under a limit, every send of a merge keeps to the replicas that are present (`caller/recipients.rs`). A forward names them, and the coordinator keeps within them. A replica is absent if it is silent, or says that it is not serving.
 A gateway that uses a coordinator hears from no other replica, so each packet's header now says which of the sender's peers are absent. The absent are pinged, and are sent the merge again once they answer.
 
-**What is left.** If only the link between a gateway and one replica is cut, its peers report nothing, and a gateway that uses a coordinator finds out only when it first goes round that. Its merges into a full key then get 504 for a second.
-The check of the promises met this once in 160,000 attempts. `a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut` shows it, and is expected to fail.
+That left the first second of a replica's silence, and a gateway whose own link to it is cut. So a full replica now *vouches* for each peer that has durably held the same full value, which anti-entropy tells it at no cost (`crdt/repair.rs`).
+A copy that reached such a peer earlier would be in that value, and one that reaches it later finds no room. A majority must still say `full` itself.
+
+**What is left.** The key may have filled so lately that nobody knows whether the silent replica is full. That is within about 200 ms of its silence, or after; or just after a restart or a lost disk in the shard.
+Then two histories look the same to everyone else: in one the replica was full, and in the other it had room, stored the fact, and will spread it. `nobody_vouches_for_a_replica_that_has_missed_the_last_fact` is the second.
+So while a replica stores a fact on first hearing it, no rule can say `full` there, and 504 is the true answer. Only a different protocol could, in which every add first reserves a place on a majority's disks.
+That would double the hops and the syncs of all adds, and has not been built.
 
 ## Test
 In `protocols/limits.rs`: `a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away` and `a_gateway_is_told_full_while_a_replica_catches_up`. Both failed before.
+So did `a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut` and `a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_too`, before replicas vouched.
+`a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent` shows what is left, and is expected to fail.
 
 ## Cost
 One byte in each header and each forward. A replica that is catching up is no longer sent new merges, and gets them by anti-entropy. If one replica returns as another goes, a merge may wait for one resend, of 100 ms.
-These are reasoned, and not measured. A merge that is sent to a replica in the first second of its silence still gets 504, since that replica may have stored it
-(`a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent`, which is expected to fail).
+Vouching takes a byte in each `full`, and four bits for each bucket. When an incarnation ends, every bucket's digest is offered again, as it is after a restart. These are reasoned, and not measured.
 
 ## Review
 The seeds in [bug 7's review](07-workflows-pass-a-limit.md#review), with and without coordinators, found no wrong `full`, and no gateway's merge that stayed unanswered while a replica was cut off.

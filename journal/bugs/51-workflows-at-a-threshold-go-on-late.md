@@ -12,7 +12,7 @@ Nothing wakes a suspended workflow. The pause between looks at it grew with its 
 No pause is longer than 30 s. A fixed ceiling would let many large workflows take all the time that looks may have, and delay the retries of calls. So the group keeps the total *weight* of its suspended workflows, which is what a look at each would cost,
 and the ceiling rises only as far as keeps a round of them all to half of that time.
 
-**What is left.** The ceiling passes a minute at a weight of 60,000: as many small workflows, or 800 that each hold 7 MB. Any polling is linear in the number that wait, so a cheaper look would only move that.
+**What is left.** The ceiling passes a minute at a weight of 60,000, shared out among the shard's groups: as many small workflows, or 800 that each hold 7 MB. Any polling is linear in the number that wait, so a cheaper look would only move that.
 To be woken instead, a workflow must leave a subscription with its key's replicas, on their disks, since any number can wait; and that must outlast lost disks and be reclaimed. That is possible, and has not been built.
 Even then, workflows that wait at a key which keeps changing must each be replayed to judge it.
 

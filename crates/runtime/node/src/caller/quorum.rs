@@ -41,7 +41,7 @@ pub struct Quorum {
     /// How often the exchange has started again, because a supplier had ended.
     round: u32,
     /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
-    /// next five fields are such masks too.
+    /// next six fields are such masks too.
     asked: u8,
     /// The replicas that may be sent a merge which is not forced.
     allowed: u8,
@@ -51,6 +51,8 @@ pub struct Quorum {
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
     /// `facts`. For a commit, those that are not frozen under its token.
     flagged: u8,
+    /// The replicas that a peer has said are as full as itself.
+    vouched: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
     frozen_at: Phase,
@@ -116,6 +118,7 @@ impl Quorum {
             suppliers: 0,
             votes: 0,
             flagged: 0,
+            vouched: 0,
             frozen: 0,
             frozen_at: Phase::default(),
             coordinator: None,
@@ -321,10 +324,10 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
             }
             (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
-            (FromReplica::Room(phase) | FromReplica::Full(phase), Stage::Check { .. }) => {
+            (FromReplica::Room(phase) | FromReplica::Full(phase, _), Stage::Check { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
-                self.flagged |= if let FromReplica::Full(_) = reply { voter } else { 0 };
+                self.flagged |= if let FromReplica::Full(..) = reply { voter } else { 0 };
             }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
             (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
@@ -362,8 +365,9 @@ impl Quorum {
                 covered("better value forced into a key past its limit");
                 self.force(env, correlation_id, voter);
             }
-            (FromReplica::Full(phase), Stage::Merge { .. }) => {
+            (FromReplica::Full(phase, vouched), Stage::Merge { .. }) => {
                 self.learn_phase(phase);
+                self.vouched |= vouched;
                 self.flagged |= voter;
             }
             (FromReplica::Facts(phase, facts), Stage::Read | Stage::Fence { .. }) => {
@@ -431,6 +435,7 @@ impl Quorum {
         }
         self.votes &= if planted(Bug::EndedIncarnationKeepsItsVote) { u8::MAX } else { !ended };
         self.flagged &= !ended;
+        self.vouched &= if ended == 0 { u8::MAX } else { 0 };
         ended
     }
 
@@ -560,10 +565,10 @@ impl Quorum {
         }
     }
 
-    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. They must be a majority,
-    /// so that if one of them loses its disk, another makes it full again as it catches up.
+    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. A majority must say so
+    /// itself, so that if one of them loses its disk, another makes it full again as it catches up.
     fn is_full(&self, replicas: u32) -> bool {
-        let silent = self.asked & !self.flagged & ((1 << replicas) - 1);
+        let silent = self.asked & !self.flagged & (!self.vouched | self.votes) & ((1 << replicas) - 1);
         self.flagged.count_ones() > replicas / 2 && (silent == 0 || planted(Bug::FullIgnoresASilentReplica))
             || self.flagged != 0 && planted(Bug::FullOnOneReplica)
     }

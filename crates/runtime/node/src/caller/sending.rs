@@ -4,12 +4,13 @@
 //! resent. So credits are leases: nothing that is lost or ignored can keep them, and resends are bounded like all else.
 
 use super::debts::{EXPENSIVE, class_of};
+use super::peers::Need;
 use super::work::{Exchange, SubRequest};
-use super::{Caller, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
+use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, Micros, Outcome, Time};
+use crate::{Credits, Micros, Outcome, Shard, Time};
 
 /// Resends back off to this.
 const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;
@@ -25,11 +26,13 @@ pub struct Sending {
     pub due: Time,
     pub is_queued: bool,
     pub backoff: Micros,
+    /// How often it has been sent. Being told to wait counts as enough.
+    pub tries: u8,
 }
 
 impl Sending {
     pub const NEW: Sending =
-        Sending { credits: 0, sent_at: None, due: Time::MAX, is_queued: false, backoff: RESEND_DELAY };
+        Sending { credits: 0, sent_at: None, due: Time::MAX, is_queued: false, backoff: RESEND_DELAY, tries: 0 };
 }
 
 impl Caller {
@@ -65,6 +68,7 @@ impl Caller {
         let SubRequest { exchange, target, account, cost, sending } =
             self.rpcs.sub_request(id).expect("it is in flight");
         let is_first = sending.sent_at.replace(env.now).is_none();
+        sending.tries = sending.tries.saturating_add(1);
         // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
         let only_waits = is_forwarded && !is_first && matches!(exchange, Exchange::Leader(_));
         match exchange {
@@ -97,6 +101,7 @@ impl Caller {
     /// Leaves a sub-request alone until it is woken, or its lease ends.
     pub(super) fn park(&mut self, now: Time, id: CorrelationId) {
         self.stop_sending(now, id);
+        self.rpcs.sub_request(id).expect("it is in flight").sending.tries = ENOUGH_TRIES;
         if !planted(Bug::WaitWithoutLease) {
             self.rpcs.schedule(id, now + if planted(Bug::WaitersPolled) { WAIT_LEASE / 30 } else { WAIT_LEASE });
         }
@@ -156,6 +161,7 @@ impl Caller {
         // is sent the least, until its next packet says otherwise.
         if sent_at.is_some_and(|sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
             self.windows.of(target).size = *env.config.tuning.credits.start();
+            self.windows.of(target).timed_out(env.now);
         }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
@@ -181,6 +187,32 @@ impl Caller {
         if rpc.unfinished == 0 {
             self.rpcs.remove(env, id.rpc);
         }
+    }
+
+    /// Whether some part of an RPC has been tried in vain, or waits for a receiver that has been. If not, only this node's
+    /// own queue or slowness has kept the RPC from ending.
+    pub fn has_tried_in_vain(&mut self, rpc: RpcId) -> bool {
+        let all = self.rpcs.get(rpc).into_iter().flat_map(|rpc| &rpc.work.sub_requests);
+        let mut unfinished = all.filter(|it| !matches!(it.exchange, Exchange::Done(_)));
+        unfinished.any(|it| it.sending.tries >= ENOUGH_TRIES || self.windows.of(it.target).is_silent())
+    }
+
+    /// Moves an RPC's queued sub-requests ahead of all ordinary work. A standing queue may otherwise never come to them.
+    pub fn hurry(&mut self, now: Time, rpc: RpcId) {
+        let all = self.rpcs.get(rpc).into_iter().flat_map(|it| it.work.sub_requests.iter().zip(0..));
+        for (sub_request, index) in all.filter(|it| it.0.sending.is_queued) {
+            self.windows.enqueue(now, sub_request.target, 0, CorrelationId::new(rpc, index));
+        }
+    }
+
+    /// Whether a shard's replicas have been tried in vain since their last answer.
+    pub fn is_silent(&mut self, shard: Shard) -> bool {
+        self.windows.of((shard, Need::Majority)).is_silent()
+    }
+
+    /// Whether any sub-request for a shard's replicas is waiting for credits.
+    pub fn has_queue_for(&mut self, shard: Shard) -> bool {
+        !self.windows.of((shard, Need::Majority)).queue.is_empty()
     }
 
     /// Whether any part of an RPC may have left this node.

@@ -4,14 +4,14 @@
 //! are independent, so a slow shard holds up only what is meant for it.
 
 use super::peers::Need;
-use super::{RESEND_DELAY, Target};
+use super::{ENOUGH_TRIES, RESEND_DELAY, Target};
 use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
 use crate::{Credits, MAX_GROUPS, Shard, Time};
 
-/// The class of ordinary work. Only settlements come before it, since they free what others are waiting for.
+/// The class of ordinary work. Only settlements and overdue steps come before it, since others wait for what they hold.
 pub const ORDINARY: usize = 1;
 
 pub struct Windows {
@@ -29,6 +29,8 @@ pub struct Window {
     pub queue: Queue<CorrelationId>,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
+    /// How many rounds of timeouts there have been since the last answer, and when the last began.
+    timeouts: (u8, Time),
 }
 
 impl Windows {
@@ -97,6 +99,18 @@ impl Window {
 
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
+        self.timeouts.0 = 0;
+    }
+
+    /// Timeouts that come together count once, since one pause of this node's own can cause any number.
+    pub fn timed_out(&mut self, now: Time) {
+        if now >= self.timeouts.1 + RESEND_DELAY {
+            self.timeouts = (self.timeouts.0.saturating_add(1), now);
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.timeouts.0 >= ENOUGH_TRIES
     }
 
     /// Until when a sub-request is only as late as the others, and so is probably not lost. While answers go on coming,

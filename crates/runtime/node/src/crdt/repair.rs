@@ -20,7 +20,7 @@ use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Disk;
-use crate::wire::{Entries, Fingerprints, Message, PeerMessage};
+use crate::wire::{Entries, Fingerprints, Incarnations, Message, PeerMessage};
 use crate::{Bytes, MILLISECOND, Micros, NodeId, SECOND, Time};
 
 const OFFER_EVERY: Micros = 200 * MILLISECOND;
@@ -40,6 +40,8 @@ pub struct Repair {
     /// What each peer may lack, by replica index.
     peers: Vec<Option<PeerBacklog>>,
     next_number: u64,
+    /// The shard's incarnations, to which alone the peers' agreement applies.
+    incarnations: Incarnations,
 }
 
 /// What one peer may lack.
@@ -49,6 +51,9 @@ struct PeerBacklog {
     queued: Bits,
     /// Buckets that differed at the last offer. Once may be a write in flight; twice is worth a repair.
     suspect: Bits,
+    /// Buckets in which a key may have changed at its size limit since the peer last agreed on them; and since they were
+    /// last offered.
+    filled: [Bits; 2],
     /// Buckets to send. They go in order, round and round, so that after a long absence they come in runs.
     differing: BTreeSet<u32>,
     next_differing: u32,
@@ -80,13 +85,27 @@ impl Repair {
         let (shard, own) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
         let peers = (0..env.replicas(shard).len())
             .map(|replica_index| (replica_index != own).then(|| PeerBacklog::new(digests.len())));
-        let mut repair = Repair { peers: peers.collect(), next_number: env.config.seed >> 8 };
+        let mut repair =
+            Repair { peers: peers.collect(), next_number: env.config.seed >> 8, incarnations: Incarnations::default() };
         digests.iter().zip(0..).filter(|(digest, _)| **digest != 0).for_each(|(_, bucket)| repair.changed(bucket));
         repair
     }
 
     pub(super) fn changed(&mut self, bucket: u32) {
         self.peers.iter_mut().flatten().for_each(|backlog| backlog.changed(bucket));
+    }
+
+    /// Records that a change has left a key in this bucket at its size limit, or past that.
+    pub(super) fn filled(&mut self, bucket: u32) {
+        let bits = self.peers.iter_mut().flatten().flat_map(|backlog| &mut backlog.filled);
+        bits.for_each(|filled| _ = filled.replace(bucket, true));
+    }
+
+    /// The peers that have durably held each of this bucket's full keys just as it is here, as a mask of replica indexes.
+    /// They can admit nothing new to those keys, so this replica can *vouch* for them.
+    pub(super) fn as_full(&self, bucket: u32) -> u8 {
+        let has_agreed = |backlog: &Option<PeerBacklog>| backlog.as_ref().is_some_and(|it| !it.filled[0].get(bucket));
+        self.peers.iter().enumerate().filter(|it| has_agreed(it.1)).fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
     pub fn handle_differences(&mut self, env: &Env, replica_index: usize, number: u64, differing: &[u32]) {
@@ -97,6 +116,9 @@ impl Repair {
         for bucket in offered {
             let differs = differing.next_if_eq(&&bucket).is_some();
             let suspect = backlog.suspect.replace(bucket, false);
+            if !differs && !backlog.filled[1].get(bucket) {
+                backlog.filled[0].replace(bucket, false);
+            }
             if differs && (!suspect || backlog.puts_off_repair(bucket)) {
                 backlog.suspect.replace(bucket, true);
                 backlog.enqueue(bucket);
@@ -134,7 +156,19 @@ impl Repair {
 }
 
 impl Replica {
+    /// Has the peers agree on full keys again, if an incarnation has ended, or this replica has just started.
+    pub fn follow_incarnations(&mut self, incarnations: &Incarnations) {
+        if std::mem::replace(&mut self.repair.incarnations, *incarnations) == *incarnations || self.limits.is_empty() {
+            return;
+        }
+        for backlog in self.repair.peers.iter_mut().flatten() {
+            backlog.filled.iter_mut().for_each(Bits::set_all);
+            self.digests.iter().zip(0..).filter(|it| *it.0 != 0).for_each(|(_, bucket)| backlog.enqueue(bucket));
+        }
+    }
+
     pub fn repair_peers(&mut self, env: &mut Env, lifecycle: &Lifecycle) {
+        self.follow_incarnations(&lifecycle.identity.incarnations);
         for &(replica_index, node) in &lifecycle.peers {
             let Some(backlog) = &mut self.repair.peers[replica_index] else { continue };
             if !lifecycle.peer_is_serving(env.now, replica_index) || planted(Bug::NoAntiEntropy) {
@@ -199,6 +233,7 @@ impl PeerBacklog {
             queue: VecDeque::new(),
             queued: Bits::new(buckets),
             suspect: Bits::new(buckets),
+            filled: [Bits::new(buckets), Bits::new(buckets)],
             differing: BTreeSet::new(),
             next_differing: 0,
             debts: BTreeMap::new(),
@@ -243,7 +278,10 @@ impl PeerBacklog {
             return;
         }
         let buckets: Vec<u32> = self.queue.drain(..self.queue.len().min(MAX_OFFER)).collect();
-        buckets.iter().for_each(|&bucket| _ = self.queued.replace(bucket, false));
+        for &bucket in &buckets {
+            self.queued.replace(bucket, false);
+            self.filled[1].replace(bucket, false);
+        }
         let digests = buckets.iter().map(|&bucket| (bucket, digests[bucket as usize])).collect();
         env.outbox.send_durably(to, &Message::Peer(PeerMessage::Offer { number, digests }));
         (self.offer, self.offer_at) = (Some((number, buckets)), env.now + GIVE_UP);
@@ -313,6 +351,14 @@ struct Bits(Vec<u64>);
 impl Bits {
     fn new(count: usize) -> Bits {
         Bits(vec![0; count.div_ceil(64)])
+    }
+
+    fn get(&self, index: u32) -> bool {
+        self.0[index as usize / 64] & 1 << (index % 64) != 0
+    }
+
+    fn set_all(&mut self) {
+        self.0.fill(u64::MAX);
     }
 
     /// Sets a bit, and returns its old value.

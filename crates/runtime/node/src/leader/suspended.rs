@@ -25,7 +25,7 @@ pub const WORK_OF_A_LOOK: usize = 100_000;
 /// There is no need to back off any further than keeps a group to this many ordinary looks a second.
 const FEW_LOOKS: u64 = 100;
 /// No pause is longer than this many seconds, unless it would then take more than `MANY_LOOKS` a second to look at the
-/// whole set. That is half of what looks may do, which leaves the retries of calls their turns.
+/// whole set. That is half of what a node's looks may do, which leaves the retries of calls their turns.
 const LONGEST_PAUSE: u64 = 30;
 const MANY_LOOKS: u64 = 1000;
 
@@ -176,7 +176,7 @@ impl SuspendedSet {
         let by_age = reminder.waited.saturating_mul(weight) / 30;
         // A pause of one second leaves no room for jitter.
         let least = if must_shuffle { 2 } else { 1 };
-        let longest = LONGEST_PAUSE.max(self.weight / MANY_LOOKS);
+        let longest = LONGEST_PAUSE.max(self.weight.saturating_mul(cx.env.groups as u64) / MANY_LOOKS);
         let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).clamp(least, longest);
         let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.

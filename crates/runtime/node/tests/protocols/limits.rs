@@ -109,13 +109,28 @@ fn an_inherited_merge_is_not_called_full_while_a_replica_that_has_it_is_away() {
     assert_eq!([cluster.ask("pay k 1"), cluster.ask("read k")], ["Done", "open abcpaid"]);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a majority is enough to end the workflow")]
 fn a_merge_whose_key_filled_after_its_check_ends_while_a_replica_is_away() {
     let mut cluster = Cluster::new();
     fill_the_key_after_the_check(&mut cluster);
     cluster.kill(SETS[0]);
+    cluster.cut_links.clear();
+    assert_ne!(cluster.ask("pay k 1"), "504", "a majority is enough to end the workflow");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a majority is enough to end the workflow")]
+fn a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full() {
+    let mut cluster = Cluster::new();
+    separate_the_replicas(&mut cluster);
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.send("pay k 1");
+    cluster.wait(10 * MILLISECOND);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.kill(SETS[0]);
+    let leader = cluster.leader(FLOWS);
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
     cluster.cut_links.clear();
     assert_ne!(cluster.ask("pay k 1"), "504", "a majority is enough to end the workflow");
 }
@@ -143,9 +158,7 @@ fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
     }
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the link has been cut for two seconds")]
 fn a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut() {
     for cut in SETS {
         let mut cluster = with_a_full_key();
@@ -278,4 +291,51 @@ fn a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent() {
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.cut_off.insert(SETS[0]);
     assert_eq!(cluster.ask("add k d"), "Full", "a majority is enough to say `full`");
+}
+
+#[test]
+fn a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_too() {
+    for silent in SETS {
+        let mut cluster = with_a_full_key();
+        cluster.cut_off.insert(silent);
+        // Some of these share the key's bucket, which the silent replica then no longer has in full.
+        (0..50).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
+        assert_eq!(cluster.ask("add k d"), "Full");
+    }
+}
+
+#[test]
+fn an_inherited_merge_is_full_without_a_replica_that_is_known_to_be_full_too() {
+    let mut cluster = Cluster::new();
+    fill_the_key_after_the_check(&mut cluster);
+    cluster.wait(SECOND);
+    cluster.kill(SETS[0]);
+    cluster.kill(cluster.leader(FLOWS));
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("pay k 1"), "Full");
+}
+
+#[test]
+fn peers_vouch_for_a_replica_again_once_its_disk_has_been_replaced() {
+    let mut cluster = with_a_full_key();
+    cluster.restart_with(SETS[0], Data::default());
+    cluster.quiesce();
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.cut_off.insert(SETS[0]);
+    assert_eq!(cluster.ask("add k d"), "Full");
+}
+
+#[test]
+fn nobody_vouches_for_a_replica_that_has_missed_the_last_fact() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a,b"), "Done");
+    cluster.quiesce();
+    cluster.disconnect(&SETS[..1], &[SETS[1], SETS[2], GATE]);
+    cluster.disconnect(&[SETS[1], SETS[2], GATE], &SETS[..1]);
+    assert_eq!(cluster.ask("add k c"), "Done");
+    cluster.cut_links.remove(&(GATE, SETS[0]));
+    assert_eq!(cluster.ask("add k d"), "504");
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "open abcd");
 }
