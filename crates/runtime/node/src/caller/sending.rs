@@ -35,6 +35,11 @@ impl Sending {
 impl Caller {
     /// Sends a sub-request if its window has room, and otherwise queues it.
     pub(super) fn offer(&mut self, env: &mut Env, id: CorrelationId) {
+        self.offer_as_of(env, id, env.now);
+    }
+
+    /// The same, for a sub-request that takes its place in the queue as if it had come at `since`.
+    fn offer_as_of(&mut self, env: &mut Env, id: CorrelationId, since: Time) {
         let Some(rpc) = self.rpcs.get(id.rpc) else { return };
         let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
         let (debt, window) = (self.debts.of(sub_request.account), self.windows.of(sub_request.target));
@@ -57,7 +62,7 @@ impl Caller {
             // All ordinary work counts alike here, or in a surge every workflow would fall behind every read.
             self.debts.charge(sub_request.account, if sub_request.cost < EXPENSIVE { 1 } else { sub_request.cost });
         }
-        self.windows.enqueue(env.now, sub_request.target, class, id);
+        self.windows.enqueue(since, sub_request.target, class, id);
     }
 
     fn send(&mut self, env: &mut Env, id: CorrelationId) {
@@ -165,7 +170,9 @@ impl Caller {
                 self.cancel(env, id.rpc);
                 self.end_cancelled(env, id);
             }
-            Some(_) => self.offer(env, id),
+            // A standing queue is served newest first. If a resend were the newest, it would take back the very credits
+            // that it gives up, and those that are never answered would keep the window for ever.
+            Some(_) => self.offer_as_of(env, id, sent_at.unwrap_or(env.now)),
         }
     }
 

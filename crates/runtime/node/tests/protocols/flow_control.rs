@@ -258,10 +258,8 @@ fn keys_whose_workflows_were_expensive_take_turns_while_there_are_ordinary_ones(
     pays.into_iter().for_each(|pay| assert_eq!(cluster.answer(pay), "Done"));
 }
 
-// Expected to fail: see "Known issues" in the README.
 /// The counters' leader lacks the version of the folds, so it never answers them, and they fill the window to it.
 #[test]
-#[should_panic(expected = "the take was never sent")]
 fn requests_that_are_resent_for_ever_do_not_keep_the_window_from_others() {
     let mut cluster = Cluster::tuned(|tuning| tuning.credits = 32..=32);
     (0..40).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
