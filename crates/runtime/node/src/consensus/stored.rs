@@ -35,6 +35,8 @@ pub enum Name<'a> {
     SuspendedFolds(#[serde(skip)] Partition, GroupId),
     /// The outcome of a fold of this key, whose workflow may have been suspended before it heard that.
     Folded(OperationId, &'a Bytes),
+    /// The outcome that goes with a [`DedupRecord::FoldedLarge`], for as long as that record is kept.
+    LargeOutcome(OperationId, &'a Bytes),
     /// That a workflow of this group has sealed the key for good. A forced recovery of the key's own shard may forget that.
     Sealed(&'a Bytes),
 }
@@ -64,6 +66,7 @@ impl Name<'_> {
             | Name::Answer { key, .. }
             | Name::Hold(_, key)
             | Name::Folded(_, key)
+            | Name::LargeOutcome(_, key)
             | Name::Sealed(key) => disk.keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
@@ -103,6 +106,8 @@ pub enum DedupRecord {
     /// The hold was committed or released. A release that overtook its take leaves this record too.
     Settled(TableId, Vec<Bytes>),
     Folded(TableId, Bytes, Outcome),
+    /// The fold's outcome is in the store, since every replica would keep a second's worth of them in memory.
+    FoldedLarge(TableId, Bytes),
 }
 
 impl Counter {

@@ -27,10 +27,8 @@ fn wordy() -> Cluster {
     cluster
 }
 
-// Expected to fail: see "Known issues" in the README.
 /// All of a group's state that is in memory is one value of each checkpoint.
 #[test]
-#[should_panic(expected = "the records hold the values")]
 fn a_burst_of_folds_of_a_large_value_takes_little_memory() {
     let mut cluster = wordy();
     for n in 0..50 {
