@@ -27,14 +27,14 @@ fn wordy() -> Cluster {
     cluster
 }
 
-/// All of a group's state that is in memory is one value of each checkpoint.
+/// All of a group's state that is in memory is one value of each checkpoint. So is an entry that is yet to be applied.
 #[test]
 fn a_burst_of_folds_of_a_large_value_takes_little_memory() {
     let mut cluster = wordy();
     for n in 0..50 {
         assert!(cluster.ask(&format!("say k {n}")).starts_with("Folded"));
         let longest = UNITS.map(|node| cluster.data(node).longest_value());
-        assert!(longest.iter().all(|&bytes| bytes < 3 * VALUE), "the records hold the values: {longest:?}");
+        assert!(longest.iter().all(|&bytes| bytes < 5 * VALUE), "the records hold the values: {longest:?}");
     }
 }
 
