@@ -21,6 +21,10 @@ impl World<'_> {
             Trace::Began { run, op: Op::Seal { table, key }, .. } => {
                 self.sealing.entry(*run).or_default().push((*table, key.clone()))
             }
+            // A deposed leader may have finished this workflow meanwhile, by a path that is never committed.
+            Trace::Ended { run, outcome: Outcome::SealedValue(_), .. } if !self.sealing.contains_key(run) => {
+                self.sealing.insert(*run, Vec::from_iter(self.last_seal_of(*run)));
+            }
             // The workflow goes on at the successor, and its keys are checked when it finishes there.
             Trace::Finished { run } if self.sealing.contains_key(run) && self.gave_up_behind_a_successor(*run) => {}
             Trace::Finished { run } => {
@@ -51,6 +55,15 @@ impl World<'_> {
         let last_try =
             traces.find(|(_, it)| matches!(it, Trace::Began { step, op: Op::Seal { .. }, .. } if step == given_up));
         last_try.is_some_and(|(process, _)| process != deposed)
+    }
+
+    fn last_seal_of(&self, workflow: Run) -> Option<(TableId, Bytes)> {
+        self.history.iter().rev().find_map(|(_, entry)| match entry {
+            Entry::Traced(_, Trace::Began { run, op: Op::Seal { table, key }, .. }) if *run == workflow => {
+                Some((*table, key.clone()))
+            }
+            _ => None,
+        })
     }
 
     fn is_left_frozen(&self, state_key @ (table, key): &(TableId, Bytes)) -> bool {
