@@ -12,15 +12,17 @@
 //! The backlog and the jobs are charged to the node's account of memory, and each has half of what that allows the
 //! rules. Jobs wait for room. A backlog that is over its half forgets *what* has changed in the keys that it has, and
 //! spills other keys to the store. So rules never have a write refused, however far behind they are.
+//!
+//! A job does not wait for a [silent](super::rule_targets) shard. Its key is marked as *owing*, and is run whole once a
+//! shard that was silent has answered.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-use hashbrown::hash_map::Entry;
 
 use super::delta::{Delta, ENTRY_BYTES};
 use super::large::LargeValues;
 use super::rule_run::{Effort, Run, write_bytes};
 use super::rule_sweep::Sweep;
+use super::rule_targets::{News, Number, Targets};
 use super::spilled::SpilledKeys;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
@@ -44,6 +46,7 @@ pub struct RuleEvaluator {
     queue: VecDeque<Bytes>,
     max_listed: usize,
     spilled: SpilledKeys,
+    owing: SpilledKeys,
     pub sweep: Sweep,
     /// How many more jobs may begin before spilled keys have a turn, though the backlog is long.
     jobs_before_unspilling: usize,
@@ -51,10 +54,10 @@ pub struct RuleEvaluator {
     paused: VecDeque<Job>,
     /// No job goes on before this, so that one with many costly rounds cannot take most of the node's time.
     resume_at: Time,
-    in_flight: HashMap<u64, Pass>,
+    in_flight: HashMap<Number, Pass>,
     /// The passes whose causes are saved, and whose consequences have yet to be sent.
-    ready: VecDeque<u64>,
-    next_pass: u64,
+    ready: VecDeque<Number>,
+    targets: Targets,
     stalled: BTreeSet<(Bytes, RuleIndex)>,
     /// The memory that `listed` takes, that the jobs' unfinished runs take, and that the writes in flight take.
     backlog_bytes: usize,
@@ -84,26 +87,29 @@ struct Pass {
     /// Empty once they have been sent.
     consequences: Vec<Derived>,
     bytes: usize,
-    /// The write that the pass waits for.
+    /// The write of the cause, while the pass waits for that.
     rpc: Option<RpcId>,
+    /// How many shards have yet to save the consequences, once those have been sent.
+    unsaved: usize,
 }
 
 impl RuleEvaluator {
     pub(super) fn recover(env: &Env, disk: &mut Disk, rules: &'static [Rule]) -> RuleEvaluator {
-        let (listed, spilled, sweep): (Vec<Bytes>, usize, _) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
+        let (listed, [spilled, owing], sweep): (Vec<Bytes>, _, _) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
         let mut evaluator = RuleEvaluator {
             rules: rules.iter().map(|rule| (rule, (rule.inputs)())).collect(),
             listed: env.new_map(),
             queue: VecDeque::new(),
             max_listed: env.config.tuning.max_listed_keys,
-            spilled: SpilledKeys::recover(disk.keys, spilled),
+            spilled: SpilledKeys::recover(disk.keys, Space::RuleBacklog, spilled),
+            owing: SpilledKeys::recover(disk.keys, Space::RulesOwed, owing),
             sweep: Sweep::recover(env, rules, sweep),
             jobs_before_unspilling: 0,
             paused: VecDeque::new(),
             resume_at: env.now,
             in_flight: env.new_map(),
             ready: VecDeque::new(),
-            next_pass: 0,
+            targets: Targets::default(),
             stalled: BTreeSet::new(),
             backlog_bytes: 0,
             run_bytes: 0,
@@ -120,7 +126,7 @@ impl RuleEvaluator {
 
     pub(super) fn checkpoint(&self) -> (Bytes, Bytes) {
         let listed = Vec::from_iter(self.listed.keys().chain(self.only_stalled_keys()));
-        Meta::RuleBacklog.entry(&(listed, self.spilled.count(), &self.sweep.saved))
+        Meta::RuleBacklog.entry(&(listed, [self.spilled.count(), self.owing.count()], &self.sweep.saved))
     }
 
     fn only_stalled_keys(&self) -> BTreeSet<&Bytes> {
@@ -173,14 +179,15 @@ impl RuleEvaluator {
     pub(super) fn spill(&mut self, disk: &mut Disk, key: &[u8]) {
         if !planted(Bug::SpilledKeyForgotten) {
             self.spilled.insert(&mut disk.cache, key);
+            self.spilled.begin_lap(disk.keys);
         }
     }
 
     /// Spilled keys fill only half of the backlog's room, so that new changes keep their deltas and do not spill in turn.
-    /// While new changes keep it fuller than that, spilled keys get up to half of the jobs. A sweep's keys count as spilled.
+    /// While new changes keep it fuller than that, spilled keys get up to half of the jobs. Swept and owing keys count as spilled.
     fn can_unspill(&self) -> bool {
         let quarters = if self.jobs_before_unspilling == 0 { 3 } else { 1 };
-        (self.spilled.count() > 0 || self.sweep.is_under_way())
+        (self.spilled.has_due() || self.owing.has_due() || self.sweep.is_under_way())
             && self.backlog_bytes <= self.allowance / 4 * quarters
             && self.listed.len() <= self.max_listed / 2 * quarters
     }
@@ -190,9 +197,8 @@ impl RuleEvaluator {
         let budget = env.config.tuning.chunk_bytes.min(self.allowance / 8) / 20;
         let mut keys = self.sweep.take(disk, budget);
         keys.retain(|key| self.is_watched(key));
-        if self.spilled.count() > 0 {
-            keys.extend(self.spilled.take(disk.keys, &mut disk.cache, budget));
-        }
+        keys.extend(self.spilled.take(disk.keys, &mut disk.cache, budget));
+        keys.extend(self.owing.take(disk.keys, &mut disk.cache, budget));
         keys.iter().for_each(|key| self.list(key, None, FactsRef::default()));
         self.jobs_before_unspilling = 1 + 2 * keys.len();
     }
@@ -201,20 +207,24 @@ impl RuleEvaluator {
     /// next iteration. A long job has one pass in each iteration, so that it and the other keys never starve each other.
     pub(super) fn flush(&mut self, env: &mut Env, disk: &mut Disk, large: &LargeValues, caller: &mut Caller) {
         self.allowance = env.memory.allowance(Holder::Rules);
+        for pass in self.targets.review(env, caller) {
+            self.owing.insert(&mut disk.cache, &self.in_flight[&pass].job.key);
+            self.end_write(pass);
+        }
         if self.can_unspill() {
             self.unspill(env, disk);
         }
         if self.can_resume() && env.now >= self.resume_at {
             let job = self.paused.pop_front().expect("a job is paused");
-            self.begin_pass(env, caller, job);
+            self.begin_pass(env, disk, caller, job);
         }
         let mut work = 0;
         while work < env.config.tuning.chunk_bytes {
             work += match self.ready.pop_front() {
-                Some(number) => self.send_consequences(env, caller, number),
+                Some(number) => self.send_consequences(env, disk, caller, number),
                 None if self.can_begin() => {
                     let job = self.begin_job(disk, large);
-                    self.begin_pass(env, caller, job)
+                    self.begin_pass(env, disk, caller, job)
                 }
                 None => break,
             };
@@ -264,7 +274,7 @@ impl RuleEvaluator {
 
     /// Runs a job until it ends or one of its runs has filled a slice, and begins to save what follows. Returns the work
     /// done.
-    fn begin_pass(&mut self, env: &mut Env, caller: &mut Caller, mut job: Job) -> usize {
+    fn begin_pass(&mut self, env: &mut Env, disk: &mut Disk, caller: &mut Caller, mut job: Job) -> usize {
         let (table, name) = split(Space::Lattice, &job.key).expect("only lattice keys are listed");
         let (mut cause, mut consequences, mut effort) = (Facts::default(), Vec::new(), Effort::default());
         while let Some((index, mut run)) = job.runs.pop_front() {
@@ -291,13 +301,13 @@ impl RuleEvaluator {
         let cause = Derived { table, key: name.into(), facts: job.only_new_facts.take().unwrap_or(cause) };
         let consequences = by_target(consequences);
         let bytes = consequences.iter().chain([&cause]).map(write_bytes).sum();
-        self.next_pass += 1;
+        let number = self.targets.next_number();
         self.pass_bytes += bytes;
-        let rpc = (!cause.facts.is_empty())
-            .then(|| caller.begin(env, Owner::Rule(self.next_pass), Work::merge(env, [cause], true)));
-        self.in_flight.insert(self.next_pass, Pass { job, consequences, bytes, rpc });
+        let rpc =
+            (!cause.facts.is_empty()).then(|| caller.begin(env, Owner::Rule(number), Work::merge(env, [cause], true)));
+        self.in_flight.insert(number, Pass { job, consequences, bytes, rpc, unsaved: 0 });
         if rpc.is_none() {
-            self.send_consequences(env, caller, self.next_pass);
+            self.send_consequences(env, disk, caller, number);
         }
         work
     }
@@ -318,27 +328,47 @@ impl RuleEvaluator {
     }
 
     /// Returns the work done.
-    fn send_consequences(&mut self, env: &mut Env, caller: &mut Caller, number: u64) -> usize {
+    fn send_consequences(&mut self, env: &mut Env, disk: &mut Disk, caller: &mut Caller, number: Number) -> usize {
         let pass = self.in_flight.get_mut(&number).expect("it was ready");
-        let work = Work::merge(env, std::mem::take(&mut pass.consequences), false);
-        pass.rpc = Some(caller.begin(env, Owner::Rule(number), work));
-        pass.bytes
+        let (begun, left_some_out) = self.targets.send(env, caller, number, std::mem::take(&mut pass.consequences));
+        if left_some_out {
+            self.owing.insert(&mut disk.cache, &pass.job.key);
+        }
+        let work = pass.bytes;
+        pass.unsaved = begun;
+        self.end_if_saved(number);
+        work
     }
 
-    /// Notes that a pass's cause has been saved, or else its consequences.
-    pub fn saved(&mut self, env: &mut Env, number: u64) {
-        let Entry::Occupied(mut pass) = self.in_flight.entry(number) else { return };
-        pass.get_mut().rpc = None;
-        if !pass.get().consequences.is_empty() {
+    /// Notes that a pass's cause has been saved, or that a target has answered.
+    pub fn saved(&mut self, env: &mut Env, disk: &Disk, number: Number) {
+        if let Some(pass) = self.in_flight.get_mut(&number) {
+            pass.rpc = None;
             return self.ready.push_back(number);
         }
-        let Pass { job, bytes, .. } = pass.remove();
-        self.pass_bytes -= bytes;
-        self.end_pass(job);
+        match self.targets.answered(env.now, number) {
+            Some(News::Saved(pass)) => self.end_write(pass),
+            Some(News::Revived) => self.owing.begin_lap(disk.keys),
+            None => {}
+        }
         env.memory.set(Holder::Rules, self.bytes());
     }
 
-    /// Goes on with a job, all of whose consequences so far are saved.
+    /// Notes that one shard has saved its part of a pass, or is owed it.
+    fn end_write(&mut self, number: Number) {
+        self.in_flight.get_mut(&number).expect("its write was in flight").unsaved -= 1;
+        self.end_if_saved(number);
+    }
+
+    fn end_if_saved(&mut self, number: Number) {
+        if self.in_flight[&number].unsaved == 0 {
+            let Pass { job, bytes, .. } = self.in_flight.remove(&number).expect("it is in flight");
+            self.pass_bytes -= bytes;
+            self.end_pass(job);
+        }
+    }
+
+    /// Goes on with a job, all of whose consequences so far are saved or owed.
     fn end_pass(&mut self, job: Job) {
         if !job.runs.is_empty() {
             self.paused.push_back(job);
@@ -358,6 +388,7 @@ impl RuleEvaluator {
             rpc.into_iter().for_each(|rpc| caller.cancel(env, rpc));
             jobs.push(job);
         }
+        self.targets.cancel_writes(env, caller);
         self.ready.clear();
         (self.run_bytes, self.pass_bytes) = (0, 0);
         for Job { key, .. } in jobs {
@@ -375,10 +406,8 @@ impl RuleEvaluator {
     }
 
     pub fn backlog(&self) -> usize {
-        self.listed.len()
-            + self.spilled.count()
-            + self.only_stalled_keys().len()
-            + usize::from(self.sweep.is_under_way())
+        let marked = self.spilled.count() + self.owing.count();
+        self.listed.len() + marked + self.only_stalled_keys().len() + usize::from(self.sweep.is_under_way())
     }
 
     pub fn is_stalled(&self) -> bool {

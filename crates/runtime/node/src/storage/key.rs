@@ -22,6 +22,8 @@ pub enum Space {
     Frozen,
     /// A mark for each lattice key whose rules have yet to run, and that there was no memory to list.
     RuleBacklog,
+    /// A mark for each lattice key from which something follows that a silent shard has not been sent.
+    RulesOwed,
 }
 
 pub type Key = SmallVec<[u8; 96]>;

@@ -5,11 +5,11 @@ use becalm_node::*;
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::deltas::{FACTS_SEEN, WATCHED_SETS};
 
-const TARGET: [NodeId; 3] = [10, 11, 12];
-const KEYS: usize = 40;
+pub const TARGET: [NodeId; 3] = [10, 11, 12];
+pub const KEYS: usize = 40;
 
 /// Two shards of sets, with the rule that puts `xb` under `aN` for a key that has `aN` and `b`.
-fn two_shards(tune: fn(&mut Tuning)) -> Cluster {
+pub fn two_shards(tune: fn(&mut Tuning)) -> Cluster {
     let roles = vec![vec![SETS.into(), TARGET.into()], vec![FLOWS.into()], vec![UNITS.into()]];
     let mut cluster = Cluster::with_shards(1, roles);
     (cluster.edited_sets, cluster.fronts, cluster.tune) = (Some(&WATCHED_SETS), false, Some(tune));
@@ -18,19 +18,19 @@ fn two_shards(tune: fn(&mut Tuning)) -> Cluster {
     cluster
 }
 
-fn keys_in(cluster: &Cluster, shard: u16, prefix: &str) -> Vec<String> {
+pub fn keys_in(cluster: &Cluster, shard: u16, prefix: &str) -> Vec<String> {
     let (layout, keys) = (cluster.layout(), (0..).map(|n| format!("{prefix}{n}")));
     keys.filter(|key| layout.shard_of(0, key.as_bytes()).index == shard).take(KEYS).collect()
 }
 
 /// Gives each of many keys in the shard `from` a consequence in the second shard.
-fn derive(cluster: &mut Cluster, from: u16) {
+pub fn derive(cluster: &mut Cluster, from: u16) {
     for (cause, consequence) in keys_in(cluster, from, "k").iter().zip(keys_in(cluster, 1, "a")) {
         assert_eq!(cluster.ask(&format!("add {cause} {consequence},b")), "Done");
     }
 }
 
-fn consequences(cluster: &mut Cluster) -> usize {
+pub fn consequences(cluster: &mut Cluster) -> usize {
     keys_in(cluster, 1, "a").iter().filter(|key| cluster.ask(&format!("read {key}")) == "open xb").count()
 }
 
@@ -42,7 +42,7 @@ fn force_recovery(cluster: &mut Cluster, lost: &[NodeId]) {
 fn usual(_: &mut Tuning) {}
 
 /// Every change is followed by a checkpoint, so a restart finds nothing in the log.
-fn always_checkpointed(tuning: &mut Tuning) {
+pub fn always_checkpointed(tuning: &mut Tuning) {
     (tuning.log_bytes, tuning.max_listed_keys) = (0, 4);
 }
 
