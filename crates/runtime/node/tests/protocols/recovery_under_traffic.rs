@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use becalm_node::{Input, MILLISECOND, NodeId, RequestId, SECOND, WaitsFor};
 
-use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 
 const STOCK: usize = 40;
 /// A shard has been founded before it has sent or received this many packets.
@@ -52,19 +52,29 @@ impl Run {
         }
     }
 
+    /// The first replica that keeps its data is to be the founder. Unless it is the only one, it misses the latest entries of
+    /// group 1, which must then go on from another's log; or in a shard that has no groups, the latest adds.
     fn stall(&mut self, loses_data: bool) {
+        let (lost, kept) = self.shard.split_at(if loses_data { self.shard.len() / 2 + 1 } else { 0 });
+        let lost = lost.to_vec();
+        self.cluster.wait(3 * SECOND);
+        if kept.len() > 1 {
+            let leader = self.shard.iter().find(|&&node| self.cluster.status(node).leads.contains(&1));
+            self.cluster.disconnect(&[*leader.unwrap_or(&GATE)], &kept[..1]);
+        }
         (0..4).for_each(|_| self.visit());
         self.cluster.wait(100 * MILLISECOND);
         self.visit();
         if loses_data {
             self.cluster.drain();
-            let lost = self.shard.iter().take(self.shard.len() / 2 + 1);
-            lost.for_each(|&node| self.cluster.restart_with(node, Data::default()));
+            lost.iter().for_each(|&node| self.cluster.restart_with(node, Data::default()));
         } else {
             self.advance(25);
             self.cluster.anchors.retain(|node, _| !self.shard.contains(node));
             self.shard.iter().for_each(|&node| self.cluster.start(node));
         }
+        self.cluster.drain();
+        self.cluster.cut_links.clear();
         self.visit();
         self.cluster.wait(SECOND);
     }
@@ -169,7 +179,7 @@ fn key(visit: usize) -> String {
     format!("{}{visit}", ["slow", "quick"][visit % 2])
 }
 
-/// A recovery has ended before its shard has sent or received this many packets.
+/// Roughly how many packets a shard sends or receives before all of its replicas have caught up.
 fn steps(replicas: usize) -> usize {
     45 * replicas * replicas
 }
