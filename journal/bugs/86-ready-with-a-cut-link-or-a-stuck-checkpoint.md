@@ -20,7 +20,7 @@ The audit's `ready_with_a_cut_link` fails without the fix, on real processes. `a
 and two tests named `a_cluster_is_not_ready_while_…` in `operate/src/status/tests.rs` the command's. These four need what the fix added, so they could not be run without it.
 
 ## Cost
-By reasoning: each `--ready` that gets so far makes every replica exchange a message with every node, and without hubs connect to it. This was not run on hundreds of nodes.
+By reasoning: each `--ready` that gets so far makes every replica exchange a message with every node, and without hubs connect to it. A rolling restart through hubs passed, but this was not run on hundreds of nodes.
 With a cut link it takes `--timeout` to fail. Any cut fails it, even one that a shard of five could bear, or one between roles that never talk. No format changes.
 
 ## Review

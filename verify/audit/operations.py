@@ -200,6 +200,8 @@ class Operations(Faults):
     def ready_with_a_cut_link(self):
         """One node cannot reach one replica of another shard. It would have no majority if another of those were stopped."""
         c = self.cluster
+        if c.hubs:
+            raise SystemExit("ready_with_a_cut_link needs a run without hubs, which carry packets around such a link")
         for callers, role in (c.gateways or c.of("stock"), "cart"), (c.of("checkout"), "stock"):
             pair = [self.rng.choice(callers)], [self.rng.choice(c.of(role))]
             with c.change("one link between shards cut", 3):
