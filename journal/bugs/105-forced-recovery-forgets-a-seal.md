@@ -28,4 +28,5 @@ The reviewer who found the bug ran 2,400 random schedules of recoveries on the f
 - Each checkout of such a key left it frozen, for an operator to reopen. Its fence is now lifted at once.
 - A leader panicked when a recovery had left more suspended workflows in its store than it had counted. A recovered group no longer trusts that count to skip a lookup. Only a random schedule showed this, and no scripted test does.
 
-A packet with the forgotten fence that is delayed for the whole of the recovery would freeze the key again, and let the commit erase later adds. That was found on paper, and is not guarded against.
+Review on paper found that a copy of the forgotten fence, delayed for the whole of the recovery, froze the key again and let the commit erase later adds. A fence now names the incarnations that its sender knew,
+and is refused once most of them have ended. So a leader's first fence at a shard that it has never heard from takes one more round trip. `a_fence_that_is_delayed_for_the_whole_of_a_recovery_…` failed before.

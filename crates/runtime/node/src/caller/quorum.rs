@@ -6,22 +6,19 @@
 //! limit, but only copies what its *suppliers* have said that they hold, and is refused once one of them has lost its
 //! data. So a key never has more facts than its limit times its replicas.
 
+mod judging;
+
 use std::mem::replace;
 
 use super::peers::Peers;
-use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
+use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
     CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
     ToReplica,
 };
-use crate::{
-    Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
-};
-
-/// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
-const HEDGE: Micros = 4 * MILLISECOND;
+use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
 pub struct Quorum {
     shard: Shard,
@@ -145,7 +142,7 @@ impl Quorum {
                 return Some(Quorum::merge(env, Merger::Forwarder(allowed), table, key.into(), facts.to_facts()));
             }
             ToReplica::Read => (Stage::Read, FactsRef::default()),
-            ToReplica::Fence { token } => (Stage::Fence { token }, FactsRef::default()),
+            ToReplica::Fence { token, .. } => (Stage::Fence { token }, FactsRef::default()),
             ToReplica::SealDecision { phase, sealed_value, payload } => {
                 (Stage::SealDecision { phase, payload: payload.into() }, sealed_value)
             }
@@ -171,7 +168,10 @@ impl Quorum {
     }
 
     pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
-        self.first_incarnations = peers.incarnations(env, self.shard);
+        self.first_incarnations = match self.stage {
+            Stage::Fence { .. } => peers.witnessed(env, self.shard),
+            _ => peers.incarnations(env, self.shard),
+        };
         self.choose_recipients(env, peers);
         let is_direct = matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. });
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
@@ -239,7 +239,10 @@ impl Quorum {
             }
             Stage::Check { .. } => ToReplica::Check { facts },
             Stage::Read => ToReplica::Read,
-            &Stage::Fence { token } => ToReplica::Fence { token },
+            &Stage::Fence { token } => {
+                let heard = std::array::from_fn(|index| self.first_incarnations[index].max(self.incarnations[index]));
+                ToReplica::Fence { token, heard }
+            }
             &Stage::FenceRepair { token } => {
                 ToReplica::WriteBack { phase: Phase::frozen(token), facts, suppliers: self.suppliers() }
             }
@@ -306,6 +309,7 @@ impl Quorum {
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
+            (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
             // A key is sealed only once, so one replica can tell whose seal it is.
             (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
@@ -454,139 +458,6 @@ impl Quorum {
         }
         if facts == self.facts.view() {
             self.flagged |= voter;
-        }
-    }
-
-    /// Ends the exchange if a majority has voted. Otherwise it begins a repair if one is needed, or goes on waiting.
-    fn judge(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
-        let replicas = env.replicas(self.shard).len() as u32;
-        let majority = |mask: u8| mask.count_ones() > replicas / 2;
-        let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
-        match self.stage {
-            Stage::Sealed { ref payload, ref mut outcome, .. } if enough => {
-                let note = SealPayload::decode(payload).note;
-                let read = || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: note.into() };
-                return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
-            }
-            Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
-            Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
-            Stage::SealDecision { ref payload, .. } if self.votes != 0 && self.flagged != 0 => {
-                let (payload, outcome) = (payload.clone(), Some(Box::new(Outcome::Done)));
-                let before = Box::new((replace(&mut self.stage, Stage::Read), self.facts.clone()));
-                (self.stage, self.suppliers) = (Stage::Sealed { payload, outcome, before }, self.votes);
-                let unfenced = std::mem::take(&mut self.flagged);
-                self.write_seal_back(env, correlation_id, unfenced);
-            }
-            // Only a forced recovery can make a majority forget a fence. The commit is forgotten with it.
-            Stage::SealDecision { .. } if majority(self.flagged) => {
-                env.notice("a key's shard has forgotten a fence, so the key stays open although its seal is committed");
-                return SubRequestStatus::Done(Outcome::Done);
-            }
-            Stage::Fence { token }
-                if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
-            {
-                covered("sealed value written back");
-                (self.stage, self.votes) = (Stage::FenceRepair { token }, self.flagged);
-                self.send(env, correlation_id, !self.votes);
-            }
-            Stage::Fence { .. } | Stage::FenceRepair { .. } if enough => {
-                return SubRequestStatus::Done(Outcome::SealedValue(std::mem::take(&mut self.facts)));
-            }
-            Stage::Read if enough && !majority(self.flagged) && !planted(Bug::ReadWithoutRepair) => {
-                covered("read repair");
-                env.counts.read_repairs += 1;
-                (self.stage, self.votes) = (Stage::ReadRepair, self.flagged);
-                self.send(env, correlation_id, !self.votes);
-            }
-            Stage::Read | Stage::ReadRepair if enough => {
-                return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
-            }
-            Stage::Check { .. } if enough => {
-                let full = majority(self.flagged).then(|| self.key.clone());
-                return SubRequestStatus::Done(Outcome::FullKeys(Vec::from_iter(full)));
-            }
-            // A coordinator may be one of several for the same merge, so what to do at a size limit is left to the owner.
-            Stage::Merge { .. } if matches!(self.merger, Some(Merger::Forwarder(_))) => {}
-            Stage::Merge { forced: false } if self.is_full(replicas) && !self.stays_unknown() => {
-                return SubRequestStatus::Done(Outcome::Full);
-            }
-            Stage::Merge { forced: false }
-                if self.votes != 0 && (self.flagged != 0 || self.merger == Some(Merger::Holder)) =>
-            {
-                covered("merge passed a limit to repair");
-                self.force(env, correlation_id, self.votes);
-            }
-            _ => {}
-        }
-        self.wait(env, correlation_id)
-    }
-
-    /// Acts on a majority's replies to a probe. What follows is a new round, in which its late replies do not count.
-    fn judge_probe(&mut self, env: &mut Env, correlation_id: CorrelationId, probe: Probe) -> SubRequestStatus {
-        let (token, all_have_answered) =
-            (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
-        self.stage = match (probe.purpose, probe.doubt(self.probed)) {
-            (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
-                return SubRequestStatus::Done(Outcome::HoldLost);
-            }
-            (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
-            (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
-            (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
-            (Purpose::Fence | Purpose::Reopen, Some(FencingToken(token))) => {
-                covered("key in doubt");
-                return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
-            }
-            (Purpose::Fence, None) => Stage::Fence { token },
-            (Purpose::Reopen | Purpose::EndDoubt, _) => {
-                Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() }
-            }
-        };
-        (self.votes, self.round) = (0, self.round + 1);
-        self.send(env, correlation_id, u8::MAX);
-        SubRequestStatus::Waiting
-    }
-
-    fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
-        if self.frozen != 0 && self.open > self.frozen_at {
-            covered("unfroze a replica that missed a release");
-            // The replica then says that the key has changed. Its reply to this must not pass for a vote.
-            let reopen = ToReplica::SealDecision { phase: self.open, sealed_value: FactsRef::default(), payload: &[] };
-            self.post(env, CorrelationId { sub_request: u32::MAX, ..correlation_id }, self.frozen, reopen);
-            return SubRequestStatus::RetryIn(RESEND_DELAY);
-        }
-        let replicas = env.replicas(self.shard).len() as u32;
-        match self.stage {
-            // No majority can be had until some replica thaws, and says so.
-            _ if replicas - self.frozen.count_ones() <= replicas / 2 => SubRequestStatus::Parked,
-            Stage::Read | Stage::Sealed { .. } if self.asked.trailing_ones() < replicas => {
-                SubRequestStatus::RetryIn(HEDGE)
-            }
-            _ => SubRequestStatus::Waiting,
-        }
-    }
-
-    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. A majority must say so
-    /// itself, so that if one of them loses its disk, another makes it full again as it catches up.
-    fn is_full(&self, replicas: u32) -> bool {
-        let silent = self.asked & !self.flagged & (!self.vouched | self.votes) & ((1 << replicas) - 1);
-        self.flagged.count_ones() > replicas / 2 && (silent == 0 || planted(Bug::FullIgnoresASilentReplica))
-            || self.flagged != 0 && planted(Bug::FullOnOneReplica)
-    }
-
-    /// Whether a gateway does better to say that it does not know than to say `full`. An incarnation that has ended
-    /// meanwhile may have stored the facts on a volume that is only unmounted. A workflow has no such choice.
-    fn stays_unknown(&self) -> bool {
-        let has_ended =
-            |index: usize| self.asked & 1 << index != 0 && self.first_incarnations[index] != self.incarnations[index];
-        self.merger == Some(Merger::Ordinary) && (0..self.incarnations.len()).any(has_ended)
-    }
-
-    fn trusts_one_replica(&self) -> bool {
-        match self.stage {
-            Stage::Merge { .. } => planted(Bug::AckOnOneCopy),
-            Stage::Fence { .. } => planted(Bug::SealFromOneReplica),
-            Stage::Sealed { .. } => planted(Bug::OneSealedReplicaSuffices),
-            _ => false,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use becalm_node::{NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, SETS};
 use crate::stocked;
 
 const SURVIVOR: NodeId = SETS[2];
@@ -100,4 +100,22 @@ fn a_late_copy_of_a_forgotten_commit_does_not_erase_adds_once_the_key_is_fenced_
     cluster.ask("buy k 2");
     cluster.deliver_again(copies);
     assert!(cluster.ask("read k").contains('b'), "a commit has erased an acknowledged add");
+}
+
+#[test]
+fn a_fence_that_is_delayed_for_the_whole_of_a_recovery_does_not_let_its_commit_erase_adds() {
+    let mut cluster = with_a_key();
+    let leader = cluster.leader(FLOWS);
+    cluster.disconnect(&[leader], &[SURVIVOR]);
+    cluster.disconnect(&SETS[..2], &[SURVIVOR]);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.cut_links.retain(|link| link.0 == leader);
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("add k b"), "Done");
+    cluster.deliver_lost(leader, SURVIVOR);
+    cluster.cut_links.clear();
+    cluster.stuck = None;
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
 }
