@@ -27,7 +27,18 @@ All of this is reasoned, and not measured.
 - The format changes: the store has a new space of keys, and a checkpoint has their count.
 - A change to a key that cannot be listed costs a read of the store. The key's rules later run on its whole value, and send again what they had sent before.
 - Nothing slows down writers whose rules cannot keep up. The rules then fall further behind, which `becalm_rule_backlog` shows.
-- Rules whose targets are up still wait behind those whose target is down. The README lists that limit.
+
+## A dead shard still held up the rules for all others
+Passes that waited for a dead shard kept the rules' memory, and their keys' later changes. With one of two target roles down, on real processes with 16 MiB, the other had only 460 of 3,000 facts.
+
+Now a pass writes to each shard by itself (`node/src/crdt/rule_targets.rs`). A shard that completes nothing for a second is sent an empty merge, and if that has no answer for two more it is *silent*. Its writes are then given up,
+and each key that owes it something gets a mark in the store. When the empty merge is answered, or at a start, the marked keys are run whole. The same run then had all 3,000 during the outage, and both roles had them all afterwards, with a restart of the sources between.
+
+Three tests in `node/tests/protocols/rule_targets.rs` fail without this. Another has restarts, and a shard that comes and goes. The last has a shard whose every answer takes 5 s. That one fails if patience does not follow
+the time of the shard's last answer, since each write is then given up before it ends.
+
+The costs are reasoned, and not measured. Other keys can wait for 3 s as an outage begins. After it, marked keys send again all that follows from them, and a round that fitted on new facts may not fit on the whole key, which is reported.
+The format has another space of keys.
 
 ## Review
 An independent review read the marks, their count and the checkpoint for a lost key or a loop that never rests, and found none. The run that is described in [05](05-rule-over-its-budget-loses-facts.md#review) had no write refused.

@@ -35,6 +35,18 @@ in most the calling thread had little to do, probably because the clients were s
 With the fix, no honest checkout was lost in any of the 18 runs, and a full window costs the calling thread about what the control does. We therefore put the two showings down to starvation, though we did not recreate that load.
 It showed a third time at 9bf5cc4, beside the whole test suite: 29 of the last 200 honest checkouts were not confirmed. The same build on an idle machine confirmed all 400.
 
+That was then recreated at `1374045`, by putting all nodes on one core beside spinning processes. A third variant has the same checkouts, but the provider answers them all, so no call hangs.
+These are single runs, of how many of the last 200 honest checkouts took over 2 s, with the CPU seconds of the calling thread:
+
+| Spinning processes | As reported | Control | No call hangs |
+| --- | --- | --- | --- |
+| 0 (two runs) | 0 (5.6 and 5.0 s) | 0 (5.4 and 5.0 s) | 0 (2.3 and 2.2 s) |
+| 4 | 50 (3.6 s) | 86 (3.2 s) | 0 (1.9 s) |
+| 12 | 105 (1.2 s) | 114 (1.3 s) | 84 (0.7 s) |
+
+So it is starvation, and not ports: it shows as much in the control, from the first 10 s, before any window is full, and in the end with no hanging call at all. The calling thread never comes near the 26 s that it took at `08985fa` on the same day.
+Calls that hang do take two to three times the CPU of those that are answered, so a node that is short of CPU is overloaded somewhat sooner.
+
 ## Cost
 With the usual range of ports, one service can have 11,292 calls in flight from a node, where it had 16,000. A wider `net.ipv4.ip_local_port_range` gives the rest back.
 Nodes that share a machine and call the same address still share its ports.

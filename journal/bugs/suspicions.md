@@ -8,6 +8,7 @@ Each of these was suspected, and has since been proved or dismissed.
 | A call over HTTPS fails while the leader's clock is outside the certificate's dates. | Proved: [96](96-one-wrong-clock-stops-https-calls.md). |
 | A resend enters its window as the newest, and may starve the others. | Proved: [98](98-resends-starve-a-window.md). |
 | Folds' deduplication records are outside the account of memory. | Proved: [99](99-fold-records-hold-large-values.md). |
+| [52](52-hanging-calls-use-up-ports.md) showed again under heavy load after its fix. | Dismissed: it was starvation of CPU, which that entry now shows. |
 | A replay under a new build is charged by the new costs, and might take another path. | Dismissed: see below. |
 | Just past the passing rate, some checkouts took 15 s over their retries. | Not measured again. A standing queue is served newest first by design, so in an overload a workflow's step can wait until the load falls. Each attempt is still answered in time. |
 
