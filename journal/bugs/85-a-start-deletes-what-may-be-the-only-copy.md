@@ -31,8 +31,6 @@ Every other place that destroys bytes:
 | `prepare --restored` erases the anchor | The operator has said that it is old. That only makes the node wait. |
 | `sums` and `suspects` are rewritten | They hold no data, and their loss condemns nothing. |
 
-The rule trusts the anchor. If old data *and* its anchor are copied over a folder, `prepare --restored` is skipped, and no later log file is left to contradict them, the folder looks like one that crashed, and the newer tables go.
-
 ## Test
 Four tests in `server/src/disk/leftover_tests.rs` fail without the fix, one for each case above, and the fifth shows that a crash's debris is still deleted. The two tests named `leftovers_that_no_anchor_speaks_for_…` in
 `crashes/aside.rs` cut the power, fail, or fill the disk at every system call of such a start. All the other crash tests now also require that sound data with an anchor leaves no leftovers.
@@ -43,3 +41,12 @@ A restored backup often leaves a harmless folder of leftovers, with up to one lo
 ## Review
 An attack on paper found that leftovers may be a whole store, and then leave no room to catch up, as in [30](30-set-aside-data-leaves-no-room.md). Nothing says whose they are, so they stay, and `status` says to move them.
 It also found the limit above to be wider than it was first stated.
+
+**The first fix trusted any anchor.** If old data *and* its anchor were copied over a folder, and `prepare --restored` was skipped, the newer tables were still deleted. Such a folder shows one of two things that no crash leaves:
+an unlisted table with a position beyond the log's end, or a log file of another history. The anchor now vouches only if there is neither. The two tests in `leftover_tests.rs` whose names end in `with_its_anchor` failed before that.
+What the copy itself writes over is gone, of course.
+
+The crash tests then found that a power cut could undo the deletion of one spare log file and not that of the next, which looked like another history. So each such deletion is now synced. That costs the log's thread one sync of a folder
+for each file beyond its 16 spare ones, and was not timed.
+
+The reader of manifests was compared with the library's writer, whose version is pinned. They agree on empty levels and on many runs, and blob files have a section of their own.

@@ -91,3 +91,23 @@ fn what_a_crash_left_is_deleted_if_the_anchor_vouches_for_the_rest() {
     assert!(machine.is_trusted() && snapshot(&machine.path("data/store/tables")) == tables);
     assert!(snapshot(&machine.path("data/store/unlisted")).is_empty() && !machine.path("data/leftovers").exists());
 }
+
+/// The backup's log file has the name of the present one and replaces it, so only the tables have the later writes.
+#[test]
+fn newer_tables_are_kept_when_a_backup_is_copied_over_them_with_its_anchor() {
+    let (machine, backup) = (Machine::new("a"), scratch());
+    machine.run(|node| {
+        node.commit(3, 10).checkpoint();
+        copy(&machine.path(""), backup.path());
+        node.commit(3, 10).checkpoint();
+    });
+    assert_keeps(&machine, &["store/tables"], || copy(backup.path(), &machine.path("")));
+}
+
+#[test]
+fn data_is_kept_when_an_earlier_disk_with_a_longer_log_is_copied_over_it_with_its_anchor() {
+    let (earlier, present) = (Machine::new("a"), Machine::new("a"));
+    earlier.run(|node| _ = node.commit(20, 2000).checkpoint().commit(1, 10).checkpoint());
+    present.run(|node| _ = node.commit(2, 10).checkpoint().commit(2, 10));
+    assert_keeps(&present, &["store/tables", "log"], || copy(&earlier.path(""), &present.path("")));
+}

@@ -4,13 +4,21 @@
 //! A crash leaves such things, and so do rot and a backup that is copied over newer data. They are known to be of no
 //! value only if the anchor *vouches* for the rest, which then has all that the node ever acknowledged. Otherwise they may
 //! be the only copy of some writes, and go to `DIR/leftovers`, where nothing but an operator deletes them.
+//!
+//! The anchor may have come from the backup too. So it does not count beside what no crash leaves: a table that is ahead
+//! of the log, or a log file of another history.
 
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use becalm_node::Position;
+use lsm_tree::{Cache, Checksum, Table};
+
 use super::anchor::Found;
 use super::chain::Chain;
+use super::contents::claims_too_much;
+use super::errors::{is_damage, of_reading};
 use super::files::{create_folder, free_name, paths_in, sync};
 use super::manifest::UNLISTED;
 
@@ -31,24 +39,34 @@ impl Leftovers {
     /// Otherwise it keeps both.
     pub fn settle(&self, chain: &mut Chain, anchor: Option<&Found>) -> io::Result<()> {
         let unlisted = paths_in(&self.data.join("store").join(UNLISTED))?;
-        if anchor.is_some_and(|found| chain.segment_at(found.anchor.position) == Some(found.patch.segment)) {
+        let strays = chain.take_strays();
+        if anchor.is_some_and(|found| chain.segment_at(found.anchor.position) == Some(found.patch.segment))
+            && strays.is_empty()
+            && !unlisted.iter().any(|file| may_be_ahead(file, chain.end.position))
+        {
             return unlisted.iter().try_for_each(fs::remove_file);
         }
+        // These go first, since a start that found them without the strays would delete them.
+        self.keep(&unlisted)?;
         let log = self.data.join("log");
-        let mut files = unlisted;
-        files.extend(chain.take_strays().iter().map(|segment| segment.path(&log)));
+        let mut files = Vec::from_iter(strays.iter().map(|segment| segment.path(&log)));
         for segment in std::mem::take(&mut chain.empty) {
             match is_blank(&fs::read(segment.path(&log))?) {
                 true => chain.empty.push(segment),
                 false => files.push(segment.path(&log)),
             }
         }
-        if !files.is_empty() {
-            self.open_folder()?;
-            files.iter().try_for_each(|file| fs::rename(file, free_name(&self.folder(), file)?))?;
-            sync(&self.folder())?;
-        }
+        self.keep(&files)?;
         chain.end_offset.map_or(Ok(()), |offset| self.copy_unless_blank_from(&chain.end.segment.path(&log), offset))
+    }
+
+    fn keep(&self, files: &[PathBuf]) -> io::Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.open_folder()?;
+        files.iter().try_for_each(|file| fs::rename(file, free_name(&self.folder(), file)?))?;
+        sync(&self.folder())
     }
 
     /// Keeps a copy of a file that is about to be cut at `offset`. The copy is made under one name, so that attempts on a
@@ -74,6 +92,19 @@ impl Leftovers {
     fn folder(&self) -> PathBuf {
         self.data.join("leftovers")
     }
+}
+
+/// Whether the file may be a whole table with entries from after `end`. A checkpoint is begun only once the log reaches it.
+fn may_be_ahead(file: &Path, end: Position) -> bool {
+    let is_ahead = || {
+        if claims_too_much(file)? {
+            return Ok(false);
+        }
+        let cache = Cache::with_capacity_bytes(0).into();
+        let table = Table::recover(file.into(), Checksum::from_raw(0), 0, 0, cache, None, false, false);
+        Ok(table.map_err(of_reading)?.get_highest_seqno() > end.0)
+    };
+    is_ahead().unwrap_or_else(|error: io::Error| !is_damage(&error))
 }
 
 fn is_blank(bytes: &[u8]) -> bool {

@@ -152,6 +152,8 @@ impl Log {
         while self.spare() > MAX_SPARE_SEGMENTS {
             fs::remove_file(self.segments[0].path(&self.folder))?;
             self.segments.pop_front();
+            // A power cut must leave no gap, or the files before it would seem to be of another history.
+            sync(&self.folder)?;
         }
         Ok(())
     }
