@@ -198,6 +198,16 @@ impl Outcome {
             _ => 0,
         }
     }
+
+    /// About how long a message with this outcome is, if that can be much.
+    pub(crate) fn bytes_carried(&self) -> usize {
+        match self {
+            Outcome::Answer(reply) => reply.body.len(),
+            Outcome::SealedValue(facts) => facts.view().bytes().len(),
+            Outcome::Folded { before, after } => before.as_ref().map_or(0, |before| before.len()) + after.len(),
+            other => other.bytes_read(),
+        }
+    }
 }
 
 /// The handle through which a flow reads its settings and asks the runtime to perform operations.

@@ -11,6 +11,10 @@ pub enum Holder {
     Requests,
     /// What unfinished reads have received.
     Reads,
+    /// Answers with much data, and long messages, from when they are made until the host or their receiver has them.
+    Outbox,
+    /// The long messages that are arriving in pieces.
+    Pieces,
     /// The workflows in memory, of all the groups that the node leads.
     Workflows,
     /// The changes that rules have yet to run on, and what they have derived but not yet saved.

@@ -7,9 +7,11 @@
 mod grant;
 mod memory;
 mod queue;
+mod room;
 pub(crate) mod services;
 
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
+pub(crate) use room::{Charge, Room};
 pub use services::BYTES_PER_PLACE;

@@ -1,30 +1,45 @@
-//! Gathers messages into one packet for each destination, and holds back those that must wait for the disk.
+//! Gathers messages into one packet for each destination, and holds back those that must wait for the disk. Long
+//! messages are left to [`lanes`].
+
+mod lanes;
+mod pace;
 
 use std::collections::VecDeque;
 
-use crate::bytes::put;
-use crate::sim_hooks::{Bug, planted};
-use crate::wire::{FromReplica, Message};
-use crate::{BULK_BYTES, NodeId, Position};
+use lanes::{Lanes, Parcel};
+pub use lanes::{Place, RESEND};
+pub use pace::{FIRST_WINDOW, MAX_WINDOW};
+
+use crate::bytes::{encode, put};
+use crate::flow_control::{Charge, Holder, Memory, Room};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::wire::{FromReplica, GroupMessage, Lane, Message, PeerMessage};
+use crate::{BULK_BYTES, Layout, NodeId, Position, Time};
 
 /// A packet takes no more messages once it is this long.
 const FULL_PACKET: usize = 1 << 20;
-/// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A
-/// short request can have a long answer, and a disk can hang, so nothing else bounds it.
+/// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A disk
+/// can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
 
 /// A packet's destination, and its encoded messages.
 type Packet = (NodeId, Vec<u8>);
 
 pub struct Outbox {
+    own: NodeId,
     ready: Packets,
-    /// Long answers to reads. Any client can ask for more of them than a link can carry, and they must not take votes
-    /// and heartbeats with them when they are dropped.
+    /// Answers with much data, and the room that they have. Any client can ask for more of them than a link can carry,
+    /// and they must not take votes and heartbeats with them when they are dropped.
     bulk: Packets,
+    bulk_charges: Vec<(NodeId, Charge)>,
+    lanes: Lanes,
     /// The messages that wait for the log batch that is being built.
     held: Packets,
-    /// The packets that wait for a log batch to be synced, by the batch's position.
-    waiting: VecDeque<(Position, Vec<Packet>)>,
+    held_parcels: Vec<Parcel>,
+    /// What waits for a log batch to be synced, by the batch's position.
+    waiting: VecDeque<(Position, Vec<Packet>, Vec<Parcel>)>,
+    /// The room for answers with much data. One that finds none is lost, and its caller asks again.
+    pub room: Room,
     pub messages_sent: u64,
 }
 
@@ -37,14 +52,45 @@ struct Packets {
 }
 
 impl Outbox {
-    pub fn new(nodes: usize) -> Outbox {
+    pub fn new(own: NodeId, layout: &Layout, room: usize, seed: u64) -> Outbox {
+        let nodes = layout.nodes;
+        let shard = layout.shard_and_index(own).map_or(&[][..], |(shard, _)| layout.replicas(shard));
         let packets = || Packets { list: Vec::new(), latest: vec![0; nodes], queued: vec![0; nodes] };
-        Outbox { ready: packets(), bulk: packets(), held: packets(), waiting: VecDeque::new(), messages_sent: 0 }
+        Outbox {
+            own,
+            ready: packets(),
+            bulk: packets(),
+            bulk_charges: Vec::new(),
+            lanes: Lanes::new(shard.to_vec(), seed),
+            held: packets(),
+            held_parcels: Vec::new(),
+            waiting: VecDeque::new(),
+            room: Room::new(layout, room),
+            messages_sent: 0,
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
         self.messages_sent += 1;
-        if is_bulk(message) { self.bulk.put(to, message) } else { self.ready.put(to, message) }
+        if let Some(parcel) = self.ready.put_or_wrap(&self.room, to, message) {
+            self.dispatch(parcel, None);
+        }
+    }
+
+    /// Sends a message that must not overtake the long ones of its sequence. While any of those is under way, it is
+    /// dropped unless it reaches further.
+    pub fn send_in_order(&mut self, to: NodeId, place: Place, message: &Message) {
+        let parcel = match self.lanes.reach_of(to, place.sequence) {
+            Some(reach) if place.reaches <= reach => return,
+            Some(_) => Some(Parcel { to, lane: Lane::Log, bytes: encode(message), charge: None }),
+            None => self.ready.put_or_wrap(&self.room, to, message),
+        };
+        self.messages_sent += 1;
+        match parcel {
+            Some(parcel) if parcel.bytes.len() > FIRST_WINDOW => self.dispatch(parcel, Some(place)),
+            Some(parcel) => self.lanes.follow(to, place, parcel.bytes),
+            None => {}
+        }
     }
 
     /// Sends once everything logged so far is durable. Every message that acknowledges this node's state goes this way.
@@ -53,55 +99,112 @@ impl Outbox {
             return self.send(to, message);
         }
         self.messages_sent += 1;
-        self.held.put(to, message);
+        if let Some(parcel) = self.held.put_or_wrap(&self.room, to, message) {
+            self.held.queued[to as usize] += parcel.uncharged_bytes();
+            self.held_parcels.push(parcel);
+        }
+    }
+
+    fn dispatch(&mut self, parcel: Parcel, place: Option<Place>) {
+        if parcel.bytes.len() > FIRST_WINDOW && parcel.to != self.own {
+            return self.lanes.push(parcel, place);
+        }
+        self.bulk.append(parcel.to, parcel.bytes);
+        self.bulk_charges.extend(parcel.charge.map(|charge| (parcel.to, charge)));
+    }
+
+    pub fn handle_received(&mut self, now: Time, from: NodeId, lane: Lane, id: u64, end: usize) {
+        self.lanes
+            .acknowledge(now, from, lane, id, end)
+            .into_iter()
+            .for_each(|message| self.ready.append(from, message));
     }
 
     /// Makes the held messages wait for `position`, the batch that completes everything logged so far.
     pub fn end_batch(&mut self, position: Position) {
-        if !self.held.list.is_empty() {
-            self.waiting.push_back((position, std::mem::take(&mut self.held.list)));
+        if !self.held.list.is_empty() || !self.held_parcels.is_empty() {
+            let (packets, parcels) = (std::mem::take(&mut self.held.list), std::mem::take(&mut self.held_parcels));
+            self.waiting.push_back((position, packets, parcels));
         }
     }
 
     pub fn release(&mut self, synced: Position) {
-        while self.waiting.front().is_some_and(|(position, _)| *position <= synced) {
-            for (to, messages) in self.waiting.pop_front().into_iter().flat_map(|(_, packets)| packets) {
+        while let Some((_, packets, parcels)) = self.waiting.pop_front_if(|batch| batch.0 <= synced) {
+            for (to, messages) in packets {
                 self.held.queued[to as usize] -= messages.capacity();
                 self.ready.append(to, messages);
+            }
+            for parcel in parcels {
+                self.held.queued[parcel.to as usize] -= parcel.uncharged_bytes();
+                self.dispatch(parcel, None);
             }
         }
     }
 
-    pub fn take_ready(&mut self) -> Vec<Packet> {
+    /// Whether a long copy of stored data has yet to reach this peer. Until it has, the peer will ask for the same again.
+    pub fn is_copying_to(&self, peer: NodeId) -> bool {
+        let mut parcels = self.waiting.iter().flat_map(|batch| &batch.2).chain(&self.held_parcels);
+        self.lanes.is_busy(peer, Lane::Copies) || parcels.any(|it| (it.to, it.lane) == (peer, Lane::Copies))
+    }
+
+    /// Puts what is held here on the node's account, and takes from that the room for further answers.
+    pub fn settle_account(&self, memory: &mut Memory) {
+        memory.set(Holder::Outbox, self.room.held() + self.lanes.uncharged_bytes());
+        self.room.resize(memory.allowance(Holder::Outbox));
+    }
+
+    pub fn fire_timers(&mut self, now: Time) {
+        self.lanes.fire_timers(now);
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.lanes.next_timer()
+    }
+
+    pub fn take_ready(&mut self, now: Time) -> Vec<Packet> {
         let mut packets = self.ready.take();
         packets.append(&mut self.bulk.take());
+        self.bulk_charges.clear();
+        self.lanes.take_pieces(now, &mut packets);
         packets
     }
 
-    /// Takes the packets that are ready for one node, and leaves the others to grow.
-    pub fn take_ready_for(&mut self, node: NodeId) -> Vec<Packet> {
-        let mut packets = self.ready.take_for(node);
-        packets.append(&mut self.bulk.take_for(node));
+    /// Takes the packets that this node has addressed to itself, and leaves the others to grow.
+    pub fn take_own(&mut self) -> Vec<Packet> {
+        let mut packets = self.ready.take_for(self.own);
+        packets.append(&mut self.bulk.take_for(self.own));
+        self.bulk_charges.retain(|(to, _)| *to != self.own);
         packets
     }
 
     /// Drops every queued message. What an ended incarnation was about to say must not go out under the next one's
     /// header.
     pub fn clear(&mut self) {
-        self.take_ready();
+        self.lanes.clear();
+        self.take_ready(Time::MIN);
         self.held.list.clear();
         self.held.queued.fill(0);
+        self.held_parcels.clear();
         self.waiting.clear();
     }
 }
 
-fn is_bulk(message: &Message) -> bool {
+fn lane_of(message: &Message) -> Lane {
     match message {
-        Message::FromReplica(_, FromReplica::Facts(_, facts) | FromReplica::Final(facts, _)) => {
-            facts.bytes().len() > BULK_BYTES
-        }
-        Message::Outcome(_, outcome) => outcome.bytes_read() > BULK_BYTES,
-        _ => false,
+        Message::FromReplica(..) | Message::Outcome(..) => Lane::Answers,
+        Message::Peer(PeerMessage::Group(_, GroupMessage::Raft(_))) => Lane::Log,
+        Message::Peer(_) => Lane::Copies,
+        _ => Lane::Requests,
+    }
+}
+
+/// The bytes of data in a message, if it is an answer.
+fn answer_bytes(message: &Message) -> usize {
+    match message {
+        Message::FromReplica(_, FromReplica::Facts(_, facts)) => facts.bytes().len(),
+        Message::FromReplica(_, FromReplica::Final(facts, payload)) => facts.bytes().len() + payload.len(),
+        Message::Outcome(_, outcome) => outcome.bytes_carried(),
+        _ => 0,
     }
 }
 
@@ -131,16 +234,36 @@ impl Packets {
         self.list.len() - 1
     }
 
-    fn put(&mut self, to: NodeId, message: &Message) {
-        if self.queued[to as usize] >= MAX_QUEUED {
-            return;
+    /// Adds a message to its destination's packet. One that is long, or is an answer with much data, is returned instead.
+    fn put_or_wrap(&mut self, room: &Room, to: NodeId, message: &Message) -> Option<Parcel> {
+        let data = answer_bytes(message);
+        if data > BULK_BYTES {
+            let Some(charge) = room.take(to, data) else {
+                covered("answer dropped for want of room");
+                return None;
+            };
+            let mut bytes = Vec::with_capacity(data + 1024);
+            put(&mut bytes, message);
+            return Some(Parcel { to, lane: Lane::Answers, bytes, charge: Some(charge) });
+        } else if self.queued[to as usize] >= MAX_QUEUED {
+            return None;
         }
         let (at, before) = match self.unfilled_packet(to) {
             Some(at) => (at, self.list[at].1.capacity()),
             None => (self.begin(to, Vec::with_capacity(1024)), 0),
         };
-        put(&mut self.list[at].1, message);
-        self.queued[to as usize] += self.list[at].1.capacity() - before;
+        let (start, packet) = (self.list[at].1.len(), &mut self.list[at].1);
+        put(packet, message);
+        let long = (packet.len() - start > FIRST_WINDOW).then(|| {
+            // The message stays where it is, and what came before it is moved.
+            let earlier = packet.drain(..start).collect();
+            std::mem::replace(packet, earlier)
+        });
+        self.queued[to as usize] = self.queued[to as usize] + packet.capacity() - before;
+        if packet.is_empty() {
+            self.list.pop();
+        }
+        long.map(|bytes| Parcel { to, lane: lane_of(message), bytes, charge: None })
     }
 
     fn append(&mut self, to: NodeId, messages: Vec<u8>) {
@@ -156,18 +279,22 @@ mod tests {
     use super::*;
     use crate::wire::{CorrelationId, ToLeader};
 
+    fn outbox() -> Outbox {
+        Outbox::new(2, &Layout::new(1, 0, Vec::new(), 3, |_| 1), 1 << 30, 0)
+    }
+
     fn memory_for(node: NodeId, packets: &[Packet]) -> usize {
         packets.iter().filter(|packet| packet.0 == node).map(|packet| packet.1.capacity()).sum()
     }
 
     #[test]
     fn a_flood_for_one_node_is_bounded_and_costs_no_other_a_message() {
-        let (mut outbox, long) = (Outbox::new(2), vec![0; 100_000]);
+        let (mut outbox, long) = (outbox(), vec![0; 100_000]);
         for _ in 0..2 {
             let message = Message::ToLeader(CorrelationId::new(0, 0), ToLeader { group: 0, request: &long });
             (0..1000).for_each(|_| outbox.send(0, &message));
             outbox.send(1, &Message::Pong);
-            let packets = outbox.take_ready();
+            let packets = outbox.take_ready(Time::MIN);
             assert!((MAX_QUEUED..2 * MAX_QUEUED).contains(&memory_for(0, &packets)));
             assert!(memory_for(1, &packets) > 0);
         }
@@ -175,16 +302,16 @@ mod tests {
 
     #[test]
     fn a_flood_of_long_answers_crowds_out_no_short_message() {
-        let (mut outbox, correlation_id) = (Outbox::new(1), CorrelationId::new(0, 0));
+        let (mut outbox, correlation_id) = (outbox(), CorrelationId::new(0, 0));
         let long = Message::Outcome(correlation_id, crate::Outcome::Values(vec![Some(vec![0; 100_000][..].into())]));
         (0..1000).for_each(|_| outbox.send(0, &long));
         outbox.send(0, &Message::Pong);
-        assert_eq!(outbox.take_ready()[0].1, crate::bytes::encode(&Message::Pong));
+        assert_eq!(outbox.take_ready(Time::MIN)[0].1, crate::bytes::encode(&Message::Pong));
     }
 
     #[test]
     fn what_waits_for_a_hung_disk_is_bounded() {
-        let mut outbox = Outbox::new(1);
+        let mut outbox = outbox();
         for position in 1..=2 {
             for _ in 0..50_000 {
                 outbox.send_durably(0, &Message::Pong);

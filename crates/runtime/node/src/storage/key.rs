@@ -22,6 +22,8 @@ pub enum Space {
     Frozen,
     /// A mark for each lattice key whose rules have yet to run, and that there was no memory to list.
     RuleBacklog,
+    /// The [parts](super::parts) of lattices' long values.
+    Parts,
 }
 
 pub type Key = SmallVec<[u8; 96]>;

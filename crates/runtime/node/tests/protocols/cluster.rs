@@ -25,6 +25,12 @@ pub struct Data {
     pub index_bytes: usize,
 }
 
+impl Data {
+    pub fn value_sizes(&self) -> Vec<usize> {
+        self.store.values().map(Vec::len).collect()
+    }
+}
+
 #[derive(Clone, Default)]
 struct SharedStore(Rc<RefCell<Data>>);
 

@@ -3,7 +3,7 @@
 
 use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
 
-use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::cluster::{Cluster, FLOWS, SETS};
 use crate::edits::run;
 use crate::program::{pay, role, ship};
 use crate::stocked;
@@ -80,22 +80,4 @@ fn suspended_workflows_go_on_within_a_minute_of_their_threshold() {
     assert_eq!(cluster.ask("pay k"), "Done");
     cluster.wait(75 * SECOND);
     assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
-}
-
-/// The gateway reads nothing meanwhile, so all that a replica has sent it is still in that replica's memory.
-#[test]
-#[should_panic(expected = "a replica holds more copies of a key than its budget allows")]
-fn reads_of_one_large_key_stay_within_a_replicas_budget() {
-    const BUDGET: usize = 16 << 20;
-    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = BUDGET);
-    assert_eq!(cluster.ask(&format!("add k {}", "x".repeat(4 << 20))), "Done");
-    cluster.quiesce();
-    cluster.disconnect(&SETS, &[GATE]);
-    (0..16).for_each(|_| _ = cluster.send("read k"));
-    cluster.drain();
-    let held = SETS.map(|node| cluster.lost.iter().filter(|it| it.0 == node).map(|it| it.2.len()).sum::<usize>());
-    assert!(
-        held.iter().all(|&it| it <= BUDGET),
-        "a replica holds more copies of a key than its budget allows: {held:?}"
-    );
 }

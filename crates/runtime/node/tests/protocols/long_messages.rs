@@ -1,10 +1,10 @@
 //! Messages of several MiB, whose copies could fill a link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use becalm_node::{Input, MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, Micros, SECOND};
 
-use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 
 /// How often the gateway sends a request again in the second for which none of its packets arrives.
 fn resends(request: &str) -> u64 {
@@ -27,9 +27,7 @@ fn a_long_message_is_given_time_to_arrive_before_it_is_sent_again() {
     }
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a long entry has deposed its leader")]
 fn a_leader_keeps_its_place_while_a_long_entry_crosses_a_slow_link() {
     const BYTES_IN_10_MS: usize = 30_000;
     let (mut cluster, mut sent) = (Cluster::new(), BTreeMap::new());
@@ -51,5 +49,84 @@ fn a_leader_keeps_its_place_while_a_long_entry_crosses_a_slow_link() {
             }
         }
         assert!(cluster.status(leader).leader, "a long entry has deposed its leader");
+    }
+}
+
+/// Links on which each packet takes its turn, at so many bytes in a millisecond. Gives the bytes that they have carried.
+fn over_slow_links(cluster: &mut Cluster, rate: u64, span: Micros, mut meanwhile: impl FnMut(&mut Cluster)) -> usize {
+    let (end, mut carried) = (cluster.now + span, 0);
+    let mut links = BTreeMap::<_, (Micros, VecDeque<(Micros, Vec<u8>)>)>::new();
+    while cluster.now < end {
+        for (from, to, packet) in std::mem::take(&mut cluster.lost) {
+            let (free_at, packets) = links.entry((from, to)).or_default();
+            *free_at = cluster.now.max(*free_at) + packet.len() as u64 * MILLISECOND / rate;
+            packets.push_back((*free_at, packet));
+        }
+        for (&(from, to), (_, packets)) in &mut links {
+            while let Some((_, bytes)) = packets.pop_front_if(|packet| packet.0 <= cluster.now) {
+                carried += bytes.len();
+                cluster.input(to, Input::Packet { from, bytes: &bytes });
+            }
+        }
+        meanwhile(cluster);
+        cluster.wait(MILLISECOND);
+    }
+    carried
+}
+
+#[test]
+fn a_long_entry_crosses_a_slow_link_once_while_its_leader_goes_on_answering_reads() {
+    let (mut cluster, [leader, followers @ ..]) = (Cluster::tuned(|it| it.retained_bytes = 1 << 30), UNITS);
+    assert_eq!(cluster.ask("increment u a"), "Done");
+    cluster.disconnect(&[leader], &followers);
+    cluster.send(&format!("increment v {}", "x".repeat(4 << 20)));
+    let (mut reads, mut read_at) = (Vec::new(), cluster.now);
+    let carried = over_slow_links(&mut cluster, 1000, 12 * SECOND, |cluster| {
+        assert!(cluster.status(leader).leader, "a long entry has deposed its leader");
+        if cluster.now >= read_at && reads.len() < 20 {
+            read_at = cluster.now + 300 * MILLISECOND;
+            reads.push(cluster.send("count u"));
+        }
+    });
+    assert!(carried < 2 * (5 << 20), "the links carried {carried} bytes");
+    cluster.cut_links.clear();
+    assert!(reads.into_iter().all(|id| cluster.answer(id) == "Units([1])"));
+    assert_eq!(cluster.ask("count v"), "Units([1])");
+}
+
+#[test]
+fn a_replica_catches_up_on_a_large_key_over_a_slow_link_without_a_flood_of_copies() {
+    let (mut cluster, [first, second, new]) = (Cluster::new(), SETS);
+    assert_eq!(cluster.ask(&format!("add k {}", "x".repeat(4 << 20))), "Done");
+    cluster.quiesce();
+    cluster.restart_with(new, Data::default());
+    cluster.disconnect(&[first, second], &[new]);
+    let carried = over_slow_links(&mut cluster, 1000, 20 * SECOND, |_| {});
+    assert!(cluster.status(new).ready && carried < 9 << 20, "the links carried {carried} bytes");
+}
+
+#[test]
+fn a_long_message_arrives_whole_though_its_pieces_are_lost_repeated_and_reordered() {
+    let text = String::from_iter((0..400_000).map(|n| format!("{n:x}")));
+    for seed in 1..=10u64 {
+        let (mut cluster, mut random) = (Cluster::new(), seed);
+        let mut below = |limit: usize| {
+            random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
+            (random >> 33) as usize % limit
+        };
+        cluster.disconnect(&[GATE], &FLOWS);
+        let say = cluster.send(&format!("say {text} 1"));
+        for _ in 0..300 {
+            while !cluster.lost.is_empty() {
+                let at = below(cluster.lost.len());
+                let (from, to, bytes) = if below(5) == 0 { cluster.lost[at].clone() } else { cluster.lost.remove(at) };
+                if below(20) > 0 {
+                    cluster.input(to, Input::Packet { from, bytes: &bytes });
+                }
+                cluster.drain();
+            }
+            cluster.wait(10 * MILLISECOND);
+        }
+        assert!(cluster.answer(say).contains(&text), "with seed {seed}");
     }
 }

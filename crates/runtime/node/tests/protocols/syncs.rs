@@ -53,6 +53,7 @@ fn writes_are_refused_while_16_mib_wait_for_a_sync_and_are_taken_again_afterward
     // The answer to a read waits for no sync, and tells the gateway how the replica is.
     let add_and_look = |cluster: &mut Cluster, keys: std::ops::Range<usize>| {
         keys.for_each(|n| _ = cluster.send(&format!("add k{n} {fact}")));
+        cluster.drain();
         (0..3).for_each(|_| assert_eq!(cluster.ask("read k"), "open a"));
         cluster.ask("add k a")
     };
