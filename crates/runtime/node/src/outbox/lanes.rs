@@ -14,7 +14,7 @@ use super::pace::{PIECE, PIECE_IN_SHARD, Pace};
 use crate::bytes::put;
 use crate::flow_control::{Charge, LONGEST_WAIT};
 use crate::sim_hooks::covered;
-use crate::wire::{Lane, Message, Piece};
+use crate::wire::{CorrelationId, GroupMessage, Lane, Message, PeerMessage, Piece};
 use crate::{MILLISECOND, Micros, NodeId, Time};
 
 /// A window that is not acknowledged in this time is sent again, since the host would have dropped it by now.
@@ -37,6 +37,8 @@ pub struct Parcel {
     pub to: NodeId,
     pub lane: Lane,
     pub bytes: Vec<u8>,
+    /// The sub-request that it is a copy of, if it is a request.
+    pub request: Option<CorrelationId>,
     /// An answer has this, and no other message does.
     pub charge: Option<Charge>,
 }
@@ -86,6 +88,12 @@ impl Lanes {
 
     pub fn is_busy(&self, to: NodeId, lane: Lane) -> bool {
         self.busy.contains_key(&(to, lane))
+    }
+
+    /// The long requests in the lanes whose receivers are taking what they are sent.
+    pub fn moving_requests(&self) -> impl Iterator<Item = CorrelationId> {
+        let moving = self.busy.values().filter(|traffic| traffic.attempts == 0);
+        moving.flat_map(|traffic| &traffic.messages).filter_map(|long| long.parcel.request)
     }
 
     pub fn uncharged_bytes(&self) -> usize {
@@ -170,6 +178,18 @@ impl Lanes {
 }
 
 impl Parcel {
+    pub fn new(to: NodeId, message: &Message, bytes: Vec<u8>, charge: Option<Charge>) -> Parcel {
+        let (lane, request) = match *message {
+            Message::ToReplica(id, ..) | Message::ToLeader(id, _) | Message::Forward(id, _) => {
+                (Lane::Requests, Some(id))
+            }
+            Message::Peer(PeerMessage::Group(_, GroupMessage::Raft(_))) => (Lane::Log, None),
+            Message::Peer(_) => (Lane::Copies, None),
+            _ => (Lane::Answers, None),
+        };
+        Parcel { to, lane, bytes, request, charge }
+    }
+
     pub fn uncharged_bytes(&self) -> usize {
         if self.charge.is_some() { 0 } else { self.bytes.len() }
     }

@@ -13,7 +13,7 @@ pub use pace::{FIRST_WINDOW, MAX_WINDOW};
 use crate::bytes::{encode, put};
 use crate::flow_control::{Charge, Holder, Memory, Room};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{FromReplica, GroupMessage, Lane, Message, PeerMessage};
+use crate::wire::{CorrelationId, FromReplica, Lane, Message};
 use crate::{BULK_BYTES, Layout, NodeId, Position, Time};
 
 /// A packet takes no more messages once it is this long.
@@ -82,7 +82,7 @@ impl Outbox {
     pub fn send_in_order(&mut self, to: NodeId, place: Place, message: &Message) {
         let parcel = match self.lanes.reach_of(to, place.sequence) {
             Some(reach) if place.reaches <= reach => return,
-            Some(_) => Some(Parcel { to, lane: Lane::Log, bytes: encode(message), charge: None }),
+            Some(_) => Some(Parcel::new(to, message, encode(message), None)),
             None => self.ready.put_or_wrap(&self.room, to, message),
         };
         self.messages_sent += 1;
@@ -147,6 +147,11 @@ impl Outbox {
         self.lanes.is_busy(peer, Lane::Copies) || parcels.any(|it| (it.to, it.lane) == (peer, Lane::Copies))
     }
 
+    /// Whether a copy of this sub-request is still on its way, and so cannot have been answered.
+    pub fn is_carrying(&self, id: CorrelationId) -> bool {
+        self.lanes.moving_requests().any(|it| (it.rpc, it.sub_request) == (id.rpc, id.sub_request))
+    }
+
     /// Puts what is held here on the node's account, and takes from that the room for further answers.
     pub fn settle_account(&self, memory: &mut Memory) {
         memory.set(Holder::Outbox, self.room.held() + self.lanes.uncharged_bytes());
@@ -186,15 +191,6 @@ impl Outbox {
         self.held.queued.fill(0);
         self.held_parcels.clear();
         self.waiting.clear();
-    }
-}
-
-fn lane_of(message: &Message) -> Lane {
-    match message {
-        Message::FromReplica(..) | Message::Outcome(..) => Lane::Answers,
-        Message::Peer(PeerMessage::Group(_, GroupMessage::Raft(_))) => Lane::Log,
-        Message::Peer(_) => Lane::Copies,
-        _ => Lane::Requests,
     }
 }
 
@@ -244,7 +240,7 @@ impl Packets {
             };
             let mut bytes = Vec::with_capacity(data + 1024);
             put(&mut bytes, message);
-            return Some(Parcel { to, lane: Lane::Answers, bytes, charge: Some(charge) });
+            return Some(Parcel::new(to, message, bytes, Some(charge)));
         } else if self.queued[to as usize] >= MAX_QUEUED {
             return None;
         }
@@ -263,7 +259,7 @@ impl Packets {
         if packet.is_empty() {
             self.list.pop();
         }
-        long.map(|bytes| Parcel { to, lane: lane_of(message), bytes, charge: None })
+        long.map(|bytes| Parcel::new(to, message, bytes, None))
     }
 
     fn append(&mut self, to: NodeId, messages: Vec<u8>) {

@@ -130,3 +130,14 @@ fn a_long_message_arrives_whole_though_its_pieces_are_lost_repeated_and_reordere
         assert!(cluster.answer(say).contains(&text), "with seed {seed}");
     }
 }
+
+#[test]
+fn a_long_request_is_not_sent_again_while_it_is_still_arriving() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("pay k 1"), "Done");
+    cluster.disconnect(&[GATE], &FLOWS);
+    let pay = cluster.send(&format!("pay k {}", "x".repeat(4 << 20)));
+    let carried = over_slow_links(&mut cluster, 1000, 8 * SECOND, |_| {});
+    assert!(carried < 5 << 20, "the links carried {carried} bytes");
+    assert_eq!(cluster.answer(pay), "Done");
+}

@@ -242,3 +242,29 @@ fn nothing_follows_from_a_fact_that_is_given_up_and_the_rules_go_on() {
         assert_eq!(cluster.figure(replica, "rule_bytes"), 0);
     }
 }
+
+/// No second replica is admitted while one is being vetted, so it takes a planted bug to get this far.
+#[cfg(feature = "sim")]
+#[test]
+fn a_peer_that_has_not_caught_up_is_no_evidence_against_a_fact() {
+    use becalm_node::sim_hooks::{Bug, plant};
+
+    let (mut cluster, [replica, holder, lacker]) = (Cluster::new(), SETS);
+    cluster.disconnect(&[GATE, replica, holder], &[lacker]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let digest = cluster.status(replica).digest;
+    let volume = mount(&mut cluster, replica, Volume::default());
+    cluster.cut_links.retain(|link| link.0 != replica);
+    await_admission(&mut cluster, replica);
+    mount(&mut cluster, replica, volume);
+    await_admission(&mut cluster, replica);
+
+    // The only other copy is lost. Its successor answers pulls, but cannot catch up.
+    plant(Some(Bug::NoWaitForData));
+    cluster.restart_with(holder, Default::default());
+    await_admission(&mut cluster, holder);
+    plant(None);
+    cluster.wait(3 * SECOND);
+    assert!(!cluster.status(holder).data_missing && !cluster.status(holder).ready);
+    assert_eq!(cluster.status(replica).digest, digest, "the only copy of a fact has been given up");
+}
