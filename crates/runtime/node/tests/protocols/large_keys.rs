@@ -74,7 +74,8 @@ fn repeats_of_a_workflow_with_a_large_answer_stay_within_its_leaders_budget() {
     cluster.quiesce();
     cluster.hung_logs.extend(FLOWS.map(|node| (node, Default::default())));
     let repeats = Vec::from_iter((0..100).map(|_| cluster.send("buy k 1")));
-    cluster.wait(50 * MILLISECOND);
+    let most = most_on_account(&mut cluster, &FLOWS, 50 * MILLISECOND);
+    assert!((200_000..BUDGET).contains(&most), "answers that wait for a commit are not on the account: {most}");
     cluster.disconnect(&FLOWS, &[GATE]);
     while FLOWS.map(|node| cluster.sync_one(node)).contains(&true) {
         cluster.drain();

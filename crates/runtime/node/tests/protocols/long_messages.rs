@@ -106,6 +106,35 @@ fn a_replica_catches_up_on_a_large_key_over_a_slow_link_without_a_flood_of_copie
 }
 
 #[test]
+fn a_follower_behind_a_slow_link_is_sent_a_long_entry_once_while_the_group_goes_on() {
+    let (mut cluster, [leader, slow, _]) = (Cluster::tuned(|it| it.retained_bytes = 1 << 30), UNITS);
+    cluster.disconnect(&[leader], &[slow]);
+    assert_eq!(cluster.ask(&format!("increment v {}", "x".repeat(4 << 20))), "Done");
+    let (began, mut count) = (cluster.now, 0);
+    let carried = over_slow_links(&mut cluster, 1000, 10 * SECOND, |cluster| {
+        if cluster.now > began + count * 100 * MILLISECOND && count < 60 {
+            count += 1;
+            cluster.send(&format!("increment u {count}"));
+        }
+    });
+    assert!(carried < 5 << 20, "the link carried {carried} bytes");
+    assert_eq!(cluster.status(slow).log_ends, cluster.status(leader).log_ends);
+}
+
+#[test]
+fn anti_entropy_sends_a_large_key_over_a_slow_link_once() {
+    let (mut cluster, [first, second, behind]) = (Cluster::new(), SETS);
+    cluster.disconnect(&[GATE, second], &[behind]);
+    assert_eq!(cluster.ask(&format!("add k {}", "x".repeat(4 << 20))), "Done");
+    cluster.cut_off.extend([GATE, second]);
+    cluster.lost.clear();
+    cluster.cut_links = [(first, behind)].into();
+    let carried = over_slow_links(&mut cluster, 1000, 15 * SECOND, |_| {});
+    assert!(carried < 5 << 20, "the link carried {carried} bytes");
+    assert_eq!(cluster.status(behind).digest, cluster.status(first).digest);
+}
+
+#[test]
 fn a_long_message_arrives_whole_though_its_pieces_are_lost_repeated_and_reordered() {
     let text = String::from_iter((0..400_000).map(|n| format!("{n:x}")));
     for seed in 1..=10u64 {
