@@ -13,7 +13,8 @@ use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers, ToReplica,
+    CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
+    ToReplica,
 };
 use crate::{
     Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
@@ -48,7 +49,7 @@ pub struct Quorum {
     suppliers: u8,
     votes: u8,
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
-    /// `facts`.
+    /// `facts`. For a commit, those that have missed its fence.
     flagged: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
@@ -57,6 +58,8 @@ pub struct Quorum {
     coordinator: Option<NodeId>,
     /// On whose behalf this is, if it is a merge into a state that has a size limit.
     merger: Option<Merger>,
+    /// On whose word this is, if it is a gateway's reopening.
+    decider: Option<Box<Decider>>,
 }
 
 pub enum Stage {
@@ -117,7 +120,12 @@ impl Quorum {
             frozen_at: Phase::default(),
             coordinator: None,
             merger: None,
+            decider: None,
         }
+    }
+
+    pub fn on_the_word_of(self, decider: Decider) -> Quorum {
+        Quorum { decider: Some(Box::new(decider)), ..self }
     }
 
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
@@ -262,7 +270,11 @@ impl Quorum {
 
     fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
         let correlation_id = CorrelationId { round: self.round, ..correlation_id };
-        let message = Message::ToReplica(correlation_id, KeyRef { table: self.table, key: &self.key }, request);
+        let key = KeyRef { table: self.table, key: &self.key };
+        let message = match (&self.stage, &self.decider) {
+            (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
+            _ => Message::ToReplica(correlation_id, key, request),
+        };
         for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
             if replica_mask & 1 << replica_index != 0 {
                 env.outbox.send(node, &message);
@@ -290,6 +302,7 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             // A key is sealed only once, so one replica can tell whose seal it is.
             (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
@@ -297,7 +310,7 @@ impl Quorum {
             }
             (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
                 let is_own = SealPayload::decode(payload).token == token;
-                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::Busy });
+                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
             | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
@@ -325,13 +338,18 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose == Purpose::Reopen => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
             (FromReplica::Stored(phase), Stage::Probe(_)) => {
                 self.probed = self.probed.max(phase);
                 self.votes |= voter;
+            }
+            (FromReplica::Stored(phase), Stage::SealDecision { phase: Phase::SEALED, .. })
+                if phase != Phase::SEALED =>
+            {
+                self.flagged |= voter
             }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
@@ -380,7 +398,8 @@ impl Quorum {
         if let Stage::Sealed { before, .. } = &mut self.stage {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
-        (self.stage, self.facts) = match self.stage {
+        (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
+            commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
             Stage::Fence { token } | Stage::FenceRepair { token } => (Stage::Fence { token }, Facts::default()),
@@ -446,6 +465,18 @@ impl Quorum {
             }
             Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
             Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
+            Stage::SealDecision { ref payload, .. } if self.votes != 0 && self.flagged != 0 => {
+                let (payload, outcome) = (payload.clone(), Some(Box::new(Outcome::Done)));
+                let before = Box::new((replace(&mut self.stage, Stage::Read), self.facts.clone()));
+                (self.stage, self.suppliers) = (Stage::Sealed { payload, outcome, before }, self.votes);
+                let unfenced = std::mem::take(&mut self.flagged);
+                self.write_seal_back(env, correlation_id, unfenced);
+            }
+            // Only a forced recovery can make a majority forget a fence. The commit is forgotten with it.
+            Stage::SealDecision { .. } if majority(self.flagged) => {
+                env.notice("a key's shard has forgotten a fence, so the key stays open although its seal is committed");
+                return SubRequestStatus::Done(Outcome::Done);
+            }
             Stage::Fence { token }
                 if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
             {
@@ -491,16 +522,19 @@ impl Quorum {
             (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
         self.stage = match (probe.purpose, probe.doubt(self.probed)) {
             (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
-                return SubRequestStatus::Done(Outcome::Busy);
+                return SubRequestStatus::Done(Outcome::HoldLost);
             }
             (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
             (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
-            (_, Some(FencingToken(token))) => {
+            (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
+            (Purpose::Fence | Purpose::Reopen, Some(FencingToken(token))) => {
                 covered("key in doubt");
                 return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
             }
             (Purpose::Fence, None) => Stage::Fence { token },
-            (Purpose::Reopen, None) => Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() },
+            (Purpose::Reopen | Purpose::EndDoubt, _) => {
+                Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() }
+            }
         };
         (self.votes, self.round) = (0, self.round + 1);
         self.send(env, correlation_id, u8::MAX);

@@ -29,6 +29,11 @@ impl Data {
     pub fn value_sizes(&self) -> Vec<usize> {
         self.store.values().map(Vec::len).collect()
     }
+
+    /// The length of the longest value in the last checkpoint.
+    pub fn longest_value(&self) -> usize {
+        self.store.values().map(Vec::len).max().unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -96,6 +101,8 @@ pub struct Cluster {
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
     pub calls: Vec<String>,
+    /// The body of each call.
+    pub bodies: Vec<Bytes>,
     pub last_call: Micros,
     pub notices: Vec<(NodeId, String)>,
     /// How long each request is said to have waited at the gateway's door.
@@ -174,7 +181,8 @@ impl Cluster {
     /// Gives the command once, and does not wait for what comes of it.
     pub fn ask_to_found(&mut self, node: NodeId) {
         let after_term = self.nodes.keys().map(|&node| self.status(node).highest_term).max().unwrap();
-        let is_new = self.nodes.keys().all(|&other| !self.status(other).remembers.contains(&node));
+        let shard = self.layout().roles.into_iter().flatten().find(|shard| shard.contains(&node)).unwrap();
+        let is_new = self.nodes.keys().flat_map(|&other| self.status(other).remembers).all(|it| !shard.contains(&it));
         self.input(node, Input::Found { after_term, is_new });
     }
 
@@ -252,8 +260,17 @@ impl Cluster {
         self.nodes[&node].status(self.clock(node))
     }
 
+    pub fn call_the_roll(&mut self, node: NodeId) {
+        let now = self.clock(node);
+        self.nodes.get_mut(&node).unwrap().call_the_roll(now);
+    }
+
     pub fn dispensable_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.nodes[&node].dispensable_incarnation(self.clock(node))
+    }
+
+    pub fn shard_time(&self, node: NodeId) -> Time {
+        self.nodes[&node].shard_time()
     }
 
     pub fn is_drained(&self, node: NodeId) -> bool {
@@ -325,6 +342,11 @@ impl Cluster {
             Reply { status: 200, body } => String::from_utf8(body.0).unwrap(),
             reply => reply.status.to_string(),
         }
+    }
+
+    /// Like [`Cluster::answer`], but it does not wait.
+    pub fn answer_so_far(&mut self, id: RequestId) -> Option<String> {
+        self.replies.contains_key(&id).then(|| self.answer(id))
     }
 
     pub fn ask(&mut self, target: &str) -> String {
@@ -434,6 +456,7 @@ impl Cluster {
                 }
                 Effect::Call { id, idempotency_key, call } => {
                     self.calls.push(idempotency_key);
+                    self.bodies.push(call.body.clone());
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {
