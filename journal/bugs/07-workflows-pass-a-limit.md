@@ -45,7 +45,8 @@ A refused fact can also come back on an old volume that starts with its anchor w
 The rule's cause has no test of its own. The model of the seal has the fence that starts again, and its case `disk-safe` holds.
 
 `protocols/remounted.rs` has the volume that comes back: with a restart or a second lost disk at each of the vetting's first 60 packets, with frozen, sealed and large keys, with rules, and with two such volumes among five.
-Five of its tests fail without vetting, and the one about a second lost disk fails if one peer's answer is enough. The need for a majority that has caught up has no test of its own, and the model of the seal has no vetting.
+Five of its tests fail without vetting, and the one about a second lost disk fails if one peer's answer is enough. `a_peer_that_has_not_caught_up_is_no_evidence_against_a_fact` fails without the need for a majority that has caught up. It plants a bug to get there,
+since no schedule was found in which admission lets that majority be lacking. The model of the seal has no vetting.
 The simulator vets volumes, but no seed that was looked at had a fact to give up, so only the scripted tests guard that.
 
 ## Cost
@@ -62,6 +63,6 @@ Scripted schedules found two wrong answers that no seed did. One is the late cop
 That was new, since the old code forced such a merge, and vetting fixes it. Nothing that a rule derived from such a fact can be left, since a rule saves its cause on a majority first.
 
 Someone who had not written the vetting read it, and found no flaw. `protocols/shuffled_volumes.rs` mounts blank and old volumes at random, on three replicas and on five, among cuts, late packets and restarts. In 300 such schedules
-keys gave up facts 284 times, no acknowledged add was lost, and every catch-up ended. Those schedules pass without the need for a majority that has caught up, so that still has no test.
+keys gave up facts 284 times, no acknowledged add was lost, and every catch-up ended. Those schedules pass without the need for a majority that has caught up, which is why that has a test of its own.
 On real processes with 16 MiB, a volume whose tables had facts of its own was mounted again as the manual says, and once more with six kills just after its starts. The shard was then recovered from it alone.
 All 52,541 carts had exactly their acknowledged lines.

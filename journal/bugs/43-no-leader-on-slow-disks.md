@@ -1,7 +1,5 @@
 # 43. No leader was elected while syncs took 0.6 s
 
-**Part of this is still open.**
-
 ## How it showed
 Every disk of the Checkout shard took 0.62 s for each sync, and checkouts were still confirmed. After one restart of the leader, terms rose and none was confirmed until the disks recovered.
 
@@ -41,8 +39,20 @@ four of its own syncs from the first term. In `an_election_on_busy_slow_disks_al
 With syncs of 1.2 s they take 9 to 11 s, where they took 25 to 42.
 Someone else read that change, and found no flaw: it only skips ticks while no leader is known, and the old bound on the timeout still holds. They wrote no test of it.
 
-## What is left
-A leader is now elected, and checkouts are confirmed again. But in `sick-disks` with seed 20013, five of ten new checkouts were then refused with 503 three times running. Refusals came in spells of a second or two, between seconds
-in which 60 to 90 were answered. The nodes had 16 MiB, and clients were sending again all that the election had held up. The contract allows a refusal, but the check does not at this load, and seed 16013 passed.
+## Refusals after the election
+A leader was now elected. But in `sick-disks` with seed 20013, five of ten new checkouts were then refused with 503 three times running.
 
-The cause is unknown. Scripts with the same syncs, up to 100 workflows a second and as little memory for them had no refusal, so `cargo test` has no expected failure for this. Their checkpoints were not slow, which is the next thing to try.
+**Cause.** The nodes' metrics were read four times a second in six runs. In five, no leader was full or overloaded, and in all the gateways queued requests though the leader granted all its credits.
+A caller that hears nothing for 100 ms cuts its window to 32 credits, which is four workflows, until the next packet comes. A repeat of an answered workflow is answered only after the next commit,
+and the leader said nothing meanwhile. So four repeats filled the window, and new requests expired unsent after 0.9 s. An election leaves clients with much to repeat.
+
+**Fix.** While an entry has waited a whole tick for its commit, a leader answers each request at once with a packet that has only a header. That acknowledges nothing, and a leader whose disk hangs does not send it.
+
+**Test.** `repeats_that_wait_for_slow_commits_keep_no_new_workflow_out` had 4 refusals with syncs of 620 ms, and 97 with 950 ms. It now has none.
+On real processes, of about 600 checkouts sent in the 8 s after the election, 9 to 184 were refused in each of six runs before the fix, and none in any of sixteen after it. Four of those sixteen had seed 20013.
+The check's own ten checkouts got through in all 22 runs, so it is those counts that show the difference.
+
+**Cost.** One short packet for each caller and iteration, while commits take over 100 ms.
+
+At this speed a checkout takes about 6 s, and those in flight come to nearly all of the 4 MiB that such a node has for them. In one run before the fix, after an election of 9 s, they passed it, and the leader was
+full for 2 s. That is a refusal for want of memory, which `status` reports. The runs after the fix came as near as 3.8 MiB, so it can happen again.

@@ -10,14 +10,14 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (14, "fac09e14524026d3");
+const RECORDED: (u32, &str) = (14, "d1fffc068f151828");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
 const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
 
 /// What is encoded by hand: a file, and names in it.
-const BY_HAND: [(&str, &[&str]); 21] = [
+const BY_HAND: [(&str, &[&str]); 22] = [
     ("data/src/collections.rs", &["encode"]),
     ("data/src/encoding.rs", &["encode"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
@@ -27,6 +27,7 @@ const BY_HAND: [(&str, &[&str]); 21] = [
     ("node/src/bytes.rs", &["put_varint"]),
     ("node/src/storage/key.rs", &["Space", "new", "lattice", "of_group", "assemble", "hash", "digester"]),
     ("node/src/storage/mod.rs", &["Meta", "key"]),
+    ("node/src/storage/parts.rs", &["MARK", "encode", "range_of", "key_of_part"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/wire/raft.rs", &["KINDS"]),
     ("node/src/leader/workflow/call.rs", &["idempotency_key"]),

@@ -31,3 +31,22 @@ fn a_follower_forwards_each_request_once_and_still_relays_a_late_reply() {
     cluster.deliver_lost(leader, follower);
     assert_eq!(cluster.answer(count), "Units([1])");
 }
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "workflows are not served")]
+fn a_heavy_load_is_served_although_two_leaders_cannot_reach_each_other() {
+    for directions in [0..2, 0..1, 1..2] {
+        let mut cluster = stocked(1000);
+        let (flows, units) = (cluster.leader(FLOWS), cluster.leader(UNITS));
+        cluster.cut_links.extend(&[(flows, units), (units, flows)][directions]);
+        let mut buys = Vec::new();
+        for round in 0..10 {
+            buys.extend((0..100).map(|n| cluster.send(&format!("buy k{round}-{n} 1"))));
+            cluster.wait(100 * MILLISECOND);
+        }
+        let sent_at = cluster.now;
+        let served = buys.into_iter().filter(|&id| cluster.answer(id) == "sealed ").count();
+        assert!(served == 1000 && cluster.now < sent_at + SECOND, "workflows are not served: {served} in the end");
+    }
+}

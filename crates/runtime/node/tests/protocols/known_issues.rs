@@ -3,7 +3,7 @@
 
 use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
 
-use crate::cluster::{Cluster, SETS};
+use crate::cluster::Cluster;
 use crate::edits::run;
 use crate::program::{pay, role, ship};
 use crate::stocked;
