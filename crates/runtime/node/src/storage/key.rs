@@ -24,6 +24,8 @@ pub enum Space {
     RuleBacklog,
     /// A mark for each lattice key from which something follows that a silent shard has not been sent.
     RulesOwed,
+    /// The [parts](super::parts) of lattices' long values.
+    Parts,
 }
 
 pub type Key = SmallVec<[u8; 96]>;
