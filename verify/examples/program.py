@@ -31,6 +31,9 @@ class Program:
         """Lists of requests that make one key as large as a stranger could. The lists are sent in turn, with nothing failing."""
         return []
 
+    async def trial(self, cluster, clients):
+        """Runs next, still with nothing failing. What it expects and does not find joins `cluster.troubles`."""
+
     def releases(self, record):
         """Requests that let those which are waiting go on."""
         return []
