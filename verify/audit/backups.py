@@ -49,10 +49,18 @@ class Backups(Aftermath):
         self.visit(work)
 
     def copied_backup(self):
-        """A backup is copied over a data folder, whose other files stay. The disk has been replaced since, so its log began again."""
+        """A backup is copied over a data folder, whose other files stay. The disk has been replaced since, so its log began again.
+        That log has gone past the backup's checkpoint, so the two seem to fit."""
         c, bad = self.cluster, self.bad_disks
         if c.budget() > 16 << 20:
             raise SystemExit("copied_backup needs a --memory of 16MiB, so that the backup has tables")
+
+        def replace(node):
+            wipe(node)
+            c.unsure.add(node.name)
+
+        self.restart("a new disk", bad, replace)
+        self.heal(0)
         with c.change("many adds"):
             c.unsure.update(c.nodes)
         self.ballast("add", 6)
@@ -60,17 +68,20 @@ class Backups(Aftermath):
 
         def back_up_and_replace(node):
             shutil.copytree(node.data, node.data + ".old")
-            wipe(node)
-            c.unsure.add(node.name)
+            replace(node)
 
         def restore(node):
+            c.revive([node.name])  # So that the end of its log names its present incarnation.
+            time.sleep(1)
+            c.kill([node.name])
             shutil.copytree(node.data + ".old", node.data, dirs_exist_ok=True)
             shutil.rmtree(node.data + ".old")
 
         self.restart("a backup, and a new disk", bad, back_up_and_replace)
         self.heal(3)
+        self.restart("a new file for the log", bad, lambda node: None)
         self.expect(any(list(Path(c.nodes[name].data + ".old").glob("store/tables/*")) for name in bad), "the backup has tables")
-        self.amnesia("a backup copied over a", restore)
+        self.amnesia("a backup copied over a", restore, seconds_behind=25)
 
     def after_checkpoints(self):
         """A light load never fills a cache. So this fills some, and then nodes must start from their tables, and catch up from others'."""

@@ -215,8 +215,12 @@ class Cluster:
             self.polls.append({"t0": start, "t1": time.monotonic(), "exit": said["exit"], "healthy": said["healthy"],
                                "problems": said["problems"]})
 
-    def workflows(self):
+    def workflows(self, tries=1):
+        """The command says to try again if a group changes its leader meanwhile."""
         listed = subprocess.run([self.becalm, "workflows", self.folder, "--json"], capture_output=True, text=True)
+        if listed.returncode and tries > 1 and "has just lost the lead" in listed.stderr:
+            time.sleep(0.5)
+            return self.workflows(tries - 1)
         if listed.returncode:
             self.troubles.append(f"workflows could not be listed: {listed.stderr[-300:]}")
         return [json.loads(line) for line in listed.stdout.splitlines()]
@@ -229,6 +233,11 @@ class Cluster:
         os.mkdir(folder)
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "becalm-audit", folder], check=True)
         self.mounts.append(folder)
+
+    def unmount(self, folder):
+        subprocess.run(["umount", folder], check=True)
+        os.rmdir(folder)
+        self.mounts.remove(folder)
 
     def force_recover(self, name):
         return self.command("force-recover", name, "--accept-loss")

@@ -4,6 +4,7 @@ A *column* is one replica of every shard. Five replicas also make three columns,
 any two columns are still a majority."""
 
 import contextlib
+import itertools
 import random
 import shutil
 import socket
@@ -203,11 +204,11 @@ class Faults:
         with self.cluster.change("15% of packets lost", 4):
             self.cluster.lose_packets(15)
 
-    def amnesia(self, name, spoil):
+    def amnesia(self, name, spoil, seconds_behind=2.5):
         """Of the two replicas that hold the latest writes, one loses its disk while the other is out of reach."""
         c, bad = self.cluster, self.bad_disks
         behind, witness = self.good_disks()
-        with c.change("a column cut off", 2.5):
+        with c.change("a column cut off", seconds_behind):
             c.cut((behind, self.others(behind)))
         with c.change(f"{name} disk and a stale replica, the third away", 3):
             c.kill(bad)
@@ -363,6 +364,12 @@ class Faults:
         if c.command("init", "--wait", 5):
             c.troubles.append("init accepted a shard that has had data")
 
+    def found_from(self, survivors):
+        c, deadline = self.cluster, time.monotonic() + 20
+        while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
+            time.sleep(0.2)
+        c.troubles += [f"{name} could not be recovered" for name in survivors]
+
     def force_recover(self):
         """Two replicas of three are lost. All else has stopped first, so the third lacks nothing, and nothing is excused."""
         c = self.cluster
@@ -384,23 +391,28 @@ class Faults:
                 # The command needs a majority of every shard to answer. The gateways stay down, but fronts come back.
                 c.revive(lost + [name for name in c.of(*ROLES) if c.nodes[name].role != role])
                 self.check_founders(survivors, lost)
-                deadline = time.monotonic() + 20
-                while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
-                    time.sleep(0.2)
-            c.troubles += [f"{name} could not be recovered" for name in survivors]
+                self.found_from(survivors)
             self.reopen_keys_in_doubt()
             self.heal(2.2)
 
-    def reopen_keys_in_doubt(self):
-        """Carts that were frozen at a forced recovery wait for an operator. Nothing was forgotten here, so none was paid for."""
-        c = self.cluster
+    def reopen_keys_in_doubt(self, meanwhile=lambda row: None):
+        """Carts that were frozen at a forced recovery wait for an operator. One may be listed only when its payment is declined,
+        so the operator keeps at it until every workflow that was there at first has ended."""
+        c, start, inherited = self.cluster, time.monotonic(), set()
         with c.change("carts in doubt reopened"):
             c.revive(list(c.down))
-            for _ in range(15):
+            for seconds in itertools.count(1):
                 time.sleep(1)
-                for row in c.workflows() or []:
+                rows = c.workflows(tries=3)  # The founder is still handing groups back.
+                inherited.update(row["workflow"] for row in rows if seconds <= 3)
+                for row in rows:
+                    meanwhile(row)
                     if row["waits_for"] == "operator" and not row["identity"]:
                         c.command("cancel", row["node"], row["workflow"])
+                if seconds >= 15 and not any(row["workflow"] in inherited for row in rows):
+                    return
+                if time.monotonic() > start + 90:
+                    return c.troubles.append(f"workflows from before a forced recovery do not end: {rows[:3]}")
 
     DECK = [quiet, relay_of_kills, relay_of_pauses, minority, one_way, crossed, replicas_apart, only_carts, no_stock,
             no_majority, blackout, blackout_with_one_off, random_faults, packet_loss, empty_disk, new_machine, old_disk,

@@ -22,10 +22,10 @@ async def send_through(shop, gateway, op, cart, body, client=None, **options):
     return got
 
 
-async def filled_carts(shop, rng, count):
+async def filled_carts(shop, rng, count, sku=None):
     """New carts, each with one line."""
     carts = [shop.new_cart() for _ in range(count)]
-    await shop.each(lambda cart: shop.insist(rng, "add", cart, {"id": "a0", "sku": shop.staples[0], "qty": 1}), carts)
+    await shop.each(lambda cart: shop.insist(rng, "add", cart, {"id": "a0", "sku": sku or shop.staples[0], "qty": 1}), carts)
     return carts
 
 

@@ -336,18 +336,21 @@ class Operations(Faults):
         self.provider.withhold(0)
         self.settle_what_is_stuck()
 
+    def resolve_if_expired(self, workflow):
+        if (call := workflow["stuck_call"]) and call["expired"]:
+            key = call["idempotency_key"]
+            with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
+                status, body = json.load(page)
+            if not self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body)):
+                self.cluster.troubles.append(f"the call {key} could not be settled")
+
     def settle_what_is_stuck(self):
         """A minute on, only calls that are no longer retried are left. Each must be listed, and can be settled."""
-        c, opener = self.cluster, build_opener(ProxyHandler({}))
+        c = self.cluster
         time.sleep(66)
         since = {w["workflow"] for w in c.workflows()}
         for workflow in c.workflows():
-            if (call := workflow["stuck_call"]) and call["expired"]:
-                key = call["idempotency_key"]
-                with opener.open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
-                    status, body = json.load(page)
-                if not c.command("resolve", key, "--status", status, "--body", json.dumps(body)):
-                    c.troubles.append(f"the call {key} could not be settled")
+            self.resolve_if_expired(workflow)
         self.soon(lambda: not since & {w["workflow"] for w in c.workflows()}, "no workflow is abandoned", 45)
         c.wait_until_healthy()
 
@@ -464,6 +467,12 @@ class Operations(Faults):
             c.mount(node.data)
             shutil.copytree(node.data + ".moved", node.data, dirs_exist_ok=True)
 
+        def move_back(node):
+            shutil.rmtree(node.data + ".moved")
+            shutil.copytree(node.data, node.data + ".moved")
+            c.unmount(node.data)
+            Path(node.data + ".moved").rename(node.data)
+
         def low():
             return self.raised("becalm_disk_low", everyone)
 
@@ -489,6 +498,9 @@ class Operations(Faults):
             self.soon(lambda: not low() and not self.raised("becalm_disk_failed", everyone), f"{name}: they resume")
             if not self.heal(4):
                 return
+        for column in columns:  # Other faults rename and delete data folders, which a mount point does not allow.
+            self.restart("a move back to large disks", column, move_back)
+            c.wait_until_healthy()
 
     ALL = [*Faults.ALL, new_settings, new_program, stuck_payments, wrong_leaders, wrong_followers, no_volumes,
            silent_rollback, long_partitions, full_disks, status_tells, damage_told]

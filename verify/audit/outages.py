@@ -6,10 +6,14 @@ import time
 from math import inf
 from pathlib import Path
 
+import rush
 from client import NOT_FINAL
 from cluster import ROLES
+from hostile import address
 from large_carts import filled_carts, outcomes
 from overload import Overload
+
+RUSH = 300_000  # Checkouts.
 
 
 async def buy(shop, rng, orders, tries=3):
@@ -57,6 +61,31 @@ class Outages(Overload):
 
         self.visit(work)
 
+    def stock_down_for_long(self):
+        """One shard of stock is dead for long, and then has no leader, so that its prices can be read but its units not taken.
+        Thousands of carts want its items. Carts with other items must be bought."""
+        c = self.cluster
+        if len(c.shards["stock"]) < 2:
+            raise SystemExit("stock_down_for_long needs two shards of stock")
+        a, b, *rest = shard = self.rng.choice(c.shards["stock"])
+
+        async def work(shop, rng):
+            with c.change(f"one stock shard {name}", 3):
+                harm()
+            read = await asyncio.gather(*(shop.once(rng, "item", sku, {}) for sku in shop.staples))
+            spared, lost = ([got["key"] for got in read if (got["status"] == 200) == so] for so in (True, False))
+            if self.expect(spared and lost, f"{len(spared)} items are served, and {len(lost)} are not"):
+                for n in range(8):
+                    orders = new_orders(shop, rng, await filled_carts(shop, rng, 1000, lost[n % len(lost)]))
+                    await asyncio.gather(*(shop.once(rng, "checkout", *checkout, patience=4) for checkout in orders.items()))
+                said = await buy(shop, rng, new_orders(shop, rng, await filled_carts(shop, rng, 40, spared[0])))
+                self.expect(said == {"confirmed": 40}, f"with a stock shard {name}, the other shards' items are bought: {said}")
+                self.expect_within_budget(c.nodes, f"with a stock shard {name}")
+            await asyncio.to_thread(self.heal, 5)
+
+        for name, harm in ("killed", lambda: c.kill(shard)), ("cut apart", lambda: c.cut(([a], [b, *rest]), ([b], rest))):
+            self.visit(work)
+
     def provider_down_for_long(self):
         """No payment is settled for over a minute, while thousands more begin. All must then finish by themselves."""
         c = self.cluster
@@ -77,6 +106,32 @@ class Outages(Overload):
             await asyncio.to_thread(self.heal, 0)
 
         self.visit(work)
+
+    def provider_down_in_a_rush(self):
+        """The provider refuses connections while hundreds of thousands check out. Their carts are not recorded, and it declines
+        them at once when it is back. No node may grow with them, and each call must be retried within a minute."""
+        c, port = self.cluster, self.provider.listeners[0].getsockname()[1]
+
+        def waiting():
+            return max(c.nodes[name].metric("becalm_workflows_in_flight ") for name in c.of("checkout"))
+
+        async def stock_up(shop, rng):
+            await shop.insist(rng, "price", rush.SKU, {"price_cents": 1, "version": 0})
+            await shop.insist(rng, "restock", rush.SKU, {"id": "opening", "qty": 10**9})
+
+        self.visit(stock_up)
+        with c.change("the provider refuses connections, in an overload"):
+            c.filter([f"ip daddr 127.0.0.1 tcp dport {port} reject with tcp reset"])
+            c.unsure.update(c.nodes)
+        with rush.shoppers([address(c.nodes[name]) for name in c.gateways + c.fronts]):
+            self.soon(lambda: waiting() > RUSH, f"{RUSH} checkouts wait for the provider", 150)
+        self.expect_within_budget(c.nodes, f"with {waiting():.0f} checkouts waiting")
+        with c.change("the provider back"):
+            c.filter([])
+        start = time.monotonic()
+        self.soon(lambda: waiting() < 1000, "the payments of a rush finish within 70 s", 70)
+        c.notes.append(f"{waiting():.0f} were left after {time.monotonic() - start:.0f} s")
+        self.soon(lambda: waiting() < 1000, "the payments of a rush finish", 150)
 
     def fit_sick_disks(self):
         c, library = self.cluster, self.cluster.folder / "disk.so"
@@ -118,6 +173,20 @@ class Outages(Overload):
         self.soon(lambda: len(self.leaders("checkout")) == c.groups * len(c.shards["checkout"]), "slow disks elect leaders", 30)
         self.expect_purchases("after an election on very slow disks")
 
+    def idle_slow_disks(self):
+        """Elections on very slow disks, with no load. Nothing then varies the time that a vote takes, so none is won by luck."""
+        c = self.cluster
+        self.fit_sick_disks()
+        with c.change("every gateway killed, every checkout disk very slow", 15, data_is_whole=True):
+            c.kill(c.gateways)
+            time.sleep(5)
+            self.sicken(c.of("checkout"), 620)
+        for _ in range(3):
+            self.restart("idle disks that are very slow", self.one_leader_each("checkout"), lambda node: None)
+            if not self.soon(lambda: len(self.leaders("checkout")) == c.groups * len(c.shards["checkout"]), "idle disks elect leaders", 30):
+                break
+        self.sicken(c.of("checkout"))
+
     def stuck_disks(self):
         """The leaders' stores stop syncing, though their logs go on, and enough is then written to fill their caches."""
         c = self.cluster
@@ -130,4 +199,5 @@ class Outages(Overload):
         time.sleep(10)
         self.expect_purchases("with one stuck store in each shard")
 
-    ALL = [*Overload.ALL, shard_down_for_long, provider_down_for_long, slow_disks, stuck_disks]
+    ALL = [*Overload.ALL, shard_down_for_long, stock_down_for_long, provider_down_for_long, provider_down_in_a_rush, slow_disks,
+           idle_slow_disks, stuck_disks]

@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import multiprocessing
+import selectors
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+from attacks import header_bomb
 from client import encode
 from hostile import Hostile, address
 from large_carts import filled_carts, outcomes
@@ -13,7 +16,7 @@ from large_carts import filled_carts, outcomes
 DEPTH = 200  # Requests that each connection of a flood keeps unanswered.
 
 
-def flood(door, until, op, connections):
+def flood(door, until, op, connections, served):
     """Keeps its connections full of requests. They are about carts of its own, and are not recorded."""
     body = {"add": {"id": "a0", "sku": "flood", "qty": 1}, "view": {}, "checkout": {"id": "k", "payment_method": "pm_good"}}[op]
     request, owed, sent = encode(op, f"flood-{time.monotonic_ns():040}-%d", body, None, None), {}, 0
@@ -31,18 +34,45 @@ def flood(door, until, op, connections):
                     if not (answers := connection.recv(1 << 20)):
                         raise ConnectionResetError
                     owed[connection] -= answers.count(b"HTTP/1.1 ")
+                    served.value += answers.count(b"HTTP/1.1 200")
             except OSError:
                 del owed[connection]
         time.sleep(0.05)
 
 
+def newcomers(door, count):
+    """So many connect within a second, and each asks for a cart. Gives the seconds until each was answered or refused, up to 8."""
+    start, waiting, waits = time.monotonic(), {}, []
+    with selectors.DefaultSelector() as selector:
+        while len(waits) < count and time.monotonic() < start + 8:
+            for _ in range(min(50, int(count * min(1, time.monotonic() - start)) - len(waiting) - len(waits))):
+                connection = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+                waiting[connection] = time.monotonic()
+                connection.connect_ex(door)
+                selector.register(connection, selectors.EVENT_WRITE)
+            for key, _ in selector.select(0.002):
+                with contextlib.suppress(OSError):
+                    if key.events == selectors.EVENT_WRITE:
+                        key.fileobj.send(encode("view", "newcomer", {}, None, None))
+                        selector.modify(key.fileobj, selectors.EVENT_READ)
+                        continue
+                waits.append(time.monotonic() - waiting.pop(key.fileobj))
+                selector.unregister(key.fileobj).fileobj.close()
+    for connection in waiting:
+        connection.close()
+    return waits + [8] * len(waiting)
+
+
 class Overload(Hostile):
     def pour(self, node, op, seconds, connections):
+        """Gives the number of requests that got 200."""
+        served = multiprocessing.RawValue("q")
         source = multiprocessing.get_context("spawn").Process(
-            target=flood, args=(address(node), time.monotonic() + seconds, op, connections), daemon=True)
+            target=flood, args=(address(node), time.monotonic() + seconds, op, connections, served), daemon=True)
         source.start()
         source.join(seconds + 10)
         source.kill()
+        return served.value
 
     def ballast(self, op, seconds):
         """Enough requests to fill a small node's cache, but too few at once to overload it."""
@@ -66,6 +96,35 @@ class Overload(Hostile):
                 return
         c.wanted.append("requests refused in an overload")
         self.expect_within_budget(c.nodes, "after the floods")
+
+    def newcomers_in_a_flood(self):
+        """Thousands connect at once to a gateway that has no time to spare. Each may be refused, but none may be left waiting."""
+        c = self.cluster
+        victim = c.nodes[self.rng.choice(c.gateways or c.fronts)]
+        with c.change("an overload of views, and of new connections"):
+            c.unsure.update(c.nodes)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.pour, victim, "view", 20, 1500)
+            time.sleep(10)
+            waits = newcomers(address(victim), 6000)
+        late = sum(wait > 2 for wait in waits)
+        self.expect(not late, f"newcomers are answered or refused within 2 s: {late} were not, and the slowest took {max(waits):.1f} s")
+        time.sleep(2)
+        self.heal(10)
+
+    def busy_beside_a_bomb(self):
+        """A gateway that is busy must serve nearly as much while one connection sends it headers that are costly to decode."""
+        c = self.cluster
+        victim = c.nodes[self.rng.choice(c.gateways or c.fronts)]
+        with c.change("many views"):
+            c.unsure.update(c.nodes)
+        alone = self.pour(victim, "view", 8, 6)
+        attacker = multiprocessing.get_context("spawn").Process(
+            target=header_bomb, args=(address(victim), time.monotonic() + 9), daemon=True)
+        attacker.start()
+        beside = self.pour(victim, "view", 8, 6)
+        attacker.kill()
+        self.expect(beside > alone * 2 / 3, f"of the {alone} views that were served alone, most are served beside a bomb: {beside}")
 
     def slow_provider(self):
         """Thousands check out at once while every payment takes 4 s. No cart may be held for long before its payment begins."""
@@ -96,4 +155,4 @@ class Overload(Hostile):
         self.visit(work)
         self.expect_within_budget(c.nodes, "after a slow provider")
 
-    ALL = [*Hostile.ALL, floods, slow_provider]
+    ALL = [*Hostile.ALL, floods, newcomers_in_a_flood, busy_beside_a_bomb, slow_provider]

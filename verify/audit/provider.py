@@ -11,6 +11,7 @@ from math import inf
 from urllib.parse import parse_qsl
 
 KEY, NEW_KEY = "sk_audit", "sk_audit_new"
+UNRECORDED = "pm_rush"  # A card that is declined at once, and left out of the ledger.
 
 
 class Controls:
@@ -88,6 +89,8 @@ class Provider:
         """A status and a body, or None to hang up."""
         if line.startswith("GET /books/"):
             return self.look_up(line.split()[1].removeprefix("/books/"))
+        if form.get("payment_method") == UNRECORDED:
+            return 402, {"error": {"type": "card_error"}}
         key, secret = headers.get("idempotency-key"), headers.get("authorization")
         proper = line.startswith("POST /v1/payment_intents ") and secret in (f"Bearer {KEY}", f"Bearer {NEW_KEY}")
         self.note("called", key, form, proper=proper, door=door, new_secret=secret == f"Bearer {NEW_KEY}")
