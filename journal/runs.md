@@ -6,7 +6,100 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 By a checker who wrote none of the fixes, with [`verify/check`](../verify/check), which has each run's shape and faults. A seed here is the run's own.
 Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
-The first two tables were made with the checker's script by an author of the fixes.
+The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
+
+### New faults, on 08985fa and 1374045
+The check had no fault for some known bugs, and its faults for others had never shown them. Each new one was made stronger until it showed its bug on 08985fa.
+These are all of those trials, with their attempts in brackets. Most shared very busy cores. The end of a leader's numbers cannot be reached from outside.
+
+| Fault | Seed | On 08985fa | On 1374045 |
+| --- | --- | --- | --- |
+| `other_formats` | 21100 | **Broken**: all data was set aside (23,808) | Held (7,280) |
+| `forgotten_payments` | 21101 | **Broken**: 40 carts were reopened, and 19 charged twice (51,030) | Held (56,737) |
+| `old_volume_after_recovery`, and on 1374045 `forgotten_restocks` | 21102 | **Broken**: 20 acknowledged adds were erased (38,999) | Held (55,891) |
+| `shard_down_for_long` | 21103 | Held. The dead carts had a Checkout shard to themselves (77,093) |  |
+| The same, with one Checkout shard | 21104 | **Broken**: every checkout was refused (77,530) | Held (76,167) |
+| `stock_down_for_long` | 21105 | **Broken**: every checkout was refused while the shard had no leader (154,615) | **Broken** in the same way (148,996) |
+| `copied_backup`, with a longer new log | 21106 | Held. The end of that log did not name its incarnation (36,425) | Held (36,503) |
+| The same, with a restart at its end | 21110 | **Broken**: 122 wrong answers (37,546) |  |
+| The same, and `only_a_gateway_remembers` | 21119 |  | Held (59,807) |
+| An election under load, with syncs of 1 s | 21107 | Held (31,054) | Held (28,245) |
+| Four such elections | 21111 | Held (77,071) |  |
+| Four, with syncs of 0.62 s | 21115 | Held (61,604) |  |
+| Four, with syncs of 1.5 s | 21116 | Held (90,451) | Held (86,064) |
+| `idle_slow_disks`, which replaced those | 21123 | **Broken**: no leader in 30 s (94,519) | Held (62,893) |
+| `provider_down_in_a_rush`, with 16 MiB | 21108 | **Broken**: a Cart replica took 133 MiB, and 175,661 were left after 70 s (204,890) |  |
+| The same, on two cores | 21120 |  | **Broken**: a Checkout replica took 75 MiB, and 126,858 were left after 70 s (168,080) |
+| The same, on six cores | 21124 |  | **Broken**: the leader took 66 MiB, where 64 are allowed. The payments ended in 67 s (95,537) |
+| With 32 MiB, on three cores, as the check now has it | 21125 | **Broken**: a Cart replica took 122 MiB, and 170,630 were left after 70 s (155,711) | Held, with 84 MiB and 67 s (81,956) |
+| `busy_beside_a_bomb`, and newcomers that came too slowly | 21109 | **Broken** by the bomb alone (51,366) |  |
+| `newcomers_in_a_flood` | 21118 | **Broken**: 1,574 were late (27,593) |  |
+| Both | 21121 | **Broken**: 1,547 were late, and 3% of views were served beside the bomb (36,682) | Held (36,514) |
+| `pages` | 21112 | **Broken**: 477 MiB of 128 (25,134) | **Broken**: 438 MiB of 128, and 10 of 23 writes to other keys failed (24,081) |
+| `sluices` | 21113 | **Broken**: 11 of 400 were over 70 s late (32,649) | **Broken**: 27 of 400 were over 70 s late (32,395) |
+| `full_disks`, then `no_volumes` | 21114 |  | **Inconclusive**: the audit crashed on its own mount points |
+| The same, once `full_disks` moved the data back | 21117 |  | Held (83,731) |
+| `recovery-groups`, with an operator who keeps at it | 21122 |  | Held (39,795) |
+
+The rush was given 32 MiB after it had failed with 16. A Checkout leader then takes about 50 MiB more than its budget, at either size, and the check allows the budget and 32 MiB more.
+
+### 1374045
+The whole check: `verify/check 21000 4`, on six cores of its own, in 28 minutes. None of the 3,464,974 attempts had a wrong answer.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 21000 | 174,775 | Held |  |
+| `clocks-followers` | 21001 | 155,064 | Held |  |
+| `clocks-groups` | 21002 | 192,933 | Held |  |
+| `hubs` | 21003 | 172,306 | Held |  |
+| `stuck-payments` | 21004 | 187,245 | Held |  |
+| `deck` | 21005 | 123,552 | Held |  |
+| `four-shards` | 21006 | 159,842 | Held |  |
+| `five-replicas` | 21007 | 124,799 | Held |  |
+| `fronts` | 21008 | 138,897 | Held |  |
+| `tls` | 21009 | 137,634 | Held |  |
+| `courtesy` | 21010 | 148,390 | Held |  |
+| `courtesy-fronts` | 21011 | 106,849 | Held |  |
+| `outages` | 21012 | 165,196 | Held |  |
+| `sick-disks` | 21013 | 85,512 | Held |  |
+| `upgrades` | 21014 | 114,492 | Held |  |
+| `volumes` | 21015 | 47,482 | Held |  |
+| `hostile` | 21016 | 71,580 | Held |  |
+| `overload` | 21017 | 113,652 | **Timed findings**: 33 holds | Carts were held before their payment began |
+| `passes` | 21018 | 71,074 | Held |  |
+| `full-disks` | 21019 | 49,979 | Held |  |
+| `large-carts` | 21020 | 118,679 | Held |  |
+| `large-carts-five` | 21021 | 127,784 | Held |  |
+| `recovery` | 21022 | 56,065 | Held |  |
+| `recovery-groups` | 21023 | 39,803 | **Broken**: 1 trouble | `becalm workflows` said to try again, as groups changed leaders just after the recovery. The manual allows that, so the audit's operator now does |
+| `recovery-five` | 21024 | 39,742 | Held |  |
+| `checkpoints` | 21025 | 63,212 | Held |  |
+| `aftermath` | 21026 | 36,979 | **Broken**: 1 trouble | Rejected checkouts left carts frozen |
+| `new-provider` | 21027 | 47,289 | Held |  |
+| `backups` | 21028 | 39,979 | Held |  |
+| `bare-mounts` | 21029 | 11,072 | Held |  |
+| `throng` | 21030 | 21,842 | Held |  |
+| `strangers` | 21031 | 18,876 | Held |  |
+| `strangers-tls` | 21032 | 18,564 | Held |  |
+| `auction` | 21033 | 25,122 | Held |  |
+| `chat` | 21034 | 28,801 | Held |  |
+| `ledger` | 21035 | 38,837 | Held |  |
+| `poll` | 21036 | 44,342 | Held |  |
+| `reach` | 21037 | 45,160 | Held |  |
+| `seats` | 21038 | 39,596 | Held |  |
+| `basket` | 21039 | 27,082 | Held |  |
+| `roads` | 21040 | 34,832 | Held |  |
+| `language` | 21041 | 63 | Held |  |
+
+Then some of the new runs, and one whose operator had been edited.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 21200 | 178,633 | Held |  |
+| `dead-shards` | 21213 | 203,732 | **Broken**: 1 trouble | A shard of stock with no leader stopped all checkouts |
+| `stale-checkouts` | 21229 | 51,327 | Held |  |
+| `stale-checkouts-groups` | 21230 | 53,515 | Held |  |
+| `stale-survivors` | 21231 | 54,549 | Held |  |
 
 ### 6f9c025
 The whole check at once: `verify/check 20000 21`, on 32 idle cores, in six and a half minutes. None of the 3,421,647 attempts had a wrong answer.
