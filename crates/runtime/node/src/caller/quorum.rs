@@ -13,7 +13,8 @@ use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers, ToReplica,
+    CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
+    ToReplica,
 };
 use crate::{
     Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
@@ -40,7 +41,7 @@ pub struct Quorum {
     /// How often the exchange has started again, because a supplier had ended.
     round: u32,
     /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
-    /// next five fields are such masks too.
+    /// next six fields are such masks too.
     asked: u8,
     /// The replicas that may be sent a merge which is not forced.
     allowed: u8,
@@ -48,8 +49,10 @@ pub struct Quorum {
     suppliers: u8,
     votes: u8,
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
-    /// `facts`.
+    /// `facts`. For a commit, those that are not frozen under its token.
     flagged: u8,
+    /// The replicas that a peer has said are as full as itself.
+    vouched: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
     frozen_at: Phase,
@@ -57,6 +60,8 @@ pub struct Quorum {
     coordinator: Option<NodeId>,
     /// On whose behalf this is, if it is a merge into a state that has a size limit.
     merger: Option<Merger>,
+    /// On whose word this is, if it is a gateway's reopening.
+    decider: Option<Box<Decider>>,
 }
 
 pub enum Stage {
@@ -113,11 +118,17 @@ impl Quorum {
             suppliers: 0,
             votes: 0,
             flagged: 0,
+            vouched: 0,
             frozen: 0,
             frozen_at: Phase::default(),
             coordinator: None,
             merger: None,
+            decider: None,
         }
+    }
+
+    pub fn on_the_word_of(self, decider: Decider) -> Quorum {
+        Quorum { decider: Some(Box::new(decider)), ..self }
     }
 
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
@@ -262,7 +273,11 @@ impl Quorum {
 
     fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
         let correlation_id = CorrelationId { round: self.round, ..correlation_id };
-        let message = Message::ToReplica(correlation_id, KeyRef { table: self.table, key: &self.key }, request);
+        let key = KeyRef { table: self.table, key: &self.key };
+        let message = match (&self.stage, &self.decider) {
+            (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
+            _ => Message::ToReplica(correlation_id, key, request),
+        };
         for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
             if replica_mask & 1 << replica_index != 0 {
                 env.outbox.send(node, &message);
@@ -290,6 +305,7 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             // A key is sealed only once, so one replica can tell whose seal it is.
             (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
@@ -297,7 +313,7 @@ impl Quorum {
             }
             (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
                 let is_own = SealPayload::decode(payload).token == token;
-                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::Busy });
+                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
             | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
@@ -308,10 +324,10 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
             }
             (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
-            (FromReplica::Room(phase) | FromReplica::Full(phase), Stage::Check { .. }) => {
+            (FromReplica::Room(phase) | FromReplica::Full(phase, _), Stage::Check { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
-                self.flagged |= if let FromReplica::Full(_) = reply { voter } else { 0 };
+                self.flagged |= if let FromReplica::Full(..) = reply { voter } else { 0 };
             }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
             (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
@@ -325,13 +341,18 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose == Purpose::Reopen => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
             (FromReplica::Stored(phase), Stage::Probe(_)) => {
                 self.probed = self.probed.max(phase);
                 self.votes |= voter;
+            }
+            (FromReplica::Stored(phase), Stage::SealDecision { phase: Phase::SEALED, .. })
+                if phase != Phase::SEALED =>
+            {
+                self.flagged |= voter
             }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
@@ -344,8 +365,9 @@ impl Quorum {
                 covered("better value forced into a key past its limit");
                 self.force(env, correlation_id, voter);
             }
-            (FromReplica::Full(phase), Stage::Merge { .. }) => {
+            (FromReplica::Full(phase, vouched), Stage::Merge { .. }) => {
                 self.learn_phase(phase);
+                self.vouched |= vouched;
                 self.flagged |= voter;
             }
             (FromReplica::Facts(phase, facts), Stage::Read | Stage::Fence { .. }) => {
@@ -380,7 +402,8 @@ impl Quorum {
         if let Stage::Sealed { before, .. } = &mut self.stage {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
-        (self.stage, self.facts) = match self.stage {
+        (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
+            commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
             Stage::Fence { token } | Stage::FenceRepair { token } => (Stage::Fence { token }, Facts::default()),
@@ -412,6 +435,7 @@ impl Quorum {
         }
         self.votes &= if planted(Bug::EndedIncarnationKeepsItsVote) { u8::MAX } else { !ended };
         self.flagged &= !ended;
+        self.vouched &= if ended == 0 { u8::MAX } else { 0 };
         ended
     }
 
@@ -446,6 +470,18 @@ impl Quorum {
             }
             Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
             Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
+            Stage::SealDecision { ref payload, .. } if self.votes != 0 && self.flagged != 0 => {
+                let (payload, outcome) = (payload.clone(), Some(Box::new(Outcome::Done)));
+                let before = Box::new((replace(&mut self.stage, Stage::Read), self.facts.clone()));
+                (self.stage, self.suppliers) = (Stage::Sealed { payload, outcome, before }, self.votes);
+                let unfenced = std::mem::take(&mut self.flagged);
+                self.write_seal_back(env, correlation_id, unfenced);
+            }
+            // Only a forced recovery can make a majority forget a fence. The commit is forgotten with it.
+            Stage::SealDecision { .. } if majority(self.flagged) => {
+                env.notice("a key's shard has forgotten a fence, so the key stays open although its seal is committed");
+                return SubRequestStatus::Done(Outcome::Done);
+            }
             Stage::Fence { token }
                 if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
             {
@@ -491,16 +527,19 @@ impl Quorum {
             (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
         self.stage = match (probe.purpose, probe.doubt(self.probed)) {
             (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
-                return SubRequestStatus::Done(Outcome::Busy);
+                return SubRequestStatus::Done(Outcome::HoldLost);
             }
             (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
             (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
-            (_, Some(FencingToken(token))) => {
+            (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
+            (Purpose::Fence | Purpose::Reopen, Some(FencingToken(token))) => {
                 covered("key in doubt");
                 return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
             }
             (Purpose::Fence, None) => Stage::Fence { token },
-            (Purpose::Reopen, None) => Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() },
+            (Purpose::Reopen | Purpose::EndDoubt, _) => {
+                Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() }
+            }
         };
         (self.votes, self.round) = (0, self.round + 1);
         self.send(env, correlation_id, u8::MAX);
@@ -526,10 +565,10 @@ impl Quorum {
         }
     }
 
-    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. They must be a majority,
-    /// so that if one of them loses its disk, another makes it full again as it catches up.
+    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. A majority must say so
+    /// itself, so that if one of them loses its disk, another makes it full again as it catches up.
     fn is_full(&self, replicas: u32) -> bool {
-        let silent = self.asked & !self.flagged & ((1 << replicas) - 1);
+        let silent = self.asked & !self.flagged & (!self.vouched | self.votes) & ((1 << replicas) - 1);
         self.flagged.count_ones() > replicas / 2 && (silent == 0 || planted(Bug::FullIgnoresASilentReplica))
             || self.flagged != 0 && planted(Bug::FullOnOneReplica)
     }

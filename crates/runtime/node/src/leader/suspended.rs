@@ -1,7 +1,10 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
 //! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, unless it has
-//! answered already, and so does one [`Reminder`] in the calendar. The keys that it holds frozen are stored too.
+//! answered already, and so does one [`Reminder`] in the calendar.
+//!
+//! A look at it does what a new leader does with an inherited journal, and sends again whatever may be unacknowledged.
+//! All that a new leader would know besides is stored too: its [`Claims`], and the [`Notes`] that no journal has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::calendar::Calendar;
+use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
-use crate::consensus::journal::Fence;
-use crate::consensus::{Answer, Change, Name, Resident};
+use crate::consensus::{Change, Name, Resident};
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
-use crate::{Bytes, Partition, TableId, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, GroupId, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
@@ -21,12 +24,20 @@ pub const MAX_REPORTED: usize = 1000;
 pub const WORK_OF_A_LOOK: usize = 100_000;
 /// There is no need to back off any further than keeps a group to this many ordinary looks a second.
 const FEW_LOOKS: u64 = 100;
+/// No pause is longer than this many seconds, unless it would then take more than `MANY_LOOKS` a second to look at the
+/// whole set. That is half of what a node's looks may do, which leaves the retries of calls their turns.
+const LONGEST_PAUSE: u64 = 30;
+const MANY_LOOKS: u64 = 1000;
 
 pub struct SuspendedSet {
     /// The group's first partition, which has the set's directory.
     home: Partition,
     /// The size of the set, with this leader's uncommitted changes.
     len: u64,
+    /// The sum of the weights of its workflows.
+    weight: u64,
+    /// A forced recovery may have put the store and `len` together from two different moments.
+    may_be_miscounted: bool,
     pub calendar: Calendar,
     /// Up to 1,000 of the suspended workflows that are awaiting their version, errored or stuck at a call, as they were
     /// last seen.
@@ -46,63 +57,114 @@ pub struct Reminder {
     pub waited: u64,
 }
 
+/// What others must know of a suspended workflow without looking at it.
+pub struct Claims {
+    /// Were one of these missing, its key would be thawed, and could be paid for again.
+    pub locks: Vec<(LockKey, Lock)>,
+    /// The group at which it awaits a fold, and which must remember whether it has made that.
+    pub fold_at: Option<GroupId>,
+}
+
+/// What a suspended workflow knew that its journal does not say.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Notes {
+    /// Whether any of its settlements had yet to be acknowledged.
+    pub owes: bool,
+    /// Whether it had found a hold lost in a forced recovery, and so waits for an operator.
+    pub has_lost_a_hold: bool,
+}
+
+/// A workflow's entry in the directory.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    partition: Partition,
+    work: usize,
+    notes: Notes,
+}
+
+pub struct StoredJournal {
+    pub bytes: Bytes,
+    pub notes: Notes,
+}
+
 impl SuspendedSet {
     pub fn new(home: Partition, from: &Resident) -> SuspendedSet {
         SuspendedSet {
             home,
             len: from.suspended,
+            weight: from.suspended_weight,
+            may_be_miscounted: from.forced_in > Term::default(),
             calendar: Calendar::new(home, from.calendar),
             troubled: BTreeMap::new(),
         }
     }
 
     /// Suspends a workflow: moves its journal from the group's memory to the store.
-    pub fn put<'a>(
-        &mut self,
-        cx: &mut Context,
-        reminder: Reminder,
-        (name, is_answered): (&Key, bool),
-        journal: &[u8],
-        frozen: impl Iterator<Item = &'a Fence>,
-    ) {
+    pub fn put(&mut self, cx: &mut Context, reminder: Reminder, name: &Key, journal: StoredJournal, claims: Claims) {
         let (id, partition) = (reminder.workflow, partition_of(name));
-        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &(partition, reminder.work));
-        cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &Bytes::from(journal));
-        if !is_answered {
-            cx.proposer.put(name.clone(), &Answer::Suspended(id));
+        let entry = Entry { partition, work: reminder.work, notes: journal.notes };
+        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
+        cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &journal.bytes);
+        for ((table, key), lock) in claims.locks {
+            cx.proposer.put(Name::Lock(partition, &key).key(cx.disk, table), &(id, lock));
         }
-        frozen.for_each(|fence| cx.proposer.put(Name::Lock(partition, &fence.key).key(cx.disk, fence.table), &id));
+        self.count_fold(cx, claims.fold_at, 1);
         cx.proposer.change(&Change::End(id));
-        self.resize(cx, self.len.saturating_add(1));
+        self.resize(cx, 1, reminder.work);
         self.remind(cx, reminder, false);
     }
 
-    /// Moves a suspended workflow's journal from the store back into memory. Its answer key still says "suspended"
-    /// until it replies. That is harmless, because `admit` looks among the running workflows before it reads that key.
-    pub fn take<'a>(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, frozen: impl Iterator<Item = &'a Fence>) {
+    /// Moves a suspended workflow's journal from the store back into memory. Its `claims` must be as they were put.
+    pub fn take(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, claims: Claims) {
         let partition = partition_of(name);
+        let work = self.locate(cx, id).map_or(0, |entry| entry.work);
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
-        cx.proposer.change(&Change::Journal(id, &journal));
+        cx.proposer.change(&Change::Journal(id, &journal.bytes));
         cx.proposer.remove(Name::Journal(partition, id).key(cx.disk, 0));
         cx.proposer.remove(Name::Suspended(self.home, id).key(cx.disk, 0));
-        frozen.for_each(|fence| cx.proposer.remove(Name::Lock(partition, &fence.key).key(cx.disk, fence.table)));
+        for ((table, key), _) in claims.locks {
+            cx.proposer.remove(Name::Lock(partition, &key).key(cx.disk, table));
+        }
+        self.count_fold(cx, claims.fold_at, -1);
         self.troubled.remove(&id);
-        self.resize(cx, self.len.saturating_sub(1));
+        self.resize(cx, -1, work);
     }
 
-    fn resize(&mut self, cx: &mut Context, len: u64) {
-        self.len = len;
-        cx.proposer.change(&Change::Suspended(len));
+    /// Notes that all of a suspended workflow's settlements are acknowledged, so that later looks send none.
+    pub fn owes_nothing(&mut self, cx: &mut Context, id: WorkflowId) {
+        let mut entry = self.locate(cx, id).expect("a suspended workflow is in the directory");
+        entry.notes.owes = false;
+        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
+    }
+
+    /// How many suspended workflows await a fold at this group.
+    pub fn folds_at(&self, cx: &Context, group: GroupId) -> u64 {
+        self.read(cx, Name::SuspendedFolds(self.home, group), 0).unwrap_or(0)
+    }
+
+    fn count_fold(&self, cx: &mut Context, group: Option<GroupId>, change: i64) {
+        let Some(group) = group else { return };
+        let key = Name::SuspendedFolds(self.home, group).key(cx.disk, 0);
+        match self.folds_at(cx, group).saturating_add_signed(change) {
+            0 => cx.proposer.remove(key),
+            count => cx.proposer.put(key, &count),
+        }
+    }
+
+    fn resize(&mut self, cx: &mut Context, change: i64, work: usize) {
+        self.len = self.len.saturating_add_signed(change);
+        self.weight = self.weight.saturating_add_signed(change * weight_of(work) as i64);
+        cx.proposer.change(&Change::Suspended(self.len, self.weight));
     }
 
     /// Takes the next reminder that is due, and gives its workflow and journal unless it is stale. The following
     /// reminder is written at once, so the workflow has one whatever becomes of this look, or of this leader.
     ///
     /// While some looks are left out, their order `must_shuffle`, or the same ones would be left out every time.
-    pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, Bytes)> {
+    pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, StoredJournal)> {
         let reminder: Reminder = self.calendar.pop(cx)?;
         let id = reminder.workflow;
-        let journal = self.journal(cx, id).filter(|journal| journal.len() == reminder.journal_bytes)?;
+        let journal = self.journal(cx, id).filter(|journal| journal.bytes.len() == reminder.journal_bytes)?;
         self.remind(cx, reminder, must_shuffle);
         Some((id, journal))
     }
@@ -110,11 +172,12 @@ impl SuspendedSet {
     /// Schedules the next look. The pause grows with the wait so far and with the work of a look, but only as far as
     /// the size of the set makes that worthwhile. A call's grows in any case, for the sake of its service.
     fn remind(&mut self, cx: &mut Context, mut reminder: Reminder, must_shuffle: bool) {
-        let weight = (1 + reminder.work / WORK_OF_A_LOOK) as u64;
+        let weight = weight_of(reminder.work);
         let by_age = reminder.waited.saturating_mul(weight) / 30;
         // A pause of one second leaves no room for jitter.
         let least = if must_shuffle { 2 } else { 1 };
-        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).max(least);
+        let longest = LONGEST_PAUSE.max(self.weight.saturating_mul(cx.env.groups as u64) / MANY_LOOKS);
+        let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).clamp(least, longest);
         let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
         let pause = pause - cx.env.random() % (pause / 2 + 1);
@@ -133,16 +196,17 @@ impl SuspendedSet {
         }
     }
 
-    pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<Bytes> {
-        self.read(cx, Name::Journal(self.locate(cx, id)?.0, id), 0)
+    pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<StoredJournal> {
+        let Entry { partition, notes, .. } = self.locate(cx, id)?;
+        Some(StoredJournal { bytes: self.read(cx, Name::Journal(partition, id), 0)?, notes })
     }
 
     /// Whether a look at this workflow takes much more work than most do.
     pub fn is_expensive(&self, cx: &Context, id: WorkflowId) -> bool {
-        self.locate(cx, id).is_some_and(|(_, work)| work > WORK_OF_A_LOOK)
+        self.locate(cx, id).is_some_and(|entry| entry.work > WORK_OF_A_LOOK)
     }
 
-    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<(Partition, usize)> {
+    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<Entry> {
         self.read(cx, Name::Suspended(self.home, id), 0)
     }
 
@@ -150,7 +214,7 @@ impl SuspendedSet {
     /// some workflows with their positions, and the position that follows them, if there is one.
     pub fn list(&self, cx: &Context, from: u64, bytes: usize) -> (BTreeSet<(u64, WorkflowId)>, Option<u64>) {
         let home = hashes(&(self.home..self.home + 1));
-        if self.len == 0 || from >= 1 << BITS_IN_PARTITION {
+        if self.is_empty() || from >= 1 << BITS_IN_PARTITION {
             return (BTreeSet::new(), None);
         }
         let (stored, end) = cx.disk.cache.scan_groups(home.start + from..home.end, bytes);
@@ -162,13 +226,22 @@ impl SuspendedSet {
         (found.collect(), (end < home.end).then_some(end - home.start))
     }
 
-    /// Whether a suspended workflow holds this key frozen. The checker sees to it that all workflows which seal a key
+    /// The suspended workflow that has locked this key, if any. The checker sees to it that all workflows which seal a key
     /// have one key at their `once`, and so one `partition`.
-    pub fn locks(&self, cx: &Context, partition: Partition, (table, key): &(TableId, Bytes)) -> bool {
-        self.read::<WorkflowId>(cx, Name::Lock(partition, key), *table).is_some()
+    pub fn lock(&self, cx: &Context, partition: Partition, (table, key): &LockKey) -> Option<(WorkflowId, Lock)> {
+        self.read(cx, Name::Lock(partition, key), *table)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len == 0 && !self.may_be_miscounted
     }
 
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
-        (self.len > 0).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
+        (!self.is_empty()).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
     }
+}
+
+/// How many ordinary looks a look of this much work counts as.
+fn weight_of(work: usize) -> u64 {
+    (1 + work / WORK_OF_A_LOOK) as u64
 }
