@@ -26,6 +26,10 @@ pub struct Data {
 }
 
 impl Data {
+    pub fn value_sizes(&self) -> Vec<usize> {
+        self.store.values().map(Vec::len).collect()
+    }
+
     /// The length of the longest value in the last checkpoint.
     pub fn longest_value(&self) -> usize {
         self.store.values().map(Vec::len).max().unwrap_or(0)
