@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 14] = [
+const PROGRAMS: [(&str, &str); 15] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -18,6 +18,7 @@ const PROGRAMS: [(&str, &str); 14] = [
     ("ledger", "../../../examples/ledger/ledger.calm"),
     ("oddments", "oddments.calm"),
     ("corners", "corners.calm"),
+    ("closes", "closes.calm"),
     ("late_faults", "late_faults.calm"),
     ("several_keys", "several_keys.calm"),
     ("rules", "rules.calm"),

@@ -147,7 +147,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             let _ = event.resume(reference::Outcome::Done);
         }
         let answer = if errored { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
-        let waits_at = event.step().filter(|_| answer.is_none()).map(|step| step.id);
+        let waits_at = match event.next() {
+            Next::Action { step, .. } if answer.is_none() => Some(*step),
+            _ => None,
+        };
         let answer = if matches!(event.next(), Next::Errored(_)) || errored && event.has_called() {
             Some(self.abandonment(workflow)?)
         } else if workflow.cancelled.is_some() {
