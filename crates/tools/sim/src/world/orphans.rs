@@ -22,7 +22,9 @@ impl World<'_> {
                 self.sealing.entry(*run).or_default().push((*table, key.clone()))
             }
             // A deposed leader may have finished this workflow meanwhile, by a path that is never committed.
-            Trace::Ended { run, outcome: Outcome::SealedValue(_), .. } if !self.sealing.contains_key(run) => {
+            Trace::Ended { run, step, outcome: Outcome::SealedValue(_) }
+                if !self.sealing.contains_key(run) && !self.finisher_had_seal(*run, *step) =>
+            {
                 self.sealing.insert(*run, Vec::from_iter(self.last_seal_of(*run)));
             }
             // The workflow goes on at the successor, and its keys are checked when it finishes there.
@@ -55,6 +57,19 @@ impl World<'_> {
         let last_try =
             traces.find(|(_, it)| matches!(it, Trace::Began { step, op: Op::Seal { .. }, .. } if step == given_up));
         last_try.is_some_and(|(process, _)| process != deposed)
+    }
+
+    /// Whether the leader that last finished the workflow had been given this seal. If so, it is the other that is out of date.
+    fn finisher_had_seal(&self, workflow: Run, seal: StepId) -> bool {
+        let mut traces = self.history.iter().rev().filter_map(|(_, entry)| match entry {
+            Entry::Traced(process, trace) => Some((process, trace)),
+            _ => None,
+        });
+        let finisher = traces.find(|(_, it)| matches!(it, Trace::Finished { run } if *run == workflow)).map(|it| it.0);
+        traces.any(|(process, it)| {
+            Some(process) == finisher
+                && matches!(it, Trace::Ended { run, step, outcome: Outcome::SealedValue(_) } if (*run, *step) == (workflow, seal))
+        })
     }
 
     fn last_seal_of(&self, workflow: Run) -> Option<(TableId, Bytes)> {
