@@ -9,16 +9,25 @@ const SEEDS: u64 = 20_000;
 
 type Make = fn() -> ProgramUnderTest;
 
-/// Bugs that change no answer, each with the overload scenario that shows it and the promise that it breaks there.
-const FLOW_CONTROL: [(Bug, Make, u64, &str); 7] = [
-    (Bug::NoCredits, programs::quillmart, 0, "a surge leaves most of the capacity"),
-    (Bug::GrantIgnoresDelay, programs::quillmart, 0, "a surge leaves most of the capacity"),
-    (Bug::OldestFirst, programs::quillmart, 6, "a surge leaves most of the capacity"),
-    (Bug::NoDebts, programs::quillmart, 1, "bystanders are answered promptly"),
-    (Bug::WaitersNotWoken, programs::quillmart, 3, "those that wait for a seal are woken"),
-    (Bug::WaitersPolled, programs::pinned_poll, 2, "resends are few"),
-    (Bug::NoEviction, programs::quillmart, 0, "memory is bounded"),
+/// Bugs that change no answer, each with overload scenarios that suit it and the promise that it breaks there. What
+/// suits a bug is what a seed draws before its run begins, so that no change to the runtime's timing can alter it.
+const FLOW_CONTROL: [(Bug, Make, &[u64], &str); 7] = [
+    (Bug::NoCredits, programs::quillmart, SURGE_WITH_LITTLE_MEMORY, "a surge leaves most of the capacity"),
+    (Bug::GrantIgnoresDelay, programs::quillmart, IMPATIENT_SURGES, "a surge leaves most of the capacity"),
+    (Bug::OldestFirst, programs::quillmart, IMPATIENT_SURGES, "a surge leaves most of the capacity"),
+    (Bug::NoDebts, programs::quillmart, GREEDY_CLIENTS, "bystanders are answered promptly"),
+    (Bug::WaitersNotWoken, programs::quillmart, DEAD_SHARDS, "those that wait for a seal are woken"),
+    (Bug::WaitersPolled, programs::pinned_poll, SLOW_SHARDS, "resends are few"),
+    (Bug::NoEviction, programs::quillmart, SURGE_WITH_LITTLE_MEMORY, "memory is bounded"),
 ];
+
+/// Every client hangs up and tries again, so an answer that comes late is wasted.
+const IMPATIENT_SURGES: &[u64] = &[6, 24, 30, 48, 60];
+/// One seed is enough for the bugs that miss their limit several times over.
+const SURGE_WITH_LITTLE_MEMORY: &[u64] = &[0];
+const GREEDY_CLIENTS: &[u64] = &[1, 13, 19, 55, 61];
+const DEAD_SHARDS: &[u64] = &[3, 21, 39, 63, 69];
+const SLOW_SHARDS: &[u64] = &[2, 20, 32, 44, 68];
 
 fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u64, Violation)> {
     survey(under_test, 0..SEEDS, options, programs::cores()).failures.into_iter().next()
@@ -101,14 +110,22 @@ fn caught(under_test: &ProgramUnderTest, options: Options, path: &str, bug: Bug)
     violation
 }
 
-/// `overload.rs` has these seeds pass without the bugs.
+/// Most of a bug's scenarios must break its promise, and none may do that without it.
 #[test]
 fn every_bug_planted_in_flow_control_is_caught() {
     std::thread::scope(|scope| {
-        for (bug, make, seed, promise) in FLOW_CONTROL {
+        for (bug, make, seeds, promise) in FLOW_CONTROL {
             scope.spawn(move || {
-                let report = run(&make(), seed, &Options { plant: Some(bug), overload: true, ..Options::default() });
-                assert_eq!(report.violation.map(|violation| violation.promise), Some(promise), "{bug:?}");
+                let under_test = make();
+                let report =
+                    |seed, plant| run(&under_test, seed, &Options { plant, overload: true, ..Options::default() });
+                let broken = Vec::from_iter(seeds.iter().map(|&seed| Some(report(seed, Some(bug)).violation?.promise)));
+                let catches = broken.iter().filter(|&&it| it == Some(promise)).count();
+                assert!(catches > seeds.len() / 2, "with {bug:?}, seeds {seeds:?} break {broken:?}");
+                for &seed in seeds {
+                    let figures = report(seed, None).figures;
+                    assert!(figures.contains(&format!("kept   {promise}")), "seed {seed}, without {bug:?}: {figures}");
+                }
             });
         }
     });

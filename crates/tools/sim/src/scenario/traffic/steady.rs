@@ -24,6 +24,8 @@ pub struct Steady<'s> {
     weights: Vec<usize>,
     greedy_kind: usize,
     made: usize,
+    /// How many of those requests the cluster had the capacity for. Only they wear keys out.
+    servable: f64,
 }
 
 impl<'s> Steady<'s> {
@@ -31,7 +33,7 @@ impl<'s> Steady<'s> {
         let requests = &under_test.variants[0].program.requests;
         let weights = requests.iter().map(|request| random.pick(&[1, 2]) * weight(request)).collect();
         let domains = Domains::new(random, under_test, 1, Names::First);
-        Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0 }
+        Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0, servable: 0.0 }
     }
 
     /// A merge into each key that lasts, since deep paths tend to need something there first.
@@ -39,10 +41,17 @@ impl<'s> Steady<'s> {
         let program = &self.under_test.variants[0].program;
         let kinds = (0..program.requests.len()).filter(|&kind| merges(program, &program.requests[kind], false));
         let all = (0..KEYS).flat_map(|key| kinds.clone().map(move |kind| (key, kind)));
-        all.map(|(key, kind)| self.make(random, kind, key, 1)).collect()
+        all.map(|(key, kind)| {
+            self.servable += 1.0;
+            self.make(random, kind, key, 1)
+        })
+        .collect()
     }
 
-    pub fn next(&mut self, random: &mut Random) -> (usize, Http) {
+    /// A request of traffic that comes at this multiple of the capacity. If keys were replaced three times as fast in a
+    /// surge, each would get a third of the requests that are served, and most would never be ready for a later step.
+    pub fn next(&mut self, random: &mut Random, load: f64) -> (usize, Http) {
+        self.servable += load.max(1.0).recip();
         let kind = random.weighted(&self.weights);
         self.make(random, kind, 0, KEYS)
     }
@@ -55,9 +64,10 @@ impl<'s> Steady<'s> {
     fn make(&mut self, random: &mut Random, kind: usize, first: usize, keys: usize) -> (usize, Http) {
         let is_greedy = first == GREEDY_ORIGIN;
         self.made += usize::from(!is_greedy);
+        let worn_out = self.servable as usize / REQUESTS_PER_KEY;
         let index = |(&name, &(used, ..)): (&&'s str, &(Use, usize, usize))| match used {
             Use::Identity => (name, self.made + random.below(KEYS)),
-            Use::PerishableKey if !is_greedy => (name, self.made / REQUESTS_PER_KEY + random.below(PERISHABLE_KEYS)),
+            Use::PerishableKey if !is_greedy => (name, worn_out + random.below(PERISHABLE_KEYS)),
             Use::PerishableKey | Use::Key => (name, first + random.below(keys)),
         };
         self.domains.chosen = self.domains.names.iter().map(index).collect();
