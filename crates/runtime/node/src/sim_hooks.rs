@@ -84,6 +84,7 @@ bugs! {
     WaitersPolled,
     WaitWithoutLease,
     NoEviction,
+    ForwarderResends,
 }
 
 #[cfg(feature = "sim")]

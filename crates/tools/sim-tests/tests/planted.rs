@@ -41,6 +41,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
+            // This only adds to the load of a slow shard, which `overload.rs` measures.
+            Bug::ForwarderResends => continue,
             // This shows only when ids are used again, which has a test of its own.
             Bug::NewcomerInheritsRpc => continue,
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.

@@ -67,6 +67,7 @@ impl Caller {
         let is_first = sending.sent_at.replace(env.now).is_none();
         // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
         let only_waits = is_forwarded && !is_first && matches!(exchange, Exchange::Leader(_));
+        let only_waits = only_waits && !planted(Bug::ForwarderResends);
         match exchange {
             _ if only_waits => {}
             Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),

@@ -14,7 +14,7 @@ use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, TableId, Tuning};
 
 pub use builds::Builds;
 pub use faults::{ClockError, Damage, Fault, FaultKind, StepKind, Treatment, Trigger, Victim, Volume};
-pub use overload::{CALM, CALM_AGAIN, Client, Overload, TROUBLE, Trouble};
+pub use overload::{AFTER_RETRIES, CALM, CALM_AGAIN, CALM_LOAD, Client, Overload, TROUBLE, Trouble};
 pub use shape::Fronts;
 pub use traffic::{Http, Request};
 

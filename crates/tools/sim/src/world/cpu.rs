@@ -36,7 +36,8 @@ pub struct Cpu {
     requests: Queue<RequestId>,
     /// What the node has asked for in this iteration. Traces are not held back.
     pub effects: Vec<Effect>,
-    is_busy: bool,
+    /// When the iteration that is under way will end.
+    busy_until: Option<Micros>,
     pub last_iteration: Micros,
     /// The length of all iterations so far.
     pub worked: Micros,
@@ -47,7 +48,7 @@ pub struct Cpu {
 impl Cpu {
     /// Drops all that a process which has ended had yet to do.
     pub fn clear(&mut self) {
-        (self.inbox, self.requests, self.effects, self.is_busy, self.last_iteration) = Default::default();
+        (self.inbox, self.requests, self.effects, self.busy_until, self.last_iteration) = Default::default();
     }
 
     fn takes(&self, work: Nanos) -> Micros {
@@ -75,7 +76,7 @@ impl World<'_> {
     }
 
     pub(super) fn begin_iteration(&mut self, id: NodeId) {
-        if std::mem::replace(&mut self.cpu(id).is_busy, true) {
+        if self.cpu(id).busy_until.is_some() {
             return;
         }
         let mut work = 0;
@@ -97,7 +98,23 @@ impl World<'_> {
         }
         let takes = cpu.takes(work);
         (cpu.last_iteration, cpu.worked, cpu.most_memory) = (takes, cpu.worked + takes, cpu.most_memory.max(memory));
-        self.later(id, self.now + takes, Local::IterationEnds);
+        self.end_iteration_at(id, self.now + takes);
+    }
+
+    fn end_iteration_at(&mut self, id: NodeId, at: Micros) {
+        self.cpu(id).busy_until = Some(at);
+        self.later(id, at, Local::IterationEnds);
+    }
+
+    /// Makes a node faster at once, even in the middle of an iteration.
+    pub(super) fn speed_up(&mut self, id: NodeId, slowdown: u64) {
+        let (now, cpu) = (self.now, self.cpu(id));
+        let before = std::mem::replace(&mut cpu.slowdown, slowdown);
+        if let Some(until) = cpu.busy_until.filter(|_| slowdown < before) {
+            let left = (until - now) * slowdown / before;
+            cpu.last_iteration -= until - now - left;
+            self.end_iteration_at(id, now + left);
+        }
     }
 
     /// Refuses the requests that have waited too long, and hands the node some others. Returns what that cost.
@@ -117,8 +134,12 @@ impl World<'_> {
     }
 
     pub(super) fn end_iteration(&mut self, id: NodeId) {
+        let now = self.now;
+        if self.cpu(id).busy_until.take_if(|until| *until == now).is_none() {
+            return;
+        }
+        self.machines[id as usize].wakes = Micros::MAX;
         let cpu = self.cpu(id);
-        cpu.is_busy = false;
         let (effects, has_input) =
             (std::mem::take(&mut cpu.effects), !cpu.inbox.is_empty() || !cpu.requests.is_empty());
         self.perform_held(id, effects);

@@ -49,7 +49,7 @@ pub struct Machine {
     pub request_ids: RequestIds,
     syncing: bool,
     /// When it is next flushed. A `Wake` for any other time is stale.
-    wakes: Micros,
+    pub wakes: Micros,
     /// Kept only if some fault will need the process's memory as it once was.
     pub recording: Option<Recording>,
     pub revived_in_a_step: BTreeSet<Run>,
@@ -249,10 +249,7 @@ impl World<'_> {
             Local::Wake if machine.wakes > self.now => {}
             Local::Wake if machine.cpu.is_some() => self.begin_iteration(id),
             Local::Wake => self.flush(id),
-            Local::IterationEnds => {
-                machine.wakes = Micros::MAX;
-                self.end_iteration(id);
-            }
+            Local::IterationEnds => self.end_iteration(id),
             Local::HangUp(attempt) if machine.cpu.is_some() => self.handle(id, Input::HungUp { id: attempt }),
             Local::Request(attempt) => self.ask(id, attempt),
             Local::HangUp(attempt) => self.hang_up(id, attempt),

@@ -76,14 +76,7 @@ impl<'s> Steady<'s> {
     }
 }
 
-/// Workflows are fewer than other requests. Those with a threshold are rare, since most will wait for ever, and each
-/// that does takes a little of the capacity away.
+/// Workflows are fewer than other requests.
 fn weight(request: &ir::Request) -> usize {
-    let has = |is_it: fn(&Op) -> bool| request.flow.all_steps().iter().any(|step| is_it(&step.op));
-    let has_threshold = has(|op| matches!(op, Op::Read { until: Some(_), .. } | Op::Close { .. }));
-    match (has(|op| matches!(op, Op::Once { .. })), has_threshold) {
-        (true, true) => 1,
-        (true, false) => 20,
-        (false, _) => 40,
-    }
+    if request.flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. })) { 20 } else { 40 }
 }
