@@ -62,6 +62,17 @@ fn mutate(pieces: &mut Vec<String>, (kind, here, there, character): (u8, Index, 
     }
 }
 
+/// These have what no example does, and the fuzzer starts from them too.
+#[test]
+fn the_simulators_programs_are_well_typed() {
+    let paths = Vec::from_iter(glob::glob(concat!(env!("CARGO_MANIFEST_DIR"), "/../sim-tests/*.calm")).unwrap());
+    assert!(!paths.is_empty());
+    for path in paths {
+        let source = std::fs::read_to_string(path.unwrap()).unwrap();
+        typing::assert_well_typed(&becalm_resolve::resolve(&source).unwrap());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 5_000,

@@ -260,6 +260,7 @@ fn builtin(function: Builtin, args: &[Type], result: &Type) -> bool {
     match (function, args, result) {
         (Builtin::Count, [List(_) | Set(_) | Map(..) | Type::Text(_)], &INT)
         | (Builtin::Empty, [], Set(_) | Map(..)) => true,
+        (Builtin::Escaped, [TEXT], &TEXT) => true,
         (Builtin::Sum, [List(item) | Set(item)], &INT) => **item == INT,
         (Builtin::Max | Builtin::Min, [List(from) | Set(from)], Type::Option(to))
         | (Builtin::Set, [List(from) | Set(from)], Set(to))
