@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{
-    Call, GroupId, MAX_GROUPS, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace,
+    Bytes, Call, GroupId, MAX_GROUPS, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace,
 };
 
 use super::expiry::Timekeeper;
@@ -16,6 +16,7 @@ pub struct Flows {
     waiting: BTreeMap<Run, StepId>,
     /// Attempts that were handed to a workflow.
     handed_on: BTreeSet<RequestId>,
+    admitted: BTreeSet<(Run, StepId, [Bytes; 3])>,
     /// What has reached the log, of each workflow whose event has.
     logged: BTreeMap<Run, BTreeMap<StepId, Outcome>>,
     /// Counts the entries in `logged`.
@@ -59,9 +60,12 @@ impl Flows {
                 self.waiting.remove(run);
                 self.progress += 1;
             }
-            Trace::Admitted { run, .. } if self.logged.contains_key(run) => return false,
-            Trace::Admitted { run, .. } => {
-                self.logged.insert(*run, BTreeMap::new());
+            Trace::Admitted { run, step, key, identity, event, .. } => {
+                // Another event under the same number is news, which the oracle will not accept.
+                if !self.admitted.insert((*run, *step, [key, identity, event].map(Bytes::clone))) {
+                    return false;
+                }
+                self.logged.entry(*run).or_default();
                 self.progress += 1;
             }
             Trace::Logged { run, step, outcome } => {
@@ -93,6 +97,10 @@ impl Flows {
             }
             _ => {}
         }
+    }
+
+    pub fn is_admitted(&self, run: Run) -> bool {
+        self.logged.contains_key(&run)
     }
 
     /// Whether the attempt, or the workflow that it was handed to, may be at a threshold.

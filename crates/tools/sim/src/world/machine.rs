@@ -11,7 +11,7 @@ use super::clock::Clock;
 use super::cpu::Cpu;
 use super::disk::Disk;
 use super::request_ids::RequestIds;
-use super::rollback::{Recording, Step};
+use super::rollback::{Forgotten, Recording, Step};
 use super::{Event, Purpose, World};
 use crate::history::{Entry, Process};
 use crate::random::Random;
@@ -53,6 +53,7 @@ pub struct Machine {
     /// Kept only if some fault will need the process's memory as it once was.
     pub recording: Option<Recording>,
     pub revived_in_a_step: BTreeSet<Run>,
+    pub forgotten: Forgotten,
 }
 
 /// Something that happens to one process.
@@ -93,6 +94,7 @@ impl Machine {
             wakes: Micros::MAX,
             recording: None,
             revived_in_a_step: BTreeSet::new(),
+            forgotten: Forgotten::default(),
         }
     }
 
@@ -166,7 +168,7 @@ impl World<'_> {
         machine.request_ids = RequestIds::default();
         machine.cpu.iter_mut().for_each(Cpu::clear);
         machine.heard.clear();
-        (machine.deaf_until, machine.recording, machine.revived_in_a_step) = Default::default();
+        (machine.deaf_until, machine.recording, machine.revived_in_a_step, machine.forgotten) = Default::default();
         (machine.paused_until, machine.disk_fails, machine.syncing, machine.wakes) = (0, false, false, Micros::MAX);
         let (process, lost) = (machine.process, machine.disk.crash(random));
         self.counts.add("world: unsynced batches lost", lost as u64);
@@ -283,6 +285,9 @@ impl World<'_> {
         while let Some(mut effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
             if self.reuses_ids {
                 self.machines[id as usize].request_ids.translate_effect(&mut effect);
+            }
+            if self.machines[id as usize].forgotten.rename(&mut effect) {
+                self.counts.add("world: a resumed leader used a number again", 1);
             }
             match &mut self.machines[id as usize].cpu {
                 Some(cpu) if !matches!(effect, Effect::Trace(_)) => cpu.effects.push(effect),

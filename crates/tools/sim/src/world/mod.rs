@@ -28,7 +28,7 @@ mod volumes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use becalm_node::{Anchor, Bytes, GroupId, Micros, NodeId, Run, Shard, TableId};
+use becalm_node::{Anchor, GroupId, Micros, NodeId, Run, Shard};
 
 pub use inspect::inspection_route;
 
@@ -43,6 +43,7 @@ use flows::Flows;
 use inject::Recovery;
 use machine::{Local, Machine};
 use network::Barrier;
+use orphans::Seals;
 use replacement::Replacement;
 use rollback::{Unaware, VmImage};
 use service::{Delivery, Service};
@@ -63,8 +64,7 @@ pub struct World<'s> {
     flows: Flows,
     /// For each unfinished workflow, whether the optimised build began it.
     began_optimised: BTreeMap<Run, bool>,
-    /// The keys that each unfinished workflow has begun to seal.
-    sealing: BTreeMap<Run, Vec<(TableId, Bytes)>>,
+    seals: Seals,
     service: Service,
     /// Whether the fault profile's rates apply.
     in_fault_phase: bool,
@@ -142,7 +142,7 @@ impl<'s> World<'s> {
             crowd: Crowd::default(),
             flows: Flows::default(),
             began_optimised: BTreeMap::new(),
-            sealing: BTreeMap::new(),
+            seals: Seals::default(),
             service: Service::default(),
             in_fault_phase: false,
             fault_phase_ends: 0,

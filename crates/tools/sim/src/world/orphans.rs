@@ -10,55 +10,72 @@ use becalm_node::{Bytes, NodeId, Op, Outcome, Run, StepId, TableId, Trace};
 
 use super::World;
 use crate::Violation;
-use crate::history::Entry;
+use crate::history::{Entry, History, Moment};
 use crate::trace::name;
 
+type StateKey = (TableId, Bytes);
+
+#[derive(Default)]
+pub struct Seals {
+    /// The keys that each workflow has begun to seal, and when.
+    begun: BTreeMap<Run, Vec<(Moment, StateKey)>>,
+    /// Keys that were frozen at a majority when a leader said that their workflow was over. Whether that ending was the
+    /// true one is known only later.
+    suspects: Vec<(Moment, Run, StateKey)>,
+}
+
 impl World<'_> {
-    /// Checks, as a workflow finishes, that each key that it sealed has been reopened or sealed for good at some replica,
-    /// unless another fence may have frozen it.
+    /// Takes note of a trace that is about to enter the history.
     pub(super) fn follow_seals(&mut self, trace: &Trace) {
+        let moment = self.history.len();
         match trace {
             Trace::Began { run, op: Op::Seal { table, key }, .. } => {
-                self.sealing.entry(*run).or_default().push((*table, key.clone()))
+                self.seals.begun.entry(*run).or_default().push((moment, (*table, key.clone())))
             }
-            // The workflow goes on at the successor, and its keys are checked when it finishes there.
-            Trace::Finished { run } if self.sealing.contains_key(run) && self.gave_up_behind_a_successor(*run) => {}
             Trace::Finished { run } => {
-                let keys = self.sealing.remove(run).unwrap_or_default();
-                if let Some((_, key)) = keys.iter().find(|key| self.is_left_frozen(key)) {
-                    let detail = format!("{} is over, and {key:?} is frozen at every replica", name(*run));
-                    self.violation = Some(Violation::new("no hold is left", detail));
-                }
+                let keys = self.seals.begun.get(run).into_iter().flatten().map(|(_, key)| key);
+                let frozen = keys.filter(|key| self.is_frozen_at_a_majority(key));
+                let suspects = Vec::from_iter(frozen.map(|key| (moment, *run, key.clone())));
+                self.seals.suspects.extend(suspects);
             }
             _ => {}
         }
     }
 
-    /// Whether the workflow's last step was a seal that gave up at one leader, after another had begun that seal too. The
-    /// first was deposed, so its ending is never committed, and the workflow may well hold the key.
-    fn gave_up_behind_a_successor(&self, workflow: Run) -> bool {
-        let mut traces = self.history.iter().rev().filter_map(|(_, entry)| match entry {
-            Entry::Traced(process, trace @ (Trace::Began { run, .. } | Trace::Ended { run, .. }))
-                if *run == workflow =>
-            {
-                Some((process, trace))
-            }
-            _ => None,
-        });
-        let Some((deposed, Trace::Ended { step: given_up, outcome: Outcome::Unavailable, .. })) = traces.next() else {
-            return false;
-        };
-        let last_try =
-            traces.find(|(_, it)| matches!(it, Trace::Began { step, op: Op::Seal { .. }, .. } if step == given_up));
-        last_try.is_some_and(|(process, _)| process != deposed)
+    /// A replica that is down or catching up does not count as frozen, since its disk may have forgotten a reopening.
+    fn is_frozen_at_a_majority(&self, (table, key): &StateKey) -> bool {
+        let replicas = self.replicas_of_key(*table, key);
+        let frozen = || replicas.iter().filter(|&&node| self.is_frozen(node, *table, key));
+        let is_ready = |node: &&NodeId| self.status(**node).is_some_and(|status| status.ready);
+        frozen().count() == replicas.len() || frozen().filter(is_ready).count() > replicas.len() / 2
     }
 
-    fn is_left_frozen(&self, state_key @ (table, key): &(TableId, Bytes)) -> bool {
-        let is_frozen =
-            |&node: &NodeId| self.machines[node as usize].node.as_ref().is_some_and(|it| it.is_frozen(*table, key));
-        self.replicas_of_key(*table, key).iter().all(is_frozen)
-            && !self.sealing.values().any(|keys| keys.contains(state_key))
-            && !self.possible_orphans().contains(&(*table, key))
+    fn is_frozen(&self, node: NodeId, table: TableId, key: &Bytes) -> bool {
+        self.machines[node as usize].node.as_ref().is_some_and(|it| it.is_frozen(table, key))
+    }
+
+    /// Checks that no workflow left a key frozen at a majority, unless another fence may have frozen it.
+    fn check_endings(&mut self) -> Result<(), Violation> {
+        let suspects = std::mem::take(&mut self.seals.suspects);
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let endings = logged_endings(&self.history);
+        for (moment, run, state_key @ (table, key)) in &suspects {
+            let holds_it = |(other, seals): (&Run, &Vec<(Moment, StateKey)>)| {
+                seals.iter().any(|(began, sealed)| began < moment && sealed == state_key)
+                    && self.flows.is_admitted(*other)
+                    && endings.get(other).is_none_or(|moments| moments[0] > *moment)
+            };
+            if endings.get(run).is_some_and(|moments| moments.contains(moment))
+                && !self.seals.begun.iter().any(holds_it)
+                && !self.possible_orphans(*moment).contains(&(*table, key))
+            {
+                let detail = format!("@{moment}, {} is over, and {key:?} is frozen at a majority", name(*run));
+                return Err(Violation::new("no hold is left", detail));
+            }
+        }
+        Ok(())
     }
 
     fn replicas_of_key(&self, table: TableId, key: &Bytes) -> &[NodeId] {
@@ -66,18 +83,19 @@ impl World<'_> {
         layout.replicas(layout.group_of(declared.expect("a table is a state").role, key).shard)
     }
 
-    /// Checks, when all is quiescent, that no replica has more frozen keys than its shard may have orphans.
+    /// Checks, when all is quiescent, how workflows have ended, and that every key that is still frozen may be an orphan.
     pub(super) fn check_frozen_keys(&mut self) -> Result<(), Violation> {
+        self.check_endings()?;
         for node in self.nodes() {
             let frozen = self.frozen_keys(node);
             if frozen == 0 {
                 continue;
             }
 
-            let is_here = |(table, key): &&(TableId, &Bytes)| self.replicas_of_key(*table, key).contains(&node);
-            let orphans = self.possible_orphans().iter().filter(is_here).count();
+            let possible = self.possible_orphans(self.history.len());
+            let orphans = possible.iter().filter(|(table, key)| self.is_frozen(node, *table, key)).count();
             if frozen > orphans as u64 {
-                let detail = format!("node {node} has {frozen} frozen keys, and at most {orphans} can be orphans");
+                let detail = format!("node {node} has {frozen} frozen keys, and only {orphans} of them can be orphans");
                 return Err(Violation::new("no hold is left", detail));
             }
             self.counts.add("world: orphans that outlasted every workflow", frozen);
@@ -91,10 +109,10 @@ impl World<'_> {
     }
 
     /// The keys of seals that may be fenced at once, but for those that one leader began and whose outcome was logged.
-    fn possible_orphans(&self) -> BTreeSet<(TableId, &Bytes)> {
+    fn possible_orphans(&self, before: Moment) -> BTreeSet<(TableId, &Bytes)> {
         let fenced_at_once = self.scenario.fenced_at_once();
         let mut tries = BTreeMap::<(Run, StepId), Vec<_>>::new();
-        for (_, entry) in &self.history {
+        for (_, entry) in &self.history[..before] {
             match entry {
                 Entry::Traced(_, Trace::Began { run, step, op: Op::Seal { table, key } })
                     if fenced_at_once.contains(table) =>
@@ -110,5 +128,66 @@ impl World<'_> {
             }
         }
         tries.into_values().flatten().collect()
+    }
+}
+
+/// The moments at which leaders said that each workflow was over, but for endings that did not reach the log. A deposed
+/// leader can give up a seal and finish, while its successor goes on and holds the key.
+fn logged_endings(history: &History) -> BTreeMap<Run, Vec<Moment>> {
+    let traces = || {
+        history.iter().enumerate().filter_map(|(moment, (_, entry))| match entry {
+            Entry::Traced(process, trace) => Some((moment, *process, trace)),
+            _ => None,
+        })
+    };
+    let logged = BTreeMap::from_iter(traces().filter_map(|(.., trace)| match trace {
+        Trace::Logged { run, step, outcome } => Some(((run, step), outcome)),
+        _ => None,
+    }));
+    let (mut last_to_seal, mut has_left_the_log) = (BTreeMap::new(), BTreeMap::new());
+    let mut endings = BTreeMap::<Run, Vec<Moment>>::new();
+    for (moment, process, trace) in traces() {
+        match trace {
+            Trace::Began { run, step, op: Op::Seal { .. } } => _ = last_to_seal.insert((run, step), process),
+            Trace::Ended { run, step, outcome } => {
+                // The successor may give up too, and then it is that outcome which is logged.
+                let is_overtaken = *outcome == Outcome::Unavailable
+                    && last_to_seal.get(&(run, step)).is_some_and(|last| *last != process);
+                has_left_the_log.insert((run, process), is_overtaken || logged.get(&(run, step)) != Some(&outcome));
+            }
+            Trace::Finished { run } if has_left_the_log.get(&(run, process)) != Some(&true) => {
+                endings.entry(*run).or_default().push(moment)
+            }
+            _ => {}
+        }
+    }
+    endings
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_node::Shard;
+
+    use super::*;
+    use crate::history::Process;
+
+    const RUN: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 1 };
+
+    /// Two leaders begin one seal in turn. The first ends it and finishes at moment 3, and the second at moment 5.
+    fn endings(first: Outcome, second: Outcome) -> Vec<Moment> {
+        let began = || Trace::Began { run: RUN, step: 1, op: Op::Seal { table: 0, key: Bytes::default() } };
+        let finish = |outcome| [Trace::Ended { run: RUN, step: 1, outcome }, Trace::Finished { run: RUN }];
+        let logged = Trace::Logged { run: RUN, step: 1, outcome: second.clone() };
+        let traces = [(0, began()), (1, began())].into_iter().chain(finish(first).map(|it| (0, it)));
+        let traces = traces.chain(finish(second).map(|it| (1, it))).chain([(1, logged)]);
+        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
+        logged_endings(&history).remove(&RUN).unwrap()
+    }
+
+    #[test]
+    fn an_ending_counts_only_if_its_outcome_is_the_one_that_was_logged() {
+        assert_eq!(endings(Outcome::Sealed, Outcome::Sealed), [3, 5]);
+        assert_eq!(endings(Outcome::Busy, Outcome::Sealed), [5]);
+        assert_eq!(endings(Outcome::Unavailable, Outcome::Unavailable), [5]);
     }
 }

@@ -5,14 +5,14 @@
 use std::collections::BTreeSet;
 
 use becalm_node::{
-    Anchor, CallId, Config, Effect, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, Request, RequestId,
-    Run, Term, Time, Trace,
+    Anchor, CallId, Config, Effect, Incarnation, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, Request,
+    RequestId, Run, Term, Time, Trace,
 };
 
 use super::disk::{Backup, Disk};
 use super::machine::{Local, Machine};
 use super::{Event, World};
-use crate::history::Entry;
+use crate::history::{Entry, History, Moment};
 use crate::random::Random;
 
 /// A witness's next heartbeat must have arrived by then.
@@ -22,6 +22,7 @@ pub struct VmImage {
     data: Backup,
     anchor: Option<Anchor>,
     memory: Option<Recording>,
+    taken: Moment,
 }
 
 /// All that has gone into one process, with the time that it was told.
@@ -69,6 +70,48 @@ pub struct Unaware {
     node: NodeId,
     witnesses: Vec<NodeId>,
     until: Micros,
+}
+
+/// The workflows that began after a VM image was made. A leader that resumes from the image gives their numbers to other
+/// events, until it finds out. Those are other workflows, which must never be admitted, and so must have no effect.
+#[derive(Default)]
+pub struct Forgotten {
+    runs: BTreeSet<Run>,
+    /// The incarnation of the image. A later one has caught up, and knows those workflows for what they are.
+    incarnation: Option<Incarnation>,
+}
+
+/// Sets a workflow's number apart from all that leaders give. Its low bits, which name its group, stay as they are.
+const NUMBER_USED_AGAIN: u64 = 1 << 63;
+
+impl Forgotten {
+    fn since(history: &History, image: Moment, anchor: Option<Anchor>) -> Forgotten {
+        let runs = |entries: &[(Micros, Entry)]| {
+            BTreeSet::from_iter(entries.iter().filter_map(|(_, entry)| match entry {
+                Entry::Traced(_, Trace::Began { run, .. } | Trace::Admitted { run, .. }) => Some(*run),
+                _ => None,
+            }))
+        };
+        let runs = &runs(&history[image..]) - &runs(&history[..image]);
+        Forgotten { runs, incarnation: anchor.map(|anchor| anchor.incarnation) }
+    }
+
+    /// Gives a workflow a number of its own if it has a forgotten one's. Returns whether it did.
+    pub fn rename(&mut self, effect: &mut Effect) -> bool {
+        match effect {
+            Effect::Append { anchor, .. } if Some(anchor.incarnation) != self.incarnation => self.runs.clear(),
+            Effect::Trace(
+                Trace::Began { run, .. } | Trace::Ended { run, .. } | Trace::Errored { run } | Trace::Finished { run },
+            ) if self.runs.contains(run) => {
+                if let Run::Workflow { number, .. } = run {
+                    *number |= NUMBER_USED_AGAIN;
+                    return true;
+                }
+            }
+            _ => {}
+        }
+        false
+    }
 }
 
 impl Unaware {
@@ -198,7 +241,7 @@ impl World<'_> {
         let (data, anchor, memory) = (machine.disk.backup(), machine.disk.anchor, machine.recording.clone());
         // The oracle has each attempt do each step once, so a front's memory is kept only while it has no request.
         let memory = memory.filter(|_| !self.clients.wait_for(node));
-        self.vm_image = Some(VmImage { data, anchor, memory });
+        self.vm_image = Some(VmImage { data, anchor, memory, taken: self.history.len() });
     }
 
     /// The runtime promises nothing unless a peer knows better. So the node must have written something since the
@@ -214,7 +257,7 @@ impl World<'_> {
     }
 
     pub(super) fn roll_back(&mut self, random: &mut Random, id: NodeId, witnesses: &[NodeId]) {
-        let VmImage { data, anchor, memory } = self.vm_image.take().expect("the snapshot was taken");
+        let VmImage { data, anchor, memory, taken } = self.vm_image.take().expect("the snapshot was taken");
         self.remark(format!("node {id} goes back to {anchor:?}"));
         self.crash(random, id);
         let machine = &mut self.machines[id as usize];
@@ -227,8 +270,34 @@ impl World<'_> {
         assert_eq!(disk.anchor, anchor, "the same inputs bring a node to the same place");
         (machine.node, machine.disk, machine.revived_in_a_step) = (Some(node), disk, doing);
         machine.disk.has_gone_back = true;
+        machine.forgotten = Forgotten::since(&self.history, taken, anchor);
         self.unaware = Some(Unaware { node: id, witnesses: witnesses.to_vec(), until: self.now + NEXT_HEARTBEAT });
         owed.into_iter().for_each(|local| self.later(id, self.now, local));
         self.wake(id, self.now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use becalm_node::{Op, Shard};
+
+    use super::*;
+    use crate::history::Process;
+
+    fn began(number: u64) -> Trace {
+        Trace::Began { run: Run::Workflow { shard: Shard { role: 0, index: 0 }, number }, step: 0, op: Op::Poll }
+    }
+
+    #[test]
+    fn only_numbers_from_after_the_image_are_set_apart_and_only_until_the_next_incarnation() {
+        let history = [1, 2, 1].map(|number| (0, Entry::Traced(Process { node: 0, starts: 0 }, began(number)))).into();
+        let anchor = |incarnation| Anchor { incarnation: Incarnation(incarnation), position: Position(1) };
+        let mut forgotten = Forgotten::since(&history, 1, Some(anchor(7)));
+        let mut renamed_after_appending = |incarnation| {
+            forgotten.rename(&mut Effect::Append { anchor: anchor(incarnation), batch: Vec::new() });
+            [1, 2, 3].map(|number| forgotten.rename(&mut Effect::Trace(began(number))))
+        };
+        assert_eq!(renamed_after_appending(7), [false, true, false]);
+        assert_eq!(renamed_after_appending(8), [false; 3]);
     }
 }
