@@ -35,6 +35,8 @@ bugs! {
     LeaderReadUnconfirmed,
     NewKeyOnRetry,
     RetryByOwnClock,
+    CallStartNotedLate,
+    LowestAgeBelieved,
     AnyVersionWillDo,
     EffectBeforeCommit,
     AnswerForgotten,

@@ -224,6 +224,41 @@ fn a_leader_whose_clock_runs_at_half_speed_stops_in_time() {
     assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR).contains(&retried), "retried for {retried} µs");
 }
 
+/// A leader that is a front sends itself a request, and half a minute later begins a call. One follower's clock runs at
+/// half speed from then on, so the leader's own must give the true age. Returns for how long the call was retried.
+fn retried_beside_a_slow_clock() -> Micros {
+    let (mut cluster, [leader, slow, _]) = (Cluster::with_groups(1), FLOWS);
+    cluster.fast.insert(slow, HOURS);
+    let own_request = cluster.send_to(leader, "pay j");
+    assert_eq!(cluster.answer(own_request), "Done");
+    cluster.wait(30 * SECOND);
+    cluster.stuck = Some("k");
+    let began = cluster.now;
+    cluster.send("order k");
+    run_slow(&mut cluster, slow, 50, 3 * RETRY_FOR, |_| {});
+    assert_eq!(cluster.leader(FLOWS), leader);
+    cluster.last_call - began
+}
+
+#[test]
+fn a_leader_that_sends_packets_to_itself_stops_in_time_beside_a_slow_clock() {
+    let retried = retried_beside_a_slow_clock();
+    assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR).contains(&retried), "retried for {retried} µs");
+}
+
+/// Either would let a service that has forgotten the call charge again. Too few of the simulator's seeds show that.
+#[cfg(feature = "sim")]
+#[test]
+fn it_does_not_if_it_notes_the_start_late_or_believes_the_slow_clock() {
+    use becalm_node::sim_hooks::{Bug, plant};
+    for bug in [Bug::CallStartNotedLate, Bug::LowestAgeBelieved] {
+        plant(Some(bug));
+        let retried = retried_beside_a_slow_clock();
+        plant(None);
+        assert!(retried > RETRY_FOR, "with {bug:?}, retried for {retried} µs");
+    }
+}
+
 /// Its entries keep its followers from standing for election, although it sends next to no heartbeats.
 #[test]
 fn a_busy_leader_whose_clock_has_all_but_stopped_gives_way() {
