@@ -6,7 +6,7 @@
 #![no_main]
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use becalm_node::{Anchor, Incarnation, Position};
 use becalm_server::fuzz::{AnchorFile, Log, Mark, is_damage};
@@ -24,7 +24,7 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
     let (folder, anchor_path) = (scratch.path().join("log"), scratch.path().join("anchor"));
     let (mut written, mut anchored) = (Vec::<Vec<u8>>::new(), Vec::new());
     let (mut checkpoint, mut durable) = (Mark::origin(7), Position(0));
-    let mut is_damaged = false;
+    let (mut is_damaged, mut copies) = (false, Vec::new());
     for ((writes, damages), incarnation) in incarnations.into_iter().take(5).chain([Default::default()]).zip(0..) {
         // A missing anchor is made blank, as by `becalm prepare`.
         fs::File::options().create(true).append(true).open(&anchor_path).unwrap();
@@ -58,27 +58,38 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
                 log.release(checkpoint.position).unwrap();
             }
         }
+        let old_copies = copies.clone();
         for damage in damages.into_iter().take(4) {
             let mut files: Vec<_> = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()).collect();
             files.sort();
             files.extend(anchor_path.exists().then(|| anchor_path.clone()));
-            inflict(&files, damage);
+            copies.extend(inflict(&files, &old_copies, damage));
             (durable, is_damaged) = (checkpoint.position, true);
         }
     }
 });
 
-fn inflict(files: &[PathBuf], (which, how, at, noise): Damage) {
-    let pick = |index: u8| files.get(usize::from(index) % files.len().max(1)).map(PathBuf::as_path);
-    let Some(victim): Option<&Path> = pick(which) else { return };
+/// Returns the file that it has made a copy of another, if any. `old_copies` were made before the last recovery, and are
+/// not copied back: that would restore a backup, with batches which the recovery was right to have given up.
+fn inflict(files: &[PathBuf], old_copies: &[PathBuf], (which, how, at, noise): Damage) -> Option<PathBuf> {
+    let pick = |index: u8| files.get(usize::from(index) % files.len().max(1));
+    let victim = pick(which)?;
     let mut bytes = fs::read(victim).unwrap();
     let at = usize::from(at) % (bytes.len() + 1);
     match how % 5 {
-        0 => return fs::remove_file(victim).unwrap(),
+        0 => {
+            fs::remove_file(victim).unwrap();
+            return None;
+        }
         1 => bytes.truncate(at),
         2 => bytes[at..].iter_mut().zip(noise).for_each(|(byte, noise)| *byte ^= noise),
         3 => drop(bytes.splice(at..at, noise)),
-        _ => bytes = fs::read(pick(at as u8).unwrap()).unwrap(),
+        _ => {
+            let source = pick(at as u8).filter(|source| *source != victim && !old_copies.contains(source))?;
+            fs::copy(source, victim).unwrap();
+            return Some(victim.clone());
+        }
     }
     fs::write(victim, bytes).unwrap();
+    None
 }
