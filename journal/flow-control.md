@@ -141,3 +141,4 @@ At the two lower rates the p99 is of views, adds, removals and stock reads toget
 ## A seed that still fails
 Of 32,000 fresh seeds over nine programs, `ledger` 9001383 breaks "a workflow does only what its log accounts for". A leader is resumed from an image of its memory, and begins again an increment that was
 already logged, for two workflows that have since finished. Increments are idempotent, and every answer was given before the fault, so the judgement may be what is wrong. That is not proved.
+[It was the judgement](bugs/faults-of-the-tests.md), though the increments were not the logged ones: they belonged to other events, under numbers that were used again.

@@ -47,6 +47,8 @@ An ordinary seed of `oddments`, 104181, had failed "requests finish". A few requ
 A request with two steps loses in a queue twice. Putting later steps first only moved the starvation: stock reads recovered, and restocks, which share their second window, fell to 6%.
 
 ## What still fails
+[These have since been diagnosed](bugs/faults-of-the-tests.md), and some of the causes below were wrong.
+
 Of 120 seeds for each of the seven examples, 6 failed while a request of several steps had to keep only 20% of its rate. The limit is [30% again](test-changes.md#looser-or-eased-after-a-failure),
 and of the first 60 seeds of five examples, `auction` 24 and 47 now fail as well.
 

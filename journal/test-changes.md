@@ -552,3 +552,21 @@ The fault `slow_disks` wants ten checkouts confirmed in three tries, just after 
 `a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought` resolved such a call by hand as paid, and expected the workflow to end. It ended by telling its client that it had sealed the key, which was wrong.
 The test now also requires that the client is told no such thing, and that `cancel` ends the workflow.
 Someone who had not written the change found it at least as strict.
+
+## Mending the simulator
+These notes are by the author of the changes. [The causes](bugs/faults-of-the-tests.md) are written up apart.
+
+| Change | Why the old one was wrong | What is excused now, and what is stricter |
+| --- | --- | --- |
+| A resumed leader's workflows with numbers from after its image | They were taken for the workflows that first had those numbers. | Until its next incarnation, they are judged as workflows that were never admitted, and so may have no effect. |
+| Keys wear out no faster in a surge than at the capacity | Bids were starved of listed lots, and not of credits. | No limit or draw changed. A surge's requests meet on a third as many keys. |
+| "An overload ends with its cause" | The cause had not ended, where retries still filled a role. | Clients of such a role are excused in the ninth second, if it is then answering retried workflows at over 60% of their capacity. About half of the surges in which all clients are impatient do that. New: after any impatient surge, all are judged in the twelfth second. |
+| "Those that wait for a seal are woken" | It blamed the seal for a backlog. | A late client is left out if it came in the 3 s of recovery, and clients of the same roles that met no seal were late too. `WaitersNotWoken` is caught at all five of its seeds. |
+| A slow shard is fast as soon as its trouble ends | It stayed slow for up to 15 s more. | That is a lighter load. New: in every seed, the clients of the slow or dead shard, or of the slow service, must be prompt 3 s later. Two seeds used to ask that after 19 s. |
+| `a_slow_shard_serves_again_…` | With the change above, it passes with its bug. | Its seeds must now pass whole, and have half as many resends again if followers resend. In 21 seeds of 21 they had at least 1.8 times as many. |
+| Bugs planted in flow control | Each depended on one seed's timing. | Five of them have three or five seeds, of which most must break the promise, and all must keep it without the bug. `GrantIgnoresDelay` no longer has seed 0, nor `NoDebts` seed 1, which they barely failed. |
+| Workflows with a threshold are as frequent as others | It had been eased. | Put back. The first 120 seeds of `poll` pass. |
+| Nodes 300 times slower beside a greedy client | It had been eased. | Put back as an option, with six seeds, beside those at 100. Three seeds of `chat` still fail with it. |
+| "No hold is left" | It had been eased for optimised builds, and it excused one kind of ending that was never logged. | A key may not be frozen at a majority, and each key that is frozen at quiescence must itself be a possible orphan. A workflow that was never admitted excuses nothing. No ending counts whose last outcome the log lacks. |
+| `seeds_that_once_charged_twice` is deleted | It passed with its bug. | Two scripted tests in `protocols/clocks.rs` replace it. |
+| The fuzz target `log` | It restored a backup, and blamed the log. | A file that was made a copy of another before the last recovery is not copied from. |

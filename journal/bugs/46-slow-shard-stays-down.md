@@ -19,3 +19,6 @@ A packet that is lost between a follower and its leader costs the owner's resend
 
 ## Review
 Read by someone who had not written it. A forward that is lost is made again at the owner's next resend, so nothing waits for ever. No flaw was found, and no further test was written.
+
+Later it turned out that the simulator had made this look worse than it was: an iteration that began while the shard was slow stayed slow to its end. Without that, the shard recovers with the bug too, but has about twice the resends.
+`the_followers_of_a_slow_leader_do_not_multiply_its_load` measures those, and replaces the test of seeds 98 and 122. Every seed now requires a shard that was in trouble to serve again.

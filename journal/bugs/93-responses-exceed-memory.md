@@ -1,0 +1,13 @@
+# 93. Responses bring more workflows into memory than the budget allows
+
+**This is still open.**
+
+## How it showed
+`corners.calm`, at overload seeds 29 and 53, took a leader to over twice its budget, just after a slow service had answered. A scripted test with workflows of 50 KB takes it to five times.
+
+## Cause
+Workflows that wait for a service are suspended when memory is short, which lets new ones in. A response resumes its workflow whatever memory there is. If the next step needs a slow shard, the workflow then stays until that has had time to answer.
+The only bound is the number of calls in flight, which allows about 13 KB for each.
+
+## Test
+`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `node/tests/protocols/after_a_burst.rs`, is expected to fail.
