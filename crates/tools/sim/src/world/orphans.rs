@@ -132,7 +132,7 @@ impl World<'_> {
 }
 
 /// The moments at which leaders said that each workflow was over, but for endings that did not reach the log. A deposed
-/// leader can give up a seal and finish, while its successor goes on and holds the key.
+/// leader can give up a seal or cancel it, while its successor goes on and holds the key.
 fn logged_endings(history: &History) -> BTreeMap<Run, Vec<Moment>> {
     let traces = || {
         history.iter().enumerate().filter_map(|(moment, (_, entry))| match entry {
@@ -144,24 +144,45 @@ fn logged_endings(history: &History) -> BTreeMap<Run, Vec<Moment>> {
         Trace::Logged { run, step, outcome } => Some(((run, step), outcome)),
         _ => None,
     }));
-    let (mut last_to_seal, mut has_left_the_log) = (BTreeMap::new(), BTreeMap::new());
-    let mut endings = BTreeMap::<Run, Vec<Moment>>::new();
+    let (mut last_to_seal, mut standings, mut cancelled) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+    let (mut endings, mut unlogged_cancellations) = (BTreeMap::<Run, Vec<Moment>>::new(), BTreeMap::new());
     for (moment, process, trace) in traces() {
         match trace {
-            Trace::Began { run, step, op: Op::Seal { .. } } => _ = last_to_seal.insert((run, step), process),
+            Trace::Began { run, step, op } => {
+                last_to_seal.extend(matches!(op, Op::Seal { .. }).then_some(((run, step), process)));
+                standings.insert((run, process), Standing::InAStep);
+                unlogged_cancellations.remove(run);
+            }
             Trace::Ended { run, step, outcome } => {
                 // The successor may give up too, and then it is that outcome which is logged.
                 let is_overtaken = *outcome == Outcome::Unavailable
                     && last_to_seal.get(&(run, step)).is_some_and(|last| *last != process);
-                has_left_the_log.insert((run, process), is_overtaken || logged.get(&(run, step)) != Some(&outcome));
+                let is_logged = !is_overtaken && logged.get(&(run, step)) == Some(&outcome);
+                standings.insert((run, process), if is_logged { Standing::InTheLog } else { Standing::OffTheLog });
             }
-            Trace::Finished { run } if has_left_the_log.get(&(run, process)) != Some(&true) => {
-                endings.entry(*run).or_default().push(moment)
+            Trace::Finished { run } => match standings.get(&(run, process)) {
+                _ if cancelled.contains(run) => endings.entry(*run).or_default().push(moment),
+                Some(Standing::InTheLog) | None => endings.entry(*run).or_default().push(moment),
+                Some(Standing::InAStep) => _ = unlogged_cancellations.insert(run, moment),
+                Some(Standing::OffTheLog) => {}
+            },
+            Trace::Cancelled { run } => {
+                cancelled.insert(run);
+                unlogged_cancellations.remove(run).into_iter().for_each(|at| endings.entry(*run).or_default().push(at));
             }
             _ => {}
         }
     }
     endings
+}
+
+/// Where one leader is with a workflow.
+enum Standing {
+    /// Only a cancellation ends a workflow here.
+    InAStep,
+    /// Its last outcome is the one that the log has.
+    InTheLog,
+    OffTheLog,
 }
 
 #[cfg(test)]
@@ -173,21 +194,37 @@ mod tests {
 
     const RUN: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 1 };
 
-    /// Two leaders begin one seal in turn. The first ends it and finishes at moment 3, and the second at moment 5.
-    fn endings(first: Outcome, second: Outcome) -> Vec<Moment> {
-        let began = || Trace::Began { run: RUN, step: 1, op: Op::Seal { table: 0, key: Bytes::default() } };
-        let finish = |outcome| [Trace::Ended { run: RUN, step: 1, outcome }, Trace::Finished { run: RUN }];
-        let logged = Trace::Logged { run: RUN, step: 1, outcome: second.clone() };
-        let traces = [(0, began()), (1, began())].into_iter().chain(finish(first).map(|it| (0, it)));
-        let traces = traces.chain(finish(second).map(|it| (1, it))).chain([(1, logged)]);
-        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).collect();
-        logged_endings(&history).remove(&RUN).unwrap()
+    fn began() -> Trace {
+        Trace::Began { run: RUN, step: 1, op: Op::Seal { table: 0, key: Bytes::default() } }
+    }
+
+    fn ended(outcome: &Outcome) -> Trace {
+        Trace::Ended { run: RUN, step: 1, outcome: outcome.clone() }
+    }
+
+    const FINISHED: Trace = Trace::Finished { run: RUN };
+
+    fn endings<const N: usize>(traces: [(NodeId, Trace); N]) -> Vec<Moment> {
+        let history = traces.map(|(node, it)| (0, Entry::Traced(Process { node, starts: 0 }, it))).into();
+        logged_endings(&history).remove(&RUN).unwrap_or_default()
     }
 
     #[test]
     fn an_ending_counts_only_if_its_outcome_is_the_one_that_was_logged() {
-        assert_eq!(endings(Outcome::Sealed, Outcome::Sealed), [3, 5]);
-        assert_eq!(endings(Outcome::Busy, Outcome::Sealed), [5]);
-        assert_eq!(endings(Outcome::Unavailable, Outcome::Unavailable), [5]);
+        let of_two_leaders = |first, outcome| {
+            let (first, second, logged) =
+                (ended(&first), ended(&outcome), Trace::Logged { run: RUN, step: 1, outcome });
+            endings([(0, began()), (1, began()), (0, first), (0, FINISHED), (1, second), (1, FINISHED), (1, logged)])
+        };
+        assert_eq!(of_two_leaders(Outcome::Sealed, Outcome::Sealed), [3, 5]);
+        assert_eq!(of_two_leaders(Outcome::Busy, Outcome::Sealed), [5]);
+        assert_eq!(of_two_leaders(Outcome::Unavailable, Outcome::Unavailable), [5]);
+    }
+
+    #[test]
+    fn a_cancellation_counts_only_if_it_is_logged_before_the_workflow_goes_on() {
+        let logged = || (0, Trace::Cancelled { run: RUN });
+        assert_eq!(endings([(0, began()), (0, FINISHED), logged()]), [1]);
+        assert_eq!(endings([(0, began()), (0, FINISHED), (0, began()), logged(), (0, FINISHED)]), [4]);
     }
 }
