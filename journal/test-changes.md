@@ -564,9 +564,9 @@ These notes are by the author of the changes. [The causes](bugs/faults-of-the-te
 | "Those that wait for a seal are woken" | It blamed the seal for a backlog. | A late client is left out if it came in the 3 s of recovery, and clients of the same roles that met no seal were late too. `WaitersNotWoken` is caught at all five of its seeds. |
 | A slow shard is fast as soon as its trouble ends | It stayed slow for up to 15 s more. | That is a lighter load. New: in every seed, the clients of the slow or dead shard, or of the slow service, must be prompt 3 s later. Two seeds used to ask that after 19 s. |
 | `a_slow_shard_serves_again_…` | With the change above, it passes with its bug. | Its seeds must now pass whole, and have half as many resends again if followers resend. In 21 seeds of 21 they had at least 1.8 times as many. |
-| Bugs planted in flow control | Each depended on one seed's timing. | Five of them have three or five seeds, of which most must break the promise, and all must keep it without the bug. `GrantIgnoresDelay` no longer has seed 0, nor `NoDebts` seed 1, which they barely failed. |
+| Bugs planted in flow control | Each depended on one seed's timing. | Five of them have five seeds, of which most must break the promise, and all must keep it without the bug. `GrantIgnoresDelay` no longer has seed 0, nor `NoDebts` seed 1, which they barely failed. |
 | Workflows with a threshold are as frequent as others | It had been eased. | Put back. The first 120 seeds of `poll` pass. |
 | Nodes 300 times slower beside a greedy client | It had been eased. | Put back as an option, with six seeds, beside those at 100. Three seeds of `chat` still fail with it. |
-| "No hold is left" | It had been eased for optimised builds, and it excused one kind of ending that was never logged. | A key may not be frozen at a majority, and each key that is frozen at quiescence must itself be a possible orphan. A workflow that was never admitted excuses nothing. No ending counts whose last outcome, or whose cancellation, the log lacks. A first draft forgot cancellations, and failed `late_faults` 172 and Quillmart 19976. |
+| "No hold is left" | It had been eased for optimised builds, and it excused one kind of ending that was never logged. | With releases broken on purpose, 96 of the first 100 optimised seeds fail it. A key may not be frozen at a majority, and each key that is frozen at quiescence must itself be a possible orphan. A workflow that was never admitted excuses nothing. No ending counts whose last outcome, or whose cancellation, the log lacks. A first draft forgot cancellations, and failed `late_faults` 172 and Quillmart 19976. |
 | `seeds_that_once_charged_twice` is deleted | It passed with its bug. | Two scripted tests in `protocols/clocks.rs` replace it. |
 | The fuzz target `log` | It restored a backup, and blamed the log. | A file that was made a copy of another before the last recovery is not copied from. |

@@ -25,7 +25,7 @@ const FLOW_CONTROL: [(Bug, Make, &[u64], &str); 7] = [
 const IMPATIENT_SURGES: &[u64] = &[6, 24, 30, 48, 60];
 /// One seed is enough for the bugs that miss their limit several times over.
 const SURGE_WITH_LITTLE_MEMORY: &[u64] = &[0];
-const GREEDY_CLIENTS: &[u64] = &[13, 55, 61];
+const GREEDY_CLIENTS: &[u64] = &[19, 37, 67, 73, 85];
 const DEAD_SHARDS: &[u64] = &[3, 21, 39, 63, 69];
 const SLOW_SHARDS: &[u64] = &[2, 20, 32, 44, 68];
 
