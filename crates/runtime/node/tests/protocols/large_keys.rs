@@ -64,9 +64,7 @@ fn readers_of_a_huge_key_keep_out_neither_a_smaller_key_nor_a_seal() {
 }
 
 /// The answer to a repeat waits for the next commit.
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "answers that wait for a commit are not on the account")]
 fn repeats_of_a_workflow_with_a_large_answer_stay_within_its_leaders_budget() {
     const BUDGET: usize = 4 << 20;
     let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = BUDGET);
