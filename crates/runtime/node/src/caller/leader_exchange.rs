@@ -4,6 +4,7 @@ use super::peers::Peers;
 use super::{RESEND_DELAY, SubRequestStatus};
 use crate::bytes::encode;
 use crate::env::Env;
+use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
 use crate::{GroupId, NodeId, Term};
 
@@ -44,12 +45,32 @@ impl LeaderExchange {
     }
 
     /// Sends the request to the leader. After a send that went unanswered, that leader must have been heard from lately.
-    pub fn send(&mut self, env: &mut Env, peers: &Peers, correlation_id: CorrelationId) {
+    /// The same holds for a relay, which takes the leader's place once it has been needed.
+    pub fn send(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
         let (known, live) = (peers.leader(self.group), peers.live_leader(env, self.group));
         let is_news = self.unanswered_attempts == 0 || self.term != peers.term(self.group);
         self.unanswered_attempts = if is_news || live.is_some() { 1 } else { self.unanswered_attempts + 1 };
         self.term = peers.term(self.group);
-        self.send_to(env, correlation_id, if is_news { known } else { live });
+        match peers.relay(self.group).filter(|&relay| self.may_forward && (is_news || peers.is_working(env, relay))) {
+            Some(relay) => {
+                covered("request sent through a relay");
+                peers.ping_leader(env, self.group);
+                self.send_to(env, correlation_id, Some(relay), true);
+            }
+            None => {
+                let is_forwarded = self.may_forward && self.unanswered_attempts > 2;
+                self.send_to(env, correlation_id, if is_news { known } else { live }, is_forwarded);
+            }
+        }
+    }
+
+    /// Learns from who has answered. A relay that alone was asked shows nothing of whether it is still needed.
+    pub fn note_route(&self, env: &Env, peers: &mut Peers, from: NodeId) {
+        if peers.leader(self.group) == Some(from) {
+            peers.end_relays_to(from);
+        } else if self.asked.is_none() && peers.live_leader(env, self.group).is_none() {
+            peers.begin_relay(self.group, from);
+        }
     }
 
     pub fn handle_waiting(&mut self, from: NodeId) -> SubRequestStatus {
@@ -68,10 +89,10 @@ impl LeaderExchange {
 
     /// Sends the request to `leader`, or to every replica if that is `None`. If that does not help, the leader may be
     /// unreachable from this node alone, so followers are asked to forward the request.
-    fn send_to(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>) {
+    fn send_to(&mut self, env: &mut Env, correlation_id: CorrelationId, leader: Option<NodeId>, is_forwarded: bool) {
         self.asked = leader;
         let request = ToLeader { group: self.group.index, request: &self.request };
-        let message = match self.may_forward && self.unanswered_attempts > 2 {
+        let message = match is_forwarded {
             true => Message::Forward(correlation_id, Forwarded::Leader(request)),
             false => Message::ToLeader(correlation_id, request),
         };

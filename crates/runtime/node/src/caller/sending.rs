@@ -80,7 +80,7 @@ impl Caller {
             _ if only_waits => {}
             Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),
             Exchange::Quorum(quorum) => quorum.retry(env, &mut self.peers, id),
-            Exchange::Leader(exchange) => exchange.send(env, &self.peers, id),
+            Exchange::Leader(exchange) => exchange.send(env, &mut self.peers, id),
             Exchange::Watch(watch) => watch.send(env, id),
             Exchange::Done(_) => unreachable!("what is done is neither queued nor offered"),
         }

@@ -2,7 +2,7 @@
 
 use becalm_node::{MILLISECOND, SECOND};
 
-use crate::cluster::{FLOWS, GATE, UNITS};
+use crate::cluster::{Cluster, FLOWS, GATE, UNITS};
 use crate::stocked;
 
 #[test]
@@ -32,9 +32,7 @@ fn a_follower_forwards_each_request_once_and_still_relays_a_late_reply() {
     assert_eq!(cluster.answer(count), "Units([1])");
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "workflows are not served")]
 fn a_heavy_load_is_served_although_two_leaders_cannot_reach_each_other() {
     for directions in [0..2, 0..1, 1..2] {
         let mut cluster = stocked(1000);
@@ -49,4 +47,36 @@ fn a_heavy_load_is_served_although_two_leaders_cannot_reach_each_other() {
         let served = buys.into_iter().filter(|&id| cluster.answer(id) == "sealed ").count();
         assert!(served == 1000 && cluster.now < sent_at + SECOND, "workflows are not served: {served} in the end");
     }
+}
+
+#[test]
+fn a_relay_is_given_up_when_it_dies_and_when_the_leader_can_be_reached_again() {
+    let (mut cluster, [leader, followers @ ..]) = (stocked(1), UNITS);
+    cluster.cut_from_gateway.insert(leader);
+    let relay_of = |cluster: &mut Cluster| {
+        (0..2).for_each(|_| assert_eq!(cluster.ask("count u"), "Units([1])"));
+        cluster.drain();
+        cluster.history.clear();
+        let began = cluster.now;
+        assert_eq!((cluster.ask("count u").as_str(), cluster.now), ("Units([1])", began));
+        followers.into_iter().find(|&node| !cluster.packets(&[GATE], &[node]).is_empty())
+    };
+    let first = relay_of(&mut cluster).unwrap();
+    cluster.cut_off.insert(first);
+    assert!(relay_of(&mut cluster).is_some_and(|second| second != first));
+    cluster.cut_from_gateway.clear();
+    cluster.wait(SECOND);
+    assert_eq!(relay_of(&mut cluster), None);
+}
+
+#[test]
+fn workflows_that_wait_behind_a_relay_hold_no_credits() {
+    let mut cluster = stocked(1);
+    let leader = cluster.leader(FLOWS);
+    cluster.cut_from_gateway.insert(leader);
+    assert_eq!(cluster.ask("pay first 1"), "Done");
+    (0..1000).for_each(|n| _ = cluster.send(&format!("ship k{n} 1")));
+    cluster.wait(3 * SECOND);
+    let began = cluster.now;
+    assert_eq!((cluster.ask("pay second 1").as_str(), cluster.now), ("Done", began));
 }
