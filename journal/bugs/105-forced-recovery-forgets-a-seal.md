@@ -16,7 +16,7 @@ To seal the key again would erase what has been acknowledged since.
 
 ## Test
 `protocols/forgotten_seals.rs`. Three tests failed before, and the fourth shows that a commit still gets through a replica that missed its fence.
-`verify/models/seal.rs` has the second rule, and shows that with one bad disk a commit never finds a majority without its fence.
+`verify/models/seal.rs` has the second rule, and shows that with one bad disk a commit never finds a majority without its fence. The simulator fails any run in which one does.
 
 ## Cost
 Each seal takes a lookup in its group's store, and each commit a stored key, for ever. A commit that needs a replica which missed its fence takes one more round trip. The format changes. These are reasoned, and not measured.
@@ -26,7 +26,7 @@ The reviewer who found the bug ran 2,400 random schedules of recoveries on the f
 
 - At first any later phase took the commit too, so a late copy erased adds once another checkout had fenced the key. `a_late_copy_of_a_forgotten_commit_does_not_erase_adds_…` failed before.
 - Each checkout of such a key left it frozen, for an operator to reopen. Its fence is now lifted at once.
-- A leader panicked when a recovery had left more suspended workflows in its store than it had counted. A recovered group no longer trusts that count to skip a lookup. Only a random schedule showed this, and no scripted test does.
+- A leader panicked when a recovery had left more suspended workflows in its store than it had counted. A recovered group no longer trusts that count to skip a lookup. `a_founder_that_was_fetching_a_snapshot_…`, in `forced_recovery.rs`, fails without that.
 
 Review on paper found that a copy of the forgotten fence, delayed for the whole of the recovery, froze the key again and let the commit erase later adds. A fence now names the incarnations that its sender knew,
 and is refused once most of them have ended. So a leader's first fence at a shard that it has never heard from takes one more round trip. `a_fence_that_is_delayed_for_the_whole_of_a_recovery_…` failed before.

@@ -179,7 +179,9 @@ impl Caller {
             }
             // A standing queue is served newest first. If a resend were the newest, it would take back the very credits
             // that it gives up, and those that are never answered would keep the window for ever.
-            Some(_) => self.offer_as_of(env, id, sent_at.unwrap_or(env.now)),
+            Some(_) if sending.backoff == LONGEST_BACKOFF => self.offer_as_of(env, id, sent_at.unwrap_or(env.now)),
+            // One that was merely lost or late should not wait behind all that has come since.
+            Some(_) => self.offer(env, id),
         }
     }
 

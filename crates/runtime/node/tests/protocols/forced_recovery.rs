@@ -4,6 +4,7 @@ use becalm_node::{MILLISECOND, NodeId, SECOND, Tuning};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::stocked;
+use crate::suspension::{begin, cramped};
 
 const FIVE_UNITS: [NodeId; 5] = [6, 7, 8, 10, 11];
 
@@ -197,4 +198,28 @@ fn a_founder_that_steps_down_before_its_first_sync_does_not_panic() {
     resume_log(&mut cluster, a);
     cluster.quiesce();
     assert_eq!(cluster.ask("count u"), "Units([1])");
+}
+
+/// The survivor's store has some of a snapshot's suspended workflows, and its count of them is from before that.
+#[test]
+fn a_founder_that_was_fetching_a_snapshot_finishes_more_suspended_workflows_than_it_has_counted() {
+    for packets in 0..40 {
+        let mut cluster = cramped(0);
+        begin(&mut cluster, (0..1).map(|n| format!("ship k{n}")));
+        cluster.cut_off.insert(FLOWS[2]);
+        begin(&mut cluster, (1..4).map(|n| format!("ship k{n}")));
+        cluster.history.clear();
+        cluster.cut_off.clear();
+        cluster.run_until(|cluster| cluster.packets(&FLOWS[..2], &FLOWS[2..]).len() >= packets);
+        cluster.cut_off.insert(FLOWS[2]);
+        cluster.wait(SECOND);
+        FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+        cluster.cut_off.clear();
+        cluster.found(FLOWS[2]);
+        cluster.wait(5 * SECOND);
+        let ships = [0, 1, 2, 3].map(|n| cluster.send(&format!("ship k{n}")));
+        cluster.wait(SECOND / 2);
+        (0..4).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} a")), "Done"));
+        ships.into_iter().for_each(|ship| _ = cluster.answer(ship));
+    }
 }

@@ -2,7 +2,7 @@
 
 use becalm_node::{Cx, Flow, Program, SECOND, count_work};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FLOWS};
 use crate::edits::run;
 use crate::program::{pay, role, ship};
 use crate::suspension::{begin, suspended};
@@ -19,12 +19,17 @@ fn laborious_ship(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-/// So many workflows wait for one key, which is then given what they wait for.
-fn paid_for(workflows: u64) -> Cluster {
+/// So many workflows wait for one key.
+fn waiting(workflows: u64) -> Cluster {
     let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
     run(&mut cluster, Some(&LABORIOUS));
     begin(&mut cluster, (0..workflows).map(|n| format!("ship k {n}")));
     assert_eq!(suspended(&cluster), workflows);
+    cluster
+}
+
+fn paid_for(workflows: u64) -> Cluster {
+    let mut cluster = waiting(workflows);
     assert_eq!(cluster.ask("pay k"), "Done");
     cluster
 }
@@ -36,11 +41,32 @@ fn suspended_workflows_go_on_within_a_minute_of_their_threshold() {
     assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
 }
 
+#[test]
+fn they_are_woken_by_their_key() {
+    let mut cluster = paid_for(2000);
+    cluster.wait(3 * SECOND);
+    assert_eq!(suspended(&cluster), 0);
+    cluster.quiesce();
+}
+
+#[test]
+fn a_key_that_changes_and_still_falls_short_is_watched_again() {
+    let mut cluster = waiting(400);
+    assert_eq!(cluster.ask("add k x"), "Done");
+    cluster.wait(40 * SECOND);
+    assert_eq!((suspended(&cluster), cluster.ask("pay k")), (400, "Done".into()));
+    cluster.wait(3 * SECOND);
+    assert_eq!(suspended(&cluster), 0);
+}
+
 // Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "workflows go on over a minute late")]
-fn however_many_workflows_wait_they_go_on_within_a_minute_of_their_threshold() {
-    let mut cluster = paid_for(2000);
-    cluster.wait(60 * SECOND);
-    assert_eq!(suspended(&cluster), 0, "workflows go on over a minute late");
+#[should_panic(expected = "workflows go on late")]
+fn a_new_leader_wakes_them_too() {
+    let mut cluster = waiting(400);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(3 * SECOND);
+    assert_eq!(cluster.ask("pay k"), "Done");
+    cluster.wait(10 * SECOND);
+    assert_eq!(suspended(&cluster), 0, "workflows go on late");
 }

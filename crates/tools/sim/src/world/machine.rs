@@ -13,6 +13,7 @@ use super::disk::Disk;
 use super::request_ids::RequestIds;
 use super::rollback::{Recording, Step};
 use super::{Event, Purpose, World};
+use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
 use crate::release::Release;
@@ -320,6 +321,10 @@ impl World<'_> {
             Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
             // Every simulated call ends within a few seconds anyway.
             Effect::Abandon(_) => {}
+            // No simulated recovery forgets what a majority has acknowledged.
+            Effect::Notice(notice) if notice.contains("has forgotten a fence") => {
+                self.violation = Some(Violation::new("a committed seal is made", format!("node {id} says: {notice}")))
+            }
             Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
             Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {

@@ -1,5 +1,6 @@
 //! Which workflows are in memory. Those that wait are suspended when they have waited long or memory is short, so they
-//! keep no other out. Each is brought back for a *look* when its reminder is due, or when its client asks.
+//! keep no other out. Each is brought back for a *look* when its reminder is due, when its key changes,
+//! or when its client asks.
 
 use super::{Act, Scheduler};
 use crate::caller::{Owner, WAIT_LEASE};
@@ -35,6 +36,7 @@ pub struct Paging {
     refunded: usize,
     /// Whether the next look waits for something other than the time.
     is_held_up: bool,
+    is_calendars_turn: bool,
 }
 
 impl Paging {
@@ -113,21 +115,21 @@ impl Scheduler {
         }
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
-        if !self.shared.suspended.calendar.is_behind() {
+        if !self.has_looks_due() {
             self.paging.refunded = 0;
         }
     }
 
     pub(super) fn next_look(&self) -> Time {
         let calendar = &self.shared.suspended.calendar;
-        let is_wanted = calendar.is_behind() && !self.paging.is_held_up;
+        let is_wanted = self.has_looks_due() && !self.paging.is_held_up;
         let sweep_at = if self.is_crowded() { self.looks.next_sweep() } else { Time::MAX };
         calendar.next_tick().min(sweep_at).min(if is_wanted { self.paging.paid_at } else { Time::MAX })
     }
 
     /// Whether the looks in memory may be keeping out other looks, or new workflows.
     fn is_crowded(&self) -> bool {
-        self.paging.is_short || self.paging.is_held_up && self.shared.suspended.calendar.is_behind()
+        self.paging.is_short || self.paging.is_held_up && self.has_looks_due()
     }
 
     fn evict(&mut self, cx: &mut Context, resident: &Resident) {
@@ -155,15 +157,29 @@ impl Scheduler {
         }
     }
 
+    fn has_looks_due(&self) -> bool {
+        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty()
+    }
+
+    /// Those that their keys have woken take turns with those whose reminders are due.
+    fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
+        self.paging.is_calendars_turn = !self.paging.is_calendars_turn;
+        let is_calendars_turn = self.paging.is_calendars_turn && self.shared.suspended.calendar.is_behind();
+        match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
+            Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
+            None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
+        }
+    }
+
     fn look(&mut self, cx: &mut Context) {
         // Looks are made in bursts, so that their writes share an entry.
-        while self.shared.suspended.calendar.is_behind() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
+        while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
             let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
             self.paging.is_held_up = is_out_of_memory || !cx.proposer.has_room();
             if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
-            let due = self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now));
+            let due = self.next_due(cx);
             match due.filter(|(id, _)| !self.running.contains_key(id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
                 None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
@@ -231,6 +247,7 @@ impl Scheduler {
         cx.run_queue.charge(cx.env, work);
         let Some(mut replayed) = replayed else { return work };
         self.looks.begin(cx.env.now, id);
+        self.watches.remove(cx, id);
         let answer = cx.proposer.read_once(cx.disk, &replayed.workflow.name);
         if let Some(Answer::Given(..)) = answer {
             self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
@@ -255,6 +272,7 @@ impl Scheduler {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
         self.looks.forget(id);
+        workflow.watched().into_iter().for_each(|read| self.watches.add(cx, &mut self.shared.numbers, id, read));
         self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
         self.paging.update(cx.env, workflow.footprint(), Footprint::default());
         workflow.suspend(cx, &mut self.shared, journal);

@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::suspended::{Notes, Reminder, StoredJournal};
 use crate::sim_hooks::covered;
-use crate::{Micros, Next, Op, Reply, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
+use crate::{LastRead, Micros, Next, Op, Reply, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
 /// How long a workflow has gone without progress, and how far its retries have backed off.
 #[derive(Clone, Copy)]
@@ -92,6 +92,15 @@ impl Workflow {
     /// An estimate of the work that it takes to replay the workflow.
     pub fn work_estimate(&self) -> usize {
         self.journal.bytes + self.body.memory_estimate()
+    }
+
+    /// The read that fell short, if the workflow waits at a threshold.
+    pub fn watched(&self) -> Option<&LastRead> {
+        if let (State::Watching { .. }, Body::Flow(flow)) = (&self.state, &self.body) {
+            Some(flow.last_read())
+        } else {
+            None
+        }
     }
 
     pub fn is_calling_under(&self, idempotency_key: &str) -> bool {

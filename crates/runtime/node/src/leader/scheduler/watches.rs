@@ -1,0 +1,92 @@
+//! The keys at which suspended workflows wait for thresholds, each with one watch however many wait there.
+//!
+//! A watch that fires only brings its workflows' next looks forward. So nothing is stored, and the table may be incomplete:
+//! it is bounded, and a new leader fills it as it looks at each workflow. Reminders serve all the same.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::caller::{Owner, RpcId, Work};
+use crate::leader::{Context, Numbers};
+use crate::sim_hooks::covered;
+use crate::{Bytes, LastRead, Seen, TableId, WorkflowId};
+
+/// Each watch is renewed at its key's replicas once a second, so a node has at most this many.
+const MAX_WATCHES: usize = 2000;
+/// What a watch takes up beside its key, and what a workflow does at each of its keys.
+const WATCH_BYTES: usize = 800;
+const WAITER_BYTES: usize = 100;
+
+/// A key, and the digest of what was seen under it.
+type Sight = (TableId, Bytes, u64);
+/// The number of a watch, which has its group in its low bits as a workflow's id does.
+type Number = WorkflowId;
+
+#[derive(Default)]
+pub struct Watches {
+    numbers: BTreeMap<Sight, Number>,
+    watches: BTreeMap<Number, Watch>,
+    by_workflow: BTreeMap<WorkflowId, Vec<Number>>,
+    /// The workflows whose keys have changed, and which have yet to be looked at, in that order.
+    pub woken: VecDeque<WorkflowId>,
+    bytes: usize,
+}
+
+struct Watch {
+    sight: Sight,
+    rpc: RpcId,
+    workflows: BTreeSet<WorkflowId>,
+}
+
+impl Watches {
+    /// Notes a workflow that leaves memory after a `read` which fell short, as far as there is room.
+    pub fn add(&mut self, cx: &mut Context, numbers: &mut Numbers, id: WorkflowId, read: &LastRead) {
+        for seen in &read.seen {
+            let sight = (read.table, seen.key.clone(), seen.digest);
+            let known = self.numbers.get(&sight).copied();
+            let is_full =
+                self.bytes + self.woken.len() * WAITER_BYTES >= cx.env.share(cx.env.config.tuning.flow_bytes) / 8;
+            if is_full || known.is_none() && self.watches.len() >= cx.env.share(MAX_WATCHES) {
+                return;
+            }
+            let number = known.unwrap_or_else(|| self.begin(cx, WorkflowId(numbers.next()), sight));
+            if self.watches.get_mut(&number).is_some_and(|watch| watch.workflows.insert(id)) {
+                self.by_workflow.entry(id).or_default().push(number);
+                self.bytes += WAITER_BYTES;
+            }
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, number: Number, sight: Sight) -> Number {
+        let (table, key, digest) = sight.clone();
+        self.bytes += WATCH_BYTES + 3 * key.len();
+        // It begins after the longest pause, so a key that changes all the time costs each workflow one look a second.
+        let work = Work::watch(cx.env, &LastRead { table, seen: vec![Seen { key, digest }], repeats: u32::MAX });
+        let rpc = cx.caller.begin(cx.env, Owner::Watch(number), work);
+        self.numbers.insert(sight.clone(), number);
+        self.watches.insert(number, Watch { sight, rpc, workflows: BTreeSet::new() });
+        number
+    }
+
+    /// Forgets a workflow, and ends the watches at which it was the last.
+    pub fn remove(&mut self, cx: &mut Context, id: WorkflowId) {
+        for number in self.by_workflow.remove(&id).into_iter().flatten() {
+            let watch = self.watches.get_mut(&number).expect("a watch lasts while any workflow waits for it");
+            watch.workflows.remove(&id);
+            self.bytes -= WAITER_BYTES;
+            if watch.workflows.is_empty() {
+                cx.caller.cancel(cx.env, watch.rpc);
+                self.bytes -= WATCH_BYTES + 3 * watch.sight.1.len();
+                self.numbers.remove(&watch.sight);
+                self.watches.remove(&number);
+            }
+        }
+    }
+
+    pub fn fire(&mut self, cx: &mut Context, number: Number) {
+        for id in self.watches.get(&number).map(|watch| watch.workflows.clone()).into_iter().flatten() {
+            covered("suspended workflow woken by its key");
+            self.remove(cx, id);
+            self.woken.push_back(id);
+        }
+    }
+}
