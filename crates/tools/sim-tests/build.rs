@@ -24,6 +24,7 @@ const PROGRAMS: [(&str, &str); 15] = [
     ("rules", "rules.calm"),
     ("limits", "limits.calm"),
     ("shop", "shop.calm"),
+    ("stateless", "stateless.calm"),
 ];
 
 /// Copies of examples that have been edited since seeds were pinned on them.

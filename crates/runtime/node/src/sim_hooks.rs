@@ -35,6 +35,8 @@ bugs! {
     LeaderReadUnconfirmed,
     NewKeyOnRetry,
     RetryByOwnClock,
+    CallStartNotedLate,
+    LowestAgeBelieved,
     AnyVersionWillDo,
     EffectBeforeCommit,
     AnswerForgotten,
@@ -84,6 +86,7 @@ bugs! {
     WaitersPolled,
     WaitWithoutLease,
     NoEviction,
+    ForwarderResends,
 }
 
 #[cfg(feature = "sim")]
