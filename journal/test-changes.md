@@ -570,3 +570,21 @@ These notes are by the author of the changes. [The causes](bugs/faults-of-the-te
 | "No hold is left" | It had been eased for optimised builds, and it excused one kind of ending that was never logged. | With releases broken on purpose, 96 of the first 100 optimised seeds fail it. A key may not be frozen at a majority, and each key that is frozen at quiescence must itself be a possible orphan. A workflow that was never admitted excuses nothing. No ending counts whose last outcome, or whose cancellation, the log lacks. A first draft forgot cancellations, and failed `late_faults` 172 and Quillmart 19976. |
 | `seeds_that_once_charged_twice` is deleted | It passed with its bug. | Two scripted tests in `protocols/clocks.rs` replace it. |
 | The fuzz target `log` | It restored a backup, and blamed the log. | A file that was made a copy of another before the last recovery is not copied from. |
+
+## A review of the changes that came with the fixes of 35, 38, 51, 65, 97 and 99
+By a reviewer who wrote none of them. The verdicts are from reading the changes, unless a run is named.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `a_burst_of_folds_…` allows five values in one stored value, where it allowed three | Yes. It had only been an expected failure, and forgot the entry that is yet to be applied. | Looser by those two values, over 50 folds. With the fix taken out it still fails, at 60,154 bytes. |
+| A workflow that is given a seal counts as its holder again | Yes | **No.** In 14 of the 16 times that it fired, in 14,000 seeds, the workflow had been given a seal before, so a stale leader could excuse the key for the rest of the run. The rewrite of "no hold is left" has replaced it. There a holder ends with its first logged ending, which closes the gap. |
+| Seed 50,000,432 runs on `pinned/auction.calm` | No, but the example has changed | The same. The copy is the old example, byte for byte. |
+| `latency.rs` excuses line 43 of `auction`, and the plans of `auction` and `poll` | Obsolete | The same. It is the same step, and `poll` has the second read's two hops. |
+| `a_workflow_that_is_suspended_after_its_answer_…` cuts and restarts the gateway | Yes. It required the key to stay frozen though the gateway could reopen it. | Yes. The add now comes before the retry, so only the workflow can have reopened the key. |
+| The expected failures of 35, 38, 50 and 51, and `releases_that_wait_…`, are ordinary tests | No | Yes. Their bodies are the same, but that 51's waits 60 s and not 75, and the last asserts more. |
+| `recovery_under_traffic.rs` puts the founder behind | Too weak | Stricter. No assertion has changed. |
+| The scripted cluster takes a shard for new only if none of its replicas is remembered | Yes | Yes. That is what `becalm init` does. |
+| `ready_with_a_cut_link` refuses hubs; `intruders.rs` tries the roll call; crash tests allow no leftovers | New | They only add checks. The fault is dealt only when it is named. |
+
+The reviewer made one change of its own, which someone else must read. The oracle lets a leader have begun the step at which a workflow stopped, though that is not logged. For a `close` it now takes the id of the read that the reference
+asks for, where it took the first read's. That is still one id, and other steps are judged as before.

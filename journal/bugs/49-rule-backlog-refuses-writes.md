@@ -42,3 +42,6 @@ The format has another space of keys.
 
 ## Review
 An independent review read the marks, their count and the checkpoint for a lost key or a loop that never rests, and found none. The run that is described in [05](05-rule-over-its-budget-loses-facts.md#review) had no write refused.
+
+The [random schedules](95-derived-facts-lost-by-a-forced-recovery.md#review) for rules also passed over silent shards, and lost nothing. They fail at their first seed if a key that leaves out a silent shard gets no mark.
+A shard whose disks hang, but which could still answer a probe from what it has synced, was tried by a script. Its replicas fall silent, so it holds up no other.

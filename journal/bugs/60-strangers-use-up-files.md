@@ -20,3 +20,5 @@ An independent review read the change and found no flaw. It tried no new attack.
 
 A later reading found a relative. Half of the spare files were set aside for the store, but it was never told, and kept up to 2,048 tables open whatever the limit. It now keeps to its share, and opens other tables as it needs them.
 `a_store_keeps_no_more_files_open_than_it_was_given` had 200 open where it was given 32.
+
+`a_store_that_may_keep_no_file_open_is_read_while_it_is_compacted` was written to break that, with shares of 0 and 1. It looks keys up, scans, and checks blocks as the scrubber does, and passed.

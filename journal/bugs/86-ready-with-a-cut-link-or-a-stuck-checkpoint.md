@@ -25,3 +25,5 @@ With a cut link it takes `--timeout` to fail. Any cut fails it, even one that a 
 
 ## Review
 An attack on paper asked that a lost command must not pass for an answered roll call, and that polling must not begin it again and again. The code does neither.
+
+A second reader found no flaw in the code, and tried no new test.

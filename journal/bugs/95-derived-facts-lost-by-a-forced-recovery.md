@@ -21,3 +21,9 @@ All of this is reasoned, and not measured.
 - Checkpoints have another format, and each replica with rules sends a ping a second. With many target shards, an idle one takes as many seconds to notice.
 - A sweep derives and sends everything again. One also begins when disks that are a majority of a target shard have been replaced in turn, although nothing is lost then.
 - As after a restart, a round that fitted its budget on new facts may not fit on the whole key. The rule is then reported as stalled.
+
+## Review
+`node/tests/protocols/random_rules.rs` was written to break this fix. It has random cuts, late packets, restarts, lost disks and checkpoints, tiny memory, and forced recoveries of target shards of three and five replicas.
+In 800 schedules the rules reached their fixpoint, and their backlog drained. A recovered shard whose third replica never joins begins no sweep, but it serves nothing until then either.
+
+In one schedule a blank replica was told to found its shard just as its links came back. Another node then contradicted it, and it asked to be founded again, so the test's operator does that.

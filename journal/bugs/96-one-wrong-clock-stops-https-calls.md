@@ -22,3 +22,5 @@ A certificate that fails is checked twice. Nothing that is stored or sent has ch
 
 ## Review
 An attack on paper found that the saved reading of a replica that has been away for long, with one clock that is behind, would have let an expired certificate pass. So only reachable clocks count.
+
+A second reader found no flaw in the code, and tried no new test.

@@ -19,3 +19,8 @@ All three fail without the fix. On real processes, none of 6,841 polls then had 
 
 ## Cost
 Such a `close` waits for two more hops, which `becalm explain` counts, and a workflow logs the set twice. Journals of the earlier format cannot be replayed. It was not timed.
+
+## Review
+An independent review ran `sim-tests/closes.calm`, which has a `close` at a gateway, in an arm, several in one workflow, and one whose identity faults after a call. **The simulator's oracle had not been told of the second read's id**,
+so it blamed the runtime when a workflow was cancelled there (seed 16 of a first draft of that program). With that mended, 3,000 seeds and 2,000 unoptimised ones passed, with suspensions and elections. The runtime was right throughout.
+No edit was rolled out, and no set was near the budget.

@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 15] = [
+const PROGRAMS: [(&str, &str); 16] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
