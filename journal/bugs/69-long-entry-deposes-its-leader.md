@@ -37,3 +37,12 @@ kept the link of 400 Mbit/s full. Leaders were then deposed 11 times, against 10
 ## Cost
 The format of messages changes. A long message takes a few round trips more, and moves at most 2 MiB in each, so one of many MB is slower than it was between distant machines.
 A lost piece holds up its lane for 0.5 s. Shorter messages still go whole, in packets of up to 1.5 MiB, so a link that cannot carry that in 0.7 s is still too slow. None of this was measured.
+
+## Review
+Someone who had not written the fix tried to break it. The simulator's messages are too short to travel in pieces, so it was built once with pieces of 15 to 40 bytes. That and a reading found these flaws, and each has a test that failed.
+
+- **A long message could take all later ones to the same node with it.** If it followed messages that a sync had just released, the count of what is queued for that node fell below zero. A build with overflow checks panicked, in 18 of 140 seeds.
+  In a node's usual build the count wraps, so the rest of that iteration's messages to the node, heartbeats too, are dropped as if the queue were full (`a_long_message_may_follow_those_that_a_sync_has_released`).
+  Whether that caused the 11 depositions above was not tested.
+- **A replica on probation acknowledged pieces.** Those packets showed its peers a clock that it had not yet saved, and it then ignored the whole message. It now ignores the pieces, which are sent again
+  (`a_replica_that_has_just_started_acknowledges_no_piece_before_its_first_batch_is_synced`).

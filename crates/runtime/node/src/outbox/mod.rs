@@ -255,7 +255,8 @@ impl Packets {
             let earlier = packet.drain(..start).collect();
             std::mem::replace(packet, earlier)
         });
-        self.queued[to as usize] = self.queued[to as usize] + packet.capacity() - before;
+        // The packet may have shrunk, and what was appended to it was never counted.
+        self.queued[to as usize] = (self.queued[to as usize] + packet.capacity()).saturating_sub(before);
         if packet.is_empty() {
             self.list.pop();
         }
@@ -303,6 +304,17 @@ mod tests {
         (0..1000).for_each(|_| outbox.send(0, &long));
         outbox.send(0, &Message::Pong);
         assert_eq!(outbox.take_ready(Time::MIN)[0].1, crate::bytes::encode(&Message::Pong));
+    }
+
+    #[test]
+    fn a_long_message_may_follow_those_that_a_sync_has_released() {
+        let (mut outbox, long) = (outbox(), vec![0; 2 * FIRST_WINDOW]);
+        outbox.send_durably(0, &Message::Pong);
+        outbox.end_batch(Position(1));
+        outbox.release(Position(1));
+        outbox.send(0, &Message::ToLeader(CorrelationId::new(0, 0), ToLeader { group: 0, request: &long }));
+        outbox.send(0, &Message::Ping);
+        assert_eq!(outbox.take_ready(Time::MIN)[0].1, [encode(&Message::Pong), encode(&Message::Ping)].concat());
     }
 
     #[test]

@@ -170,3 +170,16 @@ fn a_long_request_is_not_sent_again_while_it_is_still_arriving() {
     assert!(carried < 5 << 20, "the links carried {carried} bytes");
     assert_eq!(cluster.answer(pay), "Done");
 }
+
+/// A packet's header has the clock, whose lead only that batch saves.
+#[test]
+fn a_replica_that_has_just_started_acknowledges_no_piece_before_its_first_batch_is_synced() {
+    let (mut cluster, [leader, follower, _]) = (Cluster::tuned(|it| it.retained_bytes = 1 << 30), UNITS);
+    cluster.disconnect(&[leader], &[follower]);
+    assert_eq!(cluster.ask(&format!("increment v {}", "x".repeat(1 << 20))), "Done");
+    cluster.hung_logs.entry(follower).or_default();
+    cluster.start(follower);
+    cluster.history.clear();
+    cluster.deliver_lost(leader, follower);
+    assert_eq!(cluster.packets(&[follower], &[leader]), []);
+}
