@@ -56,3 +56,5 @@ The check's own ten checkouts got through in all 22 runs, so it is those counts 
 
 At this speed a checkout takes about 6 s, and those in flight come to nearly all of the 4 MiB that such a node has for them. In one run before the fix, after an election of 9 s, they passed it, and the leader was
 full for 2 s. That is a refusal for want of memory, which `status` reports. The runs after the fix came as near as 3.8 MiB, so it can happen again.
+
+Someone else read the code that sends that packet, and found no flaw. They wrote no test of it.

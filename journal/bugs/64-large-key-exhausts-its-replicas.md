@@ -38,3 +38,8 @@ Both had been suspected of escaping the account. With a `memory` of 32 MiB, 600 
 The reads took no replica past 27 MiB, before or after the fix, since credits already bounded them. The repeats took the leader from 21 MiB to 43, because each held a copy of the answer until the next commit.
 
 Such a copy now takes its room as soon as it is made, and the same run took the leader to 36 MiB. `repeats_of_a_workflow_with_a_large_answer_stay_within_its_leaders_budget` failed before.
+
+## Review
+Someone who had not written the fix tried to break it, and found no flaw in the store's parts. `node/src/storage/tests.rs` compares the cache with a plain map, under random reads, scans, changes, checkpoints under way and restarts,
+and checks that no part is left over. It passed at once, and fails if either of two lines that count parts is taken out. The server's long keys and its repeated checkpoints were only read.
+The flaws that were found in the sending of pieces are in [69](69-long-entry-deposes-its-leader.md#review).

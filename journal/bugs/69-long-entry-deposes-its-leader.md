@@ -46,3 +46,9 @@ Someone who had not written the fix tried to break it. The simulator's messages 
   Whether that caused the 11 depositions above was not tested.
 - **A replica on probation acknowledged pieces.** Those packets showed its peers a clock that it had not yet saved, and it then ignored the whole message. It now ignores the pieces, which are sent again
   (`a_replica_that_has_just_started_acknowledges_no_piece_before_its_first_batch_is_synced`).
+
+With the first fixed, about 13,000 seeds of ten programs, with pieces of 9 to 40 bytes, showed no lost data, no wrong answer and no panic. In about 40, overload scenarios included, requests were answered late or not in 150 s.
+Those that were looked into had more long messages than a lane could carry: it takes one at a time, for two round trips or more, and such pieces make nearly every message long. The simulator in the tree still sends nothing in pieces.
+
+That cost was then measured at the real sizes, in the protocols' test cluster, with values of 550 KB, a round trip of 30 ms to the gateway, and no limit on bandwidth. With 8, 100 and 300 clients,
+2 to 6 reads, writes or workflows were answered each second, against 10 to 16 with such messages sent whole. The rest were refused with 503, as many were without pieces.

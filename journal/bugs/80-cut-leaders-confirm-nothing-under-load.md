@@ -21,3 +21,6 @@ On real processes with 800 in flight, all 180,600 checkouts in the 16 s of the c
 
 ## Cost
 The format of messages changes. Each forwarded request brings one more short message.
+
+## Review
+Someone who had not written the fix read it for relays that die, lose their own link to the leader or outlast a term, and found no flaw. They wrote no test of it.

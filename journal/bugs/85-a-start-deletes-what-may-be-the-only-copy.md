@@ -49,4 +49,6 @@ What the copy itself writes over is gone, of course.
 The crash tests then found that a power cut could undo the deletion of one spare log file and not that of the next, which looked like another history. So each such deletion is now synced. That costs the log's thread one sync of a folder
 for each file beyond its 16 spare ones, and was not timed.
 
+A second reader of those two changes found no flaw, and wrote no test.
+
 The reader of manifests was compared with the library's writer, whose version is pinned. They agree on empty levels and on many runs, and blob files have a section of their own.

@@ -1,0 +1,150 @@
+//! The cache and its store against a plain map, with values that go in and out of parts.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use super::key::{Key, Keys, Space};
+use super::{Cache, Checkpoint};
+use crate::{Config, Layout, Position, Store, Tuning};
+
+const PART_BYTES: usize = 8;
+
+type Map = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(Clone, Default)]
+struct Shared(Rc<RefCell<Map>>);
+
+impl Store for Shared {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.borrow().get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.borrow().range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+    }
+}
+
+struct Model {
+    random: u64,
+    keys: Keys,
+    store: Shared,
+    cache: Cache,
+    /// The values as they are now, and as the store has them.
+    values: Map,
+    stored: Map,
+    /// The checkpoint that is under way, with the values as they were when it began.
+    under_way: Option<(Checkpoint, Map)>,
+}
+
+fn keys() -> Keys {
+    let layout = Arc::new(Layout::new(1, 0, vec![vec![vec![0]]], 1, |_| 1));
+    let (shard, _) = layout.shard_and_index(0).unwrap();
+    let config = Config {
+        node: 0,
+        layout,
+        near: Vec::new(),
+        hubs: Vec::new(),
+        cluster: String::new(),
+        settings: Vec::new(),
+        front: false,
+        version: None,
+        seed: 0,
+        tuning: Tuning { bucket_bits: 2, ..Tuning::default() },
+        trace: false,
+    };
+    Keys::new(&config, shard)
+}
+
+impl Model {
+    fn new(random: u64) -> Model {
+        let (keys, store) = (keys(), Shared::default());
+        let cache = Cache::new(keys, Box::new(store.clone()), PART_BYTES);
+        Model { random, keys, store, cache, values: Map::new(), stored: Map::new(), under_way: None }
+    }
+
+    fn below(&mut self, limit: usize) -> usize {
+        self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1);
+        (self.random >> 33) as usize % limit
+    }
+
+    /// No byte has its high bit set, so no value begins as a head does.
+    fn bytes(&mut self) -> Vec<u8> {
+        let longest = [1, PART_BYTES + 2, 6 * PART_BYTES][self.below(3)];
+        (0..self.below(longest)).map(|_| self.below(128) as u8).collect()
+    }
+
+    /// Some names are others with the index of a part behind them.
+    fn key(&mut self) -> Key {
+        let length = self.below(9);
+        self.keys.lattice(0, &[0; 8][..length])
+    }
+
+    fn step(&mut self) {
+        let key = self.key();
+        let value = self.values.get(&key[..]).cloned().unwrap_or_default();
+        match self.below(20) {
+            0..3 => assert_eq!(self.cache.get(&key), value),
+            3..5 => assert_eq!(self.cache.get_uncached(&key), value),
+            5..11 => self.change(&key, value),
+            11..13 => self.scan(),
+            13..16 if self.under_way.is_none() => {
+                self.under_way = Some((self.cache.checkpoint(Position(0), Vec::new()), self.values.clone()))
+            }
+            13..19 => self.finish_checkpoint(),
+            _ => {
+                let part_bytes = PART_BYTES + self.below(3);
+                self.cache = Cache::new(self.keys, Box::new(self.store.clone()), part_bytes);
+                (self.values, self.under_way) = (self.stored.clone(), None);
+            }
+        }
+    }
+
+    fn change(&mut self, key: &[u8], mut value: Vec<u8>) {
+        assert_eq!(self.cache.get(key), value);
+        let bytes = self.bytes();
+        if self.below(2) == 0 {
+            self.cache.put(key, &bytes);
+            value = bytes;
+        } else {
+            let start = self.below(value.len() + 1);
+            let part = start..start + self.below(value.len() - start + 1);
+            self.cache.splice(key, part.clone(), &bytes);
+            value.splice(part, bytes);
+        }
+        self.values.insert(key.into(), value);
+        self.values.retain(|_, value| !value.is_empty());
+    }
+
+    fn scan(&mut self) {
+        let (mut found, mut bucket) = (Map::new(), 0);
+        while bucket < self.keys.buckets() {
+            let budget = self.below(100);
+            let (entries, end) = self.cache.scan_buckets(bucket..self.keys.buckets(), budget);
+            found.extend(entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+            bucket = end;
+        }
+        assert_eq!(found, self.values);
+    }
+
+    fn finish_checkpoint(&mut self) {
+        let Some((checkpoint, values)) = self.under_way.take() else { return };
+        assert!(checkpoint.entries().is_sorted_by(|a, b| a.0 < b.0), "a table's keys must ascend");
+        let mut store = self.store.0.borrow_mut();
+        store.extend(checkpoint.entries().map(|(key, value)| (key.to_vec(), value.to_vec())));
+        store.retain(|_, value| !value.is_empty());
+        let in_parts = values.iter().filter(|(key, value)| store[*key] != **value).map(|(_, value)| value.len());
+        let parts = store.iter().filter(|(key, _)| key[0] == Space::Parts as u8).map(|(_, part)| part.len());
+        assert_eq!(parts.sum::<usize>(), in_parts.sum(), "parts of an earlier value are left");
+        self.stored = values;
+    }
+}
+
+#[test]
+fn every_reader_sees_whole_values_and_no_part_outlives_its_value() {
+    for seed in 0..100 {
+        let mut model = Model::new(seed);
+        (0..1000).for_each(|_| model.step());
+    }
+}
