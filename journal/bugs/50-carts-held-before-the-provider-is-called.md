@@ -25,3 +25,5 @@ A wave of more than five windows, admitted in the milliseconds before its first 
 ## Review
 Review on paper found that attempts which make way after 5 s must not count as room, or admission would keep the queue long for ever; and that a promised place must not lapse after a second, while some other shard is slow.
 Both were changed before the code was written.
+
+A later review found no way to close admission for good, but found that [retries got no place](115-retries-starve-behind-first-attempts.md) while first attempts kept coming.

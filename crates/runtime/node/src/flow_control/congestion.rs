@@ -1,6 +1,6 @@
 //! The first attempts at one service whose workflows have holds, and so keep others waiting for as long as they queue.
 //!
-//! These are served in order, and ahead of all other attempts. While any has lately had to queue, the service is
+//! These are served in order, and ahead of all but a few retries. While any has lately had to queue, the service is
 //! *congested*, and a workflow that will call it is admitted only on the *promise* of a place. The rest wait where they
 //! have begun nothing.
 

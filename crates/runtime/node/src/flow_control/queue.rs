@@ -53,7 +53,12 @@ impl<T> Queue<T> {
 
     /// Takes the entry to serve next, with the time since which it has waited.
     pub fn pop(&mut self, now: Time) -> Option<(Time, T)> {
-        let entries = self.classes.iter_mut().find(|entries| !entries.is_empty())?;
+        self.pop_from(now, 0)
+    }
+
+    /// The same, passing over the classes below `least`.
+    pub fn pop_from(&mut self, now: Time, least: usize) -> Option<(Time, T)> {
+        let entries = self.classes.iter_mut().skip(least).find(|entries| !entries.is_empty())?;
         self.len -= 1;
         let is_standing = now >= entries[0].0 + STANDING && !planted(Bug::OldestFirst);
         if is_standing { entries.pop_back() } else { entries.pop_front() }

@@ -225,13 +225,29 @@ impl Services {
 }
 
 impl Window {
-    /// Takes the next queued attempt, if there is a place for it.
+    /// Takes the next queued attempt, if there is a place for it. Retries go first while they have under an eighth of the
+    /// window, or a steady flow of first attempts would keep them, and their holds, waiting for as long as it lasted.
     fn pop(&mut self, now: Time, free: usize) -> Option<Ticket> {
+        if self.owes_retries(free)
+            && let Some((_, retry)) = self.queue.pop_from(now, Urgency::Awaited as usize)
+        {
+            return Some(retry);
+        }
         if self.congestion.queued() > 0 {
             return self.admits(Urgency::First as usize, free).then(|| self.congestion.pop())?;
         }
         self.queue.first_class().filter(|&class| self.admits(class, free))?;
         self.queue.pop(now).map(|(_, ticket)| ticket)
+    }
+
+    fn owes_retries(&self, free: usize) -> bool {
+        let [_, awaited, background] = self.taken;
+        8 * (awaited + background) < self.size(free) && self.admits(Urgency::Background as usize, free)
+    }
+
+    /// The size that the window would have if it were full.
+    fn size(&self, free: usize) -> usize {
+        4 * (self.taken.iter().sum::<usize>() + free) / 5
     }
 
     fn overdue_after(&self) -> Micros {
@@ -251,8 +267,7 @@ impl Window {
     fn admits(&self, class: usize, free: usize) -> bool {
         let [first, awaited, background] = self.taken;
         let all = first + awaited + background;
-        // The size that the window would have if it were full.
-        let size = 4 * (all + free) / 5;
+        let size = self.size(free);
         let fits = [true, 2 * (awaited + background) < size, 8 * background < size];
         all < 4 * free && fits[..=class].iter().all(|&fits| fits)
     }

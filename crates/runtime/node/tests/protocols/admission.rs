@@ -87,3 +87,26 @@ fn a_service_that_has_become_slow_gets_to_answer_first_attempts_while_more_keep_
         cluster.answer_calls();
     }
 }
+
+/// The service answers ten times a second, and twice as many workflows come as it can take.
+#[test]
+fn a_call_that_has_failed_is_retried_while_first_attempts_keep_the_service_busy() {
+    let mut cluster = stocked(9000);
+    cluster.tune = Some(|tuning| tuning.max_calls = 10);
+    run(&mut cluster, None);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    let mut failed = Vec::new();
+    for round in 0..250 {
+        for n in 0..16 {
+            cluster.send(&format!("buy k{round}_{n} 1"));
+            cluster.wait(6 * MILLISECOND);
+        }
+        if round == 50 {
+            failed = cluster.calls[cluster.calls.len() - 4..].to_vec();
+            cluster.time_out_calls();
+        }
+        cluster.answer_calls();
+    }
+    let attempts = |key| cluster.calls.iter().filter(|it| *it == key).count();
+    assert_eq!(Vec::from_iter(failed.iter().map(attempts)), [2; 4], "{}", cluster.calls.len());
+}
