@@ -30,3 +30,6 @@ The reviewer who found the bug ran 2,400 random schedules of recoveries on the f
 
 Review on paper found that a copy of the forgotten fence, delayed for the whole of the recovery, froze the key again and let the commit erase later adds. A fence now names the incarnations that its sender knew,
 and is refused once most of them have ended. So a leader's first fence at a shard that it has never heard from takes one more round trip. `a_fence_that_is_delayed_for_the_whole_of_a_recovery_…` failed before.
+
+Another reviewer looked for ordinary faults that leave a majority not frozen under a commit's token, by reading and with the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review), on three replicas and on five.
+They found none. That test fails if a leader ever says that a fence has been forgotten.

@@ -28,3 +28,6 @@ On an overloaded node a step, and so its holds, can last longer than 3 s.
 ## Review
 An independent review simulated a program in which many workflows seal four keys, and mostly release them: 6,000 seeds with the optimiser and 6,000 without. No `busy` or `sealed` was untrue.
 It found that the oracle still took every `sealed` for proof of a committed intent, which a waiter no longer has. That gave a false alarm in 4 of the first 1,500 seeds without the optimiser, and [is corrected](../test-changes.md#a-review-of-the-checker-the-budget-and-the-rules).
+
+A step that is given more time was attacked by reading, and in the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review), a quarter of which have two to four credits. Every workflow ended once the faults had.
+By reading, a seal that waits for the lock of a key in doubt does not give up for as long as its own node stays overloaded.

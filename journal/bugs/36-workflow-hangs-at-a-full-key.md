@@ -32,3 +32,5 @@ With several keys, a shard that has no majority now holds up the merges into the
 ## Review
 The seeds in [bug 7's review](07-workflows-pass-a-limit.md#review) found no hang beyond what is left above. They did find a false alarm: the oracle took a merge's `full` for proof that its intent had been committed,
 which a check no longer needs. It now treats that like a seal's `busy`. The two checks that this fix changed were read independently, and are at least as strict as before.
+
+Vouching was attacked as [bug 37's review](37-full-key-gets-504.md#review) says, and nothing was found.

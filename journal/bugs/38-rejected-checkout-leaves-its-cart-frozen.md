@@ -23,3 +23,5 @@ The format changes. These are reasoned, and not measured.
 ## Review
 Review on paper found that a forced recovery may forget the giving up, and complete the seal under the token that a gateway still has. That gateway would then lift a hold which is being paid for.
 Its reopening now names the deciding shard's incarnations, and a replica that knows one to have ended refuses it. `a_gateway_does_not_reopen_a_key_on_the_word_of_a_shard_…` fails without that.
+
+In the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review), gateways reopened keys three or four times a seed, and no reopening lifted a later hold or lost an add.

@@ -18,3 +18,6 @@ With the same clients, on a busy machine, the replicas took 297, 238 and 235 MiB
 
 ## Cost
 The format changes. Outcomes that are there at a checkpoint are written to the store, and deleted later. That was not timed.
+
+## Review
+A quarter of the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) treat values of 16 bytes as large. No fold was made twice or given another outcome.
