@@ -27,6 +27,8 @@ const DUPLICATED: f64 = 0.05;
 const SWEEP_EVERY: Micros = 20 * MILLISECOND;
 /// So that a generator that has fallen behind still reads its answers, and keeps to its schedule.
 const SENDS_AT_ONCE: usize = 64;
+/// The most that one turn of the loop sends without queueing: that many arrivals, and as many retries.
+const DIRECT_SENDS: usize = 2 * SENDS_AT_ONCE;
 /// Sleeping for less costs more CPU than it is worth.
 const SHORTEST_SLEEP: Micros = 50;
 
@@ -63,6 +65,9 @@ pub struct Worker<'a> {
     queue: VecDeque<(Micros, usize)>,
     /// Since when the queue has been waiting for this thread, and not for a connection.
     behind_since: Option<Micros>,
+    /// What this turn has left of [`DIRECT_SENDS`]. A connection that is refused is free again at once, so the size of
+    /// the pool does not bound a turn.
+    direct_sends: usize,
     window: Window,
     leftovers: Leftovers,
 }
@@ -129,6 +134,7 @@ impl<'a> Worker<'a> {
             delayed: BTreeSet::new(),
             queue: VecDeque::new(),
             behind_since: None,
+            direct_sends: DIRECT_SENDS,
             window: Window::default(),
             leftovers: Leftovers::default(),
         }
@@ -148,6 +154,7 @@ impl<'a> Worker<'a> {
         let mut arriving = true;
         loop {
             let now = clock.now();
+            self.direct_sends = DIRECT_SENDS;
             if arriving && (next_arrival as Micros >= end || self.live.gave_up()) {
                 arriving = false;
                 self.hurry(now);
@@ -217,7 +224,12 @@ impl<'a> Worker<'a> {
     }
 
     fn send_or_queue(&mut self, key: usize, now: Micros) {
-        if !self.queue.is_empty() || !self.send(key, now) {
+        if self.direct_sends == 0 {
+            self.behind_since.get_or_insert(now);
+            self.queue.push_back((now, key));
+        } else if self.queue.is_empty() && self.send(key, now) {
+            self.direct_sends -= 1;
+        } else {
             self.leftovers.tally.queued += 1;
             self.queue.push_back((now, key));
         }
@@ -366,5 +378,36 @@ impl<'a> Worker<'a> {
 impl Request {
     fn wants_retry_after(&self, attempt: Attempt) -> bool {
         !self.ended && attempt.number == self.tries && self.tries < self.most_tries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::Clock;
+    use crate::run::traffic::Traffic;
+    use crate::shop::{Contents, Shop};
+    use crate::spill::Spill;
+    use crate::wire::Wire;
+
+    /// Arrivals are paced by the turns of the loop only while the queue is empty, so its turns must then be short.
+    #[test]
+    fn retries_that_one_turn_has_no_time_for_are_queued_even_if_every_connection_is_refused() {
+        let (shop, clock, live) = (Shop { seed: 1, carts: 10, items: 10 }, Clock::start(), Live::default());
+        let (gateways, wire) = (vec![([127, 0, 0, 1], 1).into()], Wire { shop, admin_token: String::new(), tag: 0 });
+        let client = Client { gateways, wire, clock, window: 1, patience: SECOND };
+        let patience = Patience::IMPATIENT;
+        let schedule = Schedule { rate: 1.0, surges: Vec::new(), patience, obedient: false, measured: 0..0, end: 0 };
+        let first = Cart::first(Contents::Empty, 1, 0, 0);
+        let shoppers = Shoppers::new(shop, Traffic::Standard.profile(), 0, Box::new(std::iter::empty()), first);
+        let folder = tempfile::tempdir().unwrap();
+        let recorder = Spill::create(folder.path(), 0).unwrap().recorder();
+        let pool = Pool::new(&client.gateways, 500, clock).unwrap();
+        let mut worker = Worker::new(&client, &live, schedule, shoppers, recorder, pool, 1);
+
+        (0..1000).for_each(|offset| worker.script(0, first.plus(offset), Op::View));
+        worker.send_due(0);
+        let sent = 1000 - worker.queue.len();
+        assert!((1..=DIRECT_SENDS).contains(&sent), "{sent} were sent in one turn");
     }
 }
