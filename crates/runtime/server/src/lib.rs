@@ -26,6 +26,7 @@ mod peers;
 mod prefault;
 mod setup;
 mod sync_interval;
+mod token_bucket;
 
 use std::process::ExitCode;
 

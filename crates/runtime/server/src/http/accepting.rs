@@ -4,17 +4,21 @@
 //! connections as half of its work could serve, and their requests wait in the same queue as all others. If they
 //! come faster than that, the server takes in its backlog and stops listening until it has caught up. The kernel then
 //! refuses further attempts at once, at no cost to this thread, and their clients know that nothing was sent.
+//!
+//! Opening and closing a connection costs more than answering a request, and in an overload the client of a new one is
+//! likely to give up and dial again. So a token bucket limits the connections that displace other work. One crowd is
+//! served whole, and a lasting flood takes only a small part of the server's time.
 
 use std::io::ErrorKind;
 
-use becalm_node::Time;
 use becalm_node::flow_control::LONGEST_WAIT;
+use becalm_node::{Micros, Time};
 use mio::Registry;
 use mio::net::TcpStream;
 use socket2::SockRef;
 
 use super::Server;
-use super::admission::before;
+use super::admission::{WORK_PER_ITERATION, before};
 use super::connection::Connection;
 use super::ids::ConnectionKey;
 use super::parse::Parser;
@@ -22,21 +26,44 @@ use super::transport::Transport;
 use crate::net::Socket;
 use crate::os::tcp;
 
+/// The time in which the token bucket earns one connection. It is some twenty times what a connection costs.
+pub const NEWCOMER_GAP: Micros = 500;
+/// A backlog of this length is taken in even if the token bucket is empty. Its requests are served within a few iterations.
+const SHORT_BACKLOG: usize = 2 * WORK_PER_ITERATION;
+
 impl Server {
-    /// Accepts at `most` so many connections.
-    pub(super) fn accept_connections(&mut self, now: Time, most: usize, registry: &Registry) {
+    /// Accepts one iteration's share of connections. They need tokens only if the last iteration left work undone.
+    pub(super) fn accept_newcomers(&mut self, now: Time, is_behind: bool, registry: &Registry) {
+        let share = self.limits.work_per_iteration / 2;
+        if is_behind && !self.going_away {
+            let accepted = self.accept_connections(now, share.min(self.newcomers.available(now)), registry);
+            self.pay_for(now, accepted);
+        } else {
+            self.accept_connections(now, share, registry);
+        }
+    }
+
+    /// Accepts at `most` so many connections, and returns how many it did.
+    fn accept_connections(&mut self, now: Time, most: usize, registry: &Registry) -> usize {
         if now >= self.next_accept {
             self.backlog_since = self.backlog_since.min(now);
         }
+        let mut accepted = 0;
         for _ in 0..most {
             if now < self.next_accept || self.refusing_since.is_some() {
                 break;
             } else if self.make_room(now) {
                 self.accept(now, registry);
+                accepted += usize::from(now >= self.next_accept);
             } else {
                 self.next_accept = self.eviction.for_connections.next_search;
             }
         }
+        accepted
+    }
+
+    fn pay_for(&mut self, now: Time, connections: usize) {
+        (0..connections.min(self.newcomers.available(now))).for_each(|_| self.newcomers.take(now));
     }
 
     /// Keeps the backlog from overflowing, whereupon the kernel would ignore attempts to connect, and keeps connections
@@ -52,12 +79,27 @@ impl Server {
             self.backlog_since = Time::MAX;
         }
         let is_stuck = now < self.next_accept && now.since(self.backlog_since) >= LONGEST_WAIT;
-        if length > most / 2 || is_stuck {
-            self.accept_connections(now, 2 * most, registry);
+        let allowance = self.newcomers.available(now).max(SHORT_BACKLOG);
+        if length > allowance.min(most / 2) || is_stuck {
+            self.take_in_backlog(now, length, allowance, registry);
             if !has_time || self.next_accept != Time::MAX {
                 // This also resets whatever is left in the backlog.
                 self.stop_listening();
                 (self.refusing_since, self.next_accept) = (Some(now), Time::MIN);
+            }
+        }
+    }
+
+    /// Accepts at `most` so many connections from a backlog of this `length`. It gives up if they come as fast as it
+    /// accepts them, since the backlog would otherwise overflow meanwhile.
+    fn take_in_backlog(&mut self, now: Time, mut length: usize, mut most: usize, registry: &Registry) {
+        loop {
+            let accepted = self.accept_connections(now, most.min(WORK_PER_ITERATION), registry);
+            self.pay_for(now, accepted);
+            most -= accepted;
+            let (left, _) = tcp::backlog(&self.listener);
+            if accepted == 0 || left >= std::mem::replace(&mut length, left) {
+                return;
             }
         }
     }

@@ -9,6 +9,8 @@ mod interop;
 mod memory;
 mod neighbours;
 mod random;
+#[cfg(target_os = "linux")]
+mod surges;
 mod tls;
 
 use std::io::{ErrorKind, Read, Write};

@@ -19,7 +19,6 @@ mod router;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod token_bucket;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -33,12 +32,12 @@ use slab::Slab;
 use crate::net::{self, LISTENER, Socket, Source};
 use crate::os;
 use crate::setup::NodeSetup;
+use crate::token_bucket::TokenBucket;
 use counts::Counts;
 use directory::{Hello, PeerDirectory};
 use link::{Link, Stage};
 use redial::Redial;
 use router::{Map, PeerKind, Router};
-use token_bucket::TokenBucket;
 
 /// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are expensive.
 const DIAL_BURST: u64 = 64;

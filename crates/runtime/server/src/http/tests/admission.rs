@@ -10,16 +10,16 @@ use crate::http::admission::WORK_PER_ITERATION;
 
 const LATER: &str = "GET /later HTTP/1.1\r\n\r\n";
 /// Tests of what the kernel knows must really wait. It then reports at least `KERNEL_WAIT`, however coarse its clock.
-const REAL_WAIT: Duration = Duration::from_millis(100);
+pub const REAL_WAIT: Duration = Duration::from_millis(100);
 const KERNEL_WAIT: Micros = 80 * MILLISECOND;
 
-fn rig() -> Rig {
+pub fn rig() -> Rig {
     crate::os::raise_file_limit();
     Rig { now: Time(100 * SECOND), ..Rig::new(1000, 1 << 20) }
 }
 
 /// Opens connections that have yet to send anything.
-fn pool(rig: &mut Rig, size: usize) -> Vec<TcpStream> {
+pub fn pool(rig: &mut Rig, size: usize) -> Vec<TcpStream> {
     let open = |_| {
         let (client, before) = (rig.client(""), rig.server.accepted);
         rig.run_until(|rig| rig.server.accepted > before);
@@ -28,7 +28,7 @@ fn pool(rig: &mut Rig, size: usize) -> Vec<TcpStream> {
     (0..size).map(open).collect()
 }
 
-fn send(clients: &[TcpStream], wire: &str) {
+pub fn send(clients: &[TcpStream], wire: &str) {
     clients.iter().for_each(|mut client| client.write_all(wire.as_bytes()).unwrap());
 }
 

@@ -19,6 +19,11 @@ impl TokenBucket {
         Time(self.whole_at.0.saturating_sub((self.burst - 1) * self.gap))
     }
 
+    /// How many can be taken `now`.
+    pub fn available(&self, now: Time) -> usize {
+        self.burst.saturating_sub(self.whole_at.since(now).div_ceil(self.gap)) as usize
+    }
+
     pub fn take(&mut self, now: Time) {
         self.whole_at = self.whole_at.max(now) + self.gap;
     }
@@ -36,5 +41,6 @@ mod tests {
             .filter(|&now| (now >= token_bucket.next()).then(|| token_bucket.take(now)).is_some())
             .collect();
         assert_eq!(taken, [100, 101, 102, 110, 120, 130].map(Time));
+        assert_eq!([135, 140, 159, 160, 999].map(|now| token_bucket.available(Time(now))), [0, 1, 2, 3, 3]);
     }
 }

@@ -1,0 +1,78 @@
+//! More new connections than the server has time for, for longer than one burst.
+
+use std::thread::sleep;
+
+use becalm_node::flow_control::LONGEST_WAIT;
+
+use super::admission::{REAL_WAIT, pool, rig, send};
+use super::*;
+use crate::os::tcp::backlog;
+
+/// Opens connections that leave work undone in each of the next 400 iterations, for as long as they are kept.
+fn keep_behind(rig: &mut Rig) -> Vec<TcpStream> {
+    let clients = pool(rig, 2 * WORK_PER_ITERATION);
+    send(&clients, &"GET /busy HTTP/1.1\r\n\r\n".repeat(200));
+    sleep(REAL_WAIT);
+    clients
+}
+
+/// Opens connections and closes them at once. Some may be refused.
+fn connect_and_hang_up(rig: &Rig, count: usize) {
+    let address = rig.server.listener.local_addr().unwrap();
+    (0..count).for_each(|_| _ = TcpStream::connect(address));
+}
+
+/// Offers 12,000 connections, of which each iteration gets fewer than it may accept. The server's clock stands still.
+fn offer_a_stream(rig: &mut Rig) {
+    for _ in 0..120 {
+        connect_and_hang_up(rig, 100);
+        rig.iterate();
+    }
+}
+
+fn is_refusing(rig: &Rig) -> bool {
+    let attempt = TcpStream::connect(rig.server.listener.local_addr().unwrap());
+    attempt.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+#[test]
+fn a_server_that_stays_behind_refuses_a_stream_of_connections_and_one_with_time_to_spare_does_not() {
+    for is_behind in [true, false] {
+        let mut rig = rig();
+        let _busy = is_behind.then(|| keep_behind(&mut rig));
+        offer_a_stream(&mut rig);
+        assert_eq!(is_refusing(&rig), is_behind);
+    }
+}
+
+#[test]
+fn a_server_that_stays_behind_goes_on_admitting_some_newcomers() {
+    let mut rig = rig();
+    let _busy = keep_behind(&mut rig);
+    offer_a_stream(&mut rig);
+    rig.now += LONGEST_WAIT;
+    rig.iterate();
+    let (before, _newcomers) = (rig.server.accepted, [(); 100].map(|()| rig.client("")));
+    sleep(REAL_WAIT);
+    rig.iterate();
+    assert!(rig.server.has_queued_work());
+    assert_eq!(rig.server.accepted - before, 100);
+}
+
+/// On a front, a long iteration holds up the shard.
+#[test]
+fn one_long_backlog_after_another_is_not_taken_in_whole() {
+    let mut rig = Rig { now: Time(100 * SECOND), ..Rig::new(10_000, 1 << 20) };
+    socket2::SockRef::from(&rig.server.listener).listen(3000).unwrap();
+    let count = backlog(&rig.server.listener).1 * 3 / 4;
+    for _ in 0..10_000 / count + 1 {
+        connect_and_hang_up(&rig, count);
+        rig.run_until(|rig| backlog(&rig.server.listener).0 == 0 && rig.server.next_iteration() > rig.now);
+    }
+    let (before, _crowd) = (rig.server.accepted, Vec::from_iter((0..count).map(|_| rig.client(""))));
+    sleep(REAL_WAIT);
+    rig.iterate();
+    let accepted = (rig.server.accepted - before) as usize;
+    assert!(accepted <= 3 * WORK_PER_ITERATION, "one iteration accepted {accepted}");
+    assert_eq!(backlog(&rig.server.listener).0, 0, "the rest are left waiting");
+}
