@@ -5,7 +5,7 @@ use std::io;
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
 use super::eviction::blame;
-use super::http2::{self, Http2, PREFACE_START};
+use super::http2::{self, Http2, PREFACE_START, StreamId};
 use super::ids::ConnectionKey;
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::transport::Transport;
@@ -77,6 +77,8 @@ pub struct Connection {
     pub over_limit: bool,
     /// Whether the server is draining, so that the next response is the last.
     pub is_closing: bool,
+    /// Whether the response that is being sent over HTTP/1.1 is the one that `long_answer` spares.
+    pub is_spared: bool,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     /// What the server has counted of [`Connection::session_bytes`].
@@ -104,6 +106,7 @@ impl Connection {
             queued: false,
             over_limit,
             is_closing: false,
+            is_spared: false,
             held: 0,
             charged_for_session: 0,
             buffered: 0,
@@ -143,11 +146,13 @@ impl Connection {
         let State::Handling(mode) = self.state else { return Ok(()) };
         let mode = ResponseMode { close: mode.close || self.is_closing, ..mode };
         self.answered = true;
-        output.clear();
         response.write(mode, output);
         // The request has its answer even if the write fails, and must not then count as abandoned.
         self.enter(now, State::Sending(mode));
-        self.socket.write(output)?;
+        let outcome = self.socket.write(output);
+        output.clear();
+        output.shrink_to(LONG_READ);
+        outcome?;
         self.send(now, mode)
     }
 
@@ -267,11 +272,21 @@ impl Connection {
         now > self.since + limit
     }
 
-    /// The memory that this connection's buffers take.
+    /// The memory that a spared answer takes on this connection, or on one of its streams.
+    pub fn spared_bytes(&self, stream: Option<StreamId>) -> usize {
+        match (&self.http2, stream) {
+            (Some(http2), Some(stream)) => http2.streams().table.spared_bytes(stream),
+            (None, None) if self.is_spared => self.socket.unsent_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// The memory that this connection's buffers take, apart from a spared answer.
     pub fn measure(&mut self, now: Time) -> usize {
         self.buffered_since = if self.buffered > 0 { self.buffered_since } else { now };
         let (frames, streams) = self.http2.as_ref().map_or((0, 0), |it| (it.held(), it.streams().table.held()));
-        self.buffered = self.input.capacity() + self.parser.held() + self.socket.held() + frames;
+        self.buffered =
+            self.input.capacity() + self.parser.held() + self.socket.held() - self.spared_bytes(None) + frames;
         self.held = self.buffered + streams;
         self.held
     }
@@ -321,6 +336,7 @@ impl Connection {
         if !self.socket.flush()? {
             return Ok(());
         }
+        self.is_spared = false;
         if mode.close {
             self.input = Vec::new();
             self.socket.finish()?;

@@ -4,14 +4,14 @@
 //! these connections are read from a queue of their own, with an allowance of their own in each iteration, and it is
 //! their streams that stand in the main queue.
 
+use becalm_node::Time;
 use becalm_node::flow_control::{STANDING, Turn};
-use becalm_node::{RequestId, Time};
 
 use super::admission::{WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
 use super::http2::StreamId;
 use super::ids::{ConnectionKey, Origin};
-use super::{Caller, Handler, Response, Server};
+use super::{Caller, Handler, Server};
 
 /// The streams that are refused in one iteration, on top of its other work. It is as many as one iteration can read. If
 /// they took the place of other work, a few connections with thousands of streams would leave time for nothing else.
@@ -122,20 +122,6 @@ impl Server {
             self.push(since, Work::Streams(batch));
         }
         served
-    }
-
-    pub(super) fn respond_to_stream(
-        &mut self,
-        now: Time,
-        connection_id: usize,
-        stream: StreamId,
-        id: RequestId,
-        response: &Response,
-    ) {
-        if let Some(Connection { http2: Some(http2), .. }) = self.connections.get_mut(connection_id) {
-            http2.streams_mut().respond(now, stream, id, response);
-            self.flush_later(connection_id);
-        }
     }
 
     /// Takes memory back from a connection. One that speaks HTTP/2 may be a balancer's, so it first loses only its

@@ -6,6 +6,7 @@ mod fairness;
 mod http2;
 mod idle;
 mod interop;
+mod long_answers;
 mod memory;
 mod neighbours;
 mod random;
@@ -315,9 +316,11 @@ fn a_response_that_can_never_fit_costs_nobody_else_a_connection() {
     rig.run_until(|rig| rig.server.buffered_bytes > 0 && !rig.later.is_empty());
     rig.now += 9 * SECOND;
     rig.server.respond(rig.now, rig.later[0], &Response::json(200, vec![b' '; 64 << 20]));
-    assert_eq!(rig.server.connections.len(), 1);
     honest.write_all(b"!").unwrap();
     assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
+    rig.now += 11 * SECOND;
+    rig.iterate();
+    assert_eq!((rig.server.connections.len(), rig.server.buffered_bytes()), (1, 0));
 }
 
 /// The node goes on with a request whose connection has been closed, and by its end another client may have its id.

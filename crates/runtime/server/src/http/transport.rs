@@ -152,6 +152,11 @@ impl Transport {
         self.socket.held() > 0
     }
 
+    /// The memory that unsent bytes take.
+    pub fn unsent_bytes(&self) -> usize {
+        self.socket.held()
+    }
+
     pub fn can_flush(&self) -> bool {
         self.socket.can_flush()
     }

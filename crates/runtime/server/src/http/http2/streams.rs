@@ -71,7 +71,7 @@ impl Streams {
     pub fn complete(&mut self, arrived: Time, id: StreamId, news: &mut News) {
         let Some(Stream { stage: Stage::Receiving(request), credit, .. }) = self.table.take(id) else { return };
         if let Some(refusal) = request.refusal {
-            self.send(arrived, id, credit, &refusal.response(), request.wants_head_only());
+            self.send(arrived, id, credit, &refusal.response(), request.wants_head_only(), false);
         } else if !request.has_right_length() {
             self.output.reset(id, ErrorCode::Protocol);
         } else {
@@ -98,7 +98,7 @@ impl Streams {
         let Some(Stream { stage: Stage::Queued(request), credit, .. }) = queued else { return false };
         let head_only = request.wants_head_only();
         match handler(caller, request.as_request()) {
-            Some(response) => self.send(now, id, credit, &response, head_only),
+            Some(response) => self.send(now, id, credit, &response, head_only, false),
             None => {
                 self.table.put(id, Stream { since: now, stage: Stage::Handling { id: caller.id, head_only }, credit })
             }
@@ -107,10 +107,10 @@ impl Streams {
     }
 
     /// Answers a request, if this stream is waiting for that one's answer.
-    pub fn respond(&mut self, now: Time, id: StreamId, request: RequestId, response: &Response) {
+    pub fn respond(&mut self, now: Time, id: StreamId, request: RequestId, response: &Response, is_spared: bool) {
         let waiting = self.table.take_if(id, |stage| matches!(*stage, Stage::Handling { id, .. } if id == request));
         if let Some(Stream { stage: Stage::Handling { head_only, .. }, credit, .. }) = waiting {
-            self.send(now, id, credit, response, head_only);
+            self.send(now, id, credit, response, head_only, is_spared);
         }
     }
 
@@ -123,11 +123,12 @@ impl Streams {
     pub fn send_bodies(&mut self) {
         while self.can_send()
             && let Some(id) = self.table.first_sendable()
-            && let Some(Stream { since, stage: Stage::Sending { body, sent }, mut credit }) = self.table.take(id)
+            && let Some(Stream { since, stage: Stage::Sending { body, sent, is_spared }, mut credit }) =
+                self.table.take(id)
         {
             let sent = sent + self.write_frame(id, &mut credit, &body[sent..]);
             if sent < body.len() {
-                self.table.put(id, Stream { since, stage: Stage::Sending { body, sent }, credit });
+                self.table.put(id, Stream { since, stage: Stage::Sending { body, sent, is_spared }, credit });
             }
         }
     }
@@ -169,7 +170,15 @@ impl Streams {
     }
 
     /// Writes a response, and keeps whatever of its body there is no room for.
-    fn send(&mut self, now: Time, id: StreamId, mut credit: i64, response: &Response, head_only: bool) {
+    fn send(
+        &mut self,
+        now: Time,
+        id: StreamId,
+        mut credit: i64,
+        response: &Response,
+        head_only: bool,
+        is_spared: bool,
+    ) {
         let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
         let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
         self.output.headers(id, flags, response.fields(&mut digits));
@@ -177,7 +186,8 @@ impl Streams {
         let has_turn = self.table.first_sendable().is_none();
         let rest = &body[if has_turn { self.write_frame(id, &mut credit, body) } else { 0 }..];
         if !rest.is_empty() {
-            self.table.put(id, Stream { since: now, stage: Stage::Sending { body: rest.into(), sent: 0 }, credit });
+            let stage = Stage::Sending { body: rest.into(), sent: 0, is_spared };
+            self.table.put(id, Stream { since: now, stage, credit });
         }
     }
 

@@ -31,6 +31,8 @@ pub enum Stage {
     Sending {
         body: Box<[u8]>,
         sent: usize,
+        /// The body is the one that `long_answer` spares, and is not counted here.
+        is_spared: bool,
     },
 }
 
@@ -57,6 +59,7 @@ impl Stream {
         match &self.stage {
             Stage::Receiving(request) | Stage::Queued(request) => BYTES_PER_STREAM + request.held(),
             Stage::Handling { .. } => 0,
+            Stage::Sending { is_spared: true, .. } => BYTES_PER_STREAM,
             Stage::Sending { body, .. } => BYTES_PER_STREAM + body.len(),
         }
     }
@@ -128,6 +131,14 @@ impl Table {
 
     pub fn held(&self) -> usize {
         self.held
+    }
+
+    /// The memory that this stream's body takes, if it is spared.
+    pub fn spared_bytes(&self, id: StreamId) -> usize {
+        match self.open.get(&id) {
+            Some((_, Stream { stage: Stage::Sending { body, is_spared: true, .. }, .. })) => body.len(),
+            _ => 0,
+        }
     }
 
     /// Since when the streams have held their bytes, on average. `None` if they hold none.

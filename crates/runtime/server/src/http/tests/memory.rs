@@ -159,16 +159,3 @@ fn a_new_session_displaces_an_idle_or_stalled_one_and_is_otherwise_turned_away()
     (&plain).write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     assert!(rig.read(&plain, "GET / ").starts_with("HTTP/1.1 200"));
 }
-
-/// The response is far longer than a socket's buffers can be.
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the connection was closed")]
-fn a_response_that_is_longer_than_the_limit_on_buffers_reaches_a_client_that_reads_it() {
-    let mut rig = Rig::new(8, 1 << 20);
-    let client = rig.client("GET /later HTTP/1.1\r\n\r\n");
-    rig.run_until(|rig| !rig.later.is_empty());
-    let id = rig.later[0];
-    respond(&mut rig, id, &("x".repeat(48 << 20) + "the end"));
-    assert!(rig.read(&client, "the end").ends_with("the end"), "the connection was closed");
-}
