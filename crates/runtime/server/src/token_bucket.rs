@@ -25,7 +25,17 @@ impl TokenBucket {
     }
 
     pub fn take(&mut self, now: Time) {
-        self.whole_at = self.whole_at.max(now) + self.gap;
+        self.take_many(now, 1);
+    }
+
+    /// Takes more than there are, if need be, and then has a debt.
+    pub fn take_many(&mut self, now: Time, count: usize) {
+        self.whole_at = self.whole_at.max(now) + count as u64 * self.gap;
+    }
+
+    /// Earns at once what it would have in this much `time`.
+    pub fn earn(&mut self, time: Micros) {
+        self.whole_at = Time(self.whole_at.0.saturating_sub(time));
     }
 }
 

@@ -7,12 +7,12 @@
 //!
 //! Opening and closing a connection costs more than answering a request, and in an overload the client of a new one is
 //! likely to give up and dial again. So a token bucket limits the connections that displace other work. One crowd is
-//! served whole, and a lasting flood takes only a small part of the server's time.
+//! served whole, and a lasting flood gets the thread's idle time and only a small part of the rest.
 
 use std::io::ErrorKind;
 
 use becalm_node::flow_control::LONGEST_WAIT;
-use becalm_node::{Micros, Time};
+use becalm_node::{MILLISECOND, Micros, Time};
 use mio::Registry;
 use mio::net::TcpStream;
 use socket2::SockRef;
@@ -28,6 +28,8 @@ use crate::os::tcp;
 
 /// The time in which the token bucket earns one connection. It is some twenty times what a connection costs.
 pub const NEWCOMER_GAP: Micros = 500;
+/// Tokens are earned this many times as fast while the thread is idle, which is faster than it could use them.
+const IDLE_FACTOR: u64 = 50;
 /// A backlog of this length is taken in even if the token bucket is empty. Its requests are served within a few iterations.
 const SHORT_BACKLOG: usize = 2 * WORK_PER_ITERATION;
 
@@ -37,7 +39,7 @@ impl Server {
         let share = self.limits.work_per_iteration / 2;
         if is_behind && !self.going_away {
             let accepted = self.accept_connections(now, share.min(self.newcomers.available(now)), registry);
-            self.pay_for(now, accepted);
+            self.newcomers.take_many(now, accepted);
         } else {
             self.accept_connections(now, share, registry);
         }
@@ -62,8 +64,14 @@ impl Server {
         accepted
     }
 
-    fn pay_for(&mut self, now: Time, connections: usize) {
-        (0..connections.min(self.newcomers.available(now))).for_each(|_| self.newcomers.take(now));
+    /// Tells the server that its thread has had nothing to do for so long.
+    pub fn report_idle(&mut self, time: Micros) {
+        self.newcomers.earn(time * IDLE_FACTOR);
+    }
+
+    /// When the server must next see whether it can listen again.
+    pub(super) fn next_resumption(&self) -> Time {
+        self.refusing_since.map_or(Time::MAX, |_| self.last_iteration + MILLISECOND)
     }
 
     /// Keeps the backlog from overflowing, whereupon the kernel would ignore attempts to connect, and keeps connections
@@ -83,7 +91,8 @@ impl Server {
         if length > allowance.min(most / 2) || is_stuck {
             self.take_in_backlog(now, length, allowance, registry);
             if !has_time || self.next_accept != Time::MAX {
-                // This also resets whatever is left in the backlog.
+                // This also resets whatever is left in the backlog, which costs this thread too.
+                self.newcomers.take_many(now, tcp::backlog(&self.listener).0);
                 self.stop_listening();
                 (self.refusing_since, self.next_accept) = (Some(now), Time::MIN);
             }
@@ -95,7 +104,7 @@ impl Server {
     fn take_in_backlog(&mut self, now: Time, mut length: usize, mut most: usize, registry: &Registry) {
         loop {
             let accepted = self.accept_connections(now, most.min(WORK_PER_ITERATION), registry);
-            self.pay_for(now, accepted);
+            self.newcomers.take_many(now, accepted);
             most -= accepted;
             let (left, _) = tcp::backlog(&self.listener);
             if accepted == 0 || left >= std::mem::replace(&mut length, left) {
@@ -104,11 +113,12 @@ impl Server {
         }
     }
 
-    /// Listens again once all that was accepted has been served or refused.
+    /// Listens again once all that was accepted has been served or refused, and paid for.
     fn resume_listening(&mut self, now: Time, refusing_since: Time) {
         (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
-        let has_caught_up = !self.has_queued_work() || now >= refusing_since + LONGEST_WAIT;
-        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
+        let has_caught_up = !self.has_queued_work() && self.newcomers.available(now) > 0;
+        let is_due = has_caught_up || now >= refusing_since + LONGEST_WAIT;
+        if is_due && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
             self.refusing_since = None;
         }
     }

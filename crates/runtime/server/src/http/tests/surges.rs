@@ -59,6 +59,23 @@ fn a_server_that_stays_behind_goes_on_admitting_some_newcomers() {
     assert_eq!(rig.server.accepted - before, 100);
 }
 
+/// The queue of a thread that is fully used is often empty for a moment.
+#[test]
+fn an_overdrawn_server_listens_again_when_its_thread_has_been_idle_and_not_as_soon_as_its_queue_is_empty() {
+    let mut rig = rig();
+    let busy = keep_behind(&mut rig);
+    offer_a_stream(&mut rig);
+    drop(busy);
+    rig.run_until(|rig| rig.server.connections.is_empty() && !rig.server.has_queued_work());
+    rig.iterate();
+    assert!(is_refusing(&rig));
+    rig.server.take_abandoned().for_each(drop);
+    assert!((rig.now + 1..=rig.now + MILLISECOND).contains(&rig.server.next_iteration()));
+    rig.server.report_idle(10 * MILLISECOND);
+    rig.iterate();
+    assert!(!is_refusing(&rig));
+}
+
 /// On a front, a long iteration holds up the shard.
 #[test]
 fn one_long_backlog_after_another_is_not_taken_in_whole() {
@@ -67,7 +84,11 @@ fn one_long_backlog_after_another_is_not_taken_in_whole() {
     let count = backlog(&rig.server.listener).1 * 3 / 4;
     for _ in 0..10_000 / count + 1 {
         connect_and_hang_up(&rig, count);
-        rig.run_until(|rig| backlog(&rig.server.listener).0 == 0 && rig.server.next_iteration() > rig.now);
+        rig.iterate();
+        while rig.server.refusing_since.is_some() || backlog(&rig.server.listener).0 > 0 {
+            rig.now += 10 * MILLISECOND;
+            rig.iterate();
+        }
     }
     let (before, _crowd) = (rig.server.accepted, Vec::from_iter((0..count).map(|_| rig.client(""))));
     sleep(REAL_WAIT);
