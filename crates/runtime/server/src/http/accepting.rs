@@ -29,8 +29,8 @@ use crate::os::tcp;
 /// The time in which the token bucket earns one connection. It is some twenty times what a connection costs.
 pub const NEWCOMER_GAP: Micros = 500;
 /// Tokens are earned this many times as fast while the thread is idle, which is faster than it could use them.
-const IDLE_FACTOR: u64 = 50;
-/// A backlog of this length is taken in even if the token bucket is empty. Its requests are served within a few iterations.
+const IDLE_FACTOR: u64 = 100;
+/// A backlog of this length may wait for tokens, since they are earned long before its time is up.
 const SHORT_BACKLOG: usize = 2 * WORK_PER_ITERATION;
 
 impl Server {
@@ -87,10 +87,10 @@ impl Server {
             self.backlog_since = Time::MAX;
         }
         let is_stuck = now < self.next_accept && now.since(self.backlog_since) >= LONGEST_WAIT;
-        let allowance = self.newcomers.available(now).max(SHORT_BACKLOG);
-        if length > allowance.min(most / 2) || is_stuck {
-            self.take_in_backlog(now, length, allowance, registry);
-            if !has_time || self.next_accept != Time::MAX {
+        let longest = self.newcomers.available(now).max(SHORT_BACKLOG).min(most / 2);
+        if length > longest || is_stuck {
+            self.take_in_backlog(now, length, registry);
+            if !has_time || self.newcomers.available(now) == 0 || self.next_accept != Time::MAX {
                 // This also resets whatever is left in the backlog, which costs this thread too.
                 self.newcomers.take_many(now, tcp::backlog(&self.listener).0);
                 self.stop_listening();
@@ -99,9 +99,10 @@ impl Server {
         }
     }
 
-    /// Accepts at `most` so many connections from a backlog of this `length`. It gives up if they come as fast as it
-    /// accepts them, since the backlog would otherwise overflow meanwhile.
-    fn take_in_backlog(&mut self, now: Time, mut length: usize, mut most: usize, registry: &Registry) {
+    /// Accepts a backlog of this `length`, and at most as many more that come meanwhile. It gives up if they come as fast
+    /// as it accepts them, since the backlog would otherwise overflow.
+    fn take_in_backlog(&mut self, now: Time, mut length: usize, registry: &Registry) {
+        let mut most = 2 * length.max(WORK_PER_ITERATION);
         loop {
             let accepted = self.accept_connections(now, most.min(WORK_PER_ITERATION), registry);
             self.newcomers.take_many(now, accepted);

@@ -76,24 +76,14 @@ fn an_overdrawn_server_listens_again_when_its_thread_has_been_idle_and_not_as_so
     assert!(!is_refusing(&rig));
 }
 
-/// On a front, a long iteration holds up the shard.
+/// Such connections leave no work in the queue, but on a front they take the shard's time.
 #[test]
-fn one_long_backlog_after_another_is_not_taken_in_whole() {
-    let mut rig = Rig { now: Time(100 * SECOND), ..Rig::new(10_000, 1 << 20) };
-    socket2::SockRef::from(&rig.server.listener).listen(3000).unwrap();
-    let count = backlog(&rig.server.listener).1 * 3 / 4;
-    for _ in 0..10_000 / count + 1 {
+fn one_long_backlog_of_clients_that_hung_up_after_another_gets_further_attempts_refused() {
+    let mut rig = rig();
+    let count = backlog(&rig.server.listener).1.min(2000);
+    for _ in 0..12_000 / count {
         connect_and_hang_up(&rig, count);
         rig.iterate();
-        while rig.server.refusing_since.is_some() || backlog(&rig.server.listener).0 > 0 {
-            rig.now += 10 * MILLISECOND;
-            rig.iterate();
-        }
     }
-    let (before, _crowd) = (rig.server.accepted, Vec::from_iter((0..count).map(|_| rig.client(""))));
-    sleep(REAL_WAIT);
-    rig.iterate();
-    let accepted = (rig.server.accepted - before) as usize;
-    assert!(accepted <= 3 * WORK_PER_ITERATION, "one iteration accepted {accepted}");
-    assert_eq!(backlog(&rig.server.listener).0, 0, "the rest are left waiting");
+    assert!(is_refusing(&rig));
 }
