@@ -69,6 +69,14 @@ impl Server {
         self.newcomers.earn(time * IDLE_FACTOR);
     }
 
+    /// Gives a token back for a connection whose client has hung up, if it has had all that it asked for. So clients that
+    /// open a connection for each request are not rationed, unless they leave before their answers.
+    pub(super) fn refund_if_served(&mut self, connection_id: usize) {
+        if self.connections[connection_id].is_served() {
+            self.newcomers.earn(NEWCOMER_GAP);
+        }
+    }
+
     /// When the server must next see whether it can listen again.
     pub(super) fn next_resumption(&self) -> Time {
         self.refusing_since.map_or(Time::MAX, |_| self.last_iteration + MILLISECOND)

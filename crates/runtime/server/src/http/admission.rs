@@ -48,6 +48,7 @@ impl Server {
         for connection_id in ready.drain(..) {
             let Some(Connection { socket, http2, .. }) = self.connections.get(connection_id) else { continue };
             if socket.has_hung_up() {
+                self.refund_if_served(connection_id);
                 self.close(connection_id);
             } else if was_away && http2.as_ref().is_some_and(|http2| previous < http2.busy_until()) {
                 // The kernel knows only when the last of many requests came, and the first may have waited all along.

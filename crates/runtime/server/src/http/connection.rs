@@ -193,6 +193,11 @@ impl Connection {
         self.has_work()
     }
 
+    /// Whether the last request over HTTP/1.1 was answered in time, and no other waits for its turn.
+    pub fn is_served(&self) -> bool {
+        self.answered && !self.caller.late && !self.queued && matches!(self.state, State::Idle | State::Lingering)
+    }
+
     /// Whether the client has sent more than the last read could take, and it is not a new request.
     pub fn is_uploading(&self) -> bool {
         self.uploading

@@ -10,6 +10,7 @@ use crate::os::tcp::backlog;
 
 /// Opens connections that leave work undone in each of the next 400 iterations, for as long as they are kept.
 fn keep_behind(rig: &mut Rig) -> Vec<TcpStream> {
+    rig.server.limits.buffered_bytes = 16 << 20;
     let clients = pool(rig, 2 * WORK_PER_ITERATION);
     send(&clients, &"GET /busy HTTP/1.1\r\n\r\n".repeat(200));
     sleep(REAL_WAIT);
@@ -57,6 +58,18 @@ fn a_server_that_stays_behind_goes_on_admitting_some_newcomers() {
     rig.iterate();
     assert!(rig.server.has_queued_work());
     assert_eq!(rig.server.accepted - before, 100);
+}
+
+#[test]
+fn clients_that_hang_up_once_they_are_answered_are_not_rationed() {
+    let mut rig = rig();
+    let busy = keep_behind(&mut rig);
+    for _ in 0..120 {
+        send(&busy, &"GET /busy HTTP/1.1\r\n\r\n".repeat(4));
+        let clients = [(); 100].map(|()| rig.client("GET /once HTTP/1.1\r\n\r\n"));
+        clients.iter().for_each(|client| assert!(rig.read(client, "GET /once ").starts_with("HTTP/1.1 200")));
+    }
+    assert!(rig.server.has_queued_work());
 }
 
 /// The queue of a thread that is fully used is often empty for a moment.
