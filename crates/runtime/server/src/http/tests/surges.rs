@@ -1,0 +1,102 @@
+//! More new connections than the server has time for, for longer than one burst.
+
+use std::thread::sleep;
+
+use becalm_node::flow_control::LONGEST_WAIT;
+
+use super::admission::{REAL_WAIT, pool, rig, send};
+use super::*;
+use crate::os::tcp::backlog;
+
+/// Opens connections that leave work undone in each of the next 400 iterations, for as long as they are kept.
+fn keep_behind(rig: &mut Rig) -> Vec<TcpStream> {
+    rig.server.limits.buffered_bytes = 16 << 20;
+    let clients = pool(rig, 2 * WORK_PER_ITERATION);
+    send(&clients, &"GET /busy HTTP/1.1\r\n\r\n".repeat(200));
+    sleep(REAL_WAIT);
+    clients
+}
+
+/// Opens connections and closes them at once. Some may be refused.
+fn connect_and_hang_up(rig: &Rig, count: usize) {
+    let address = rig.server.listener.local_addr().unwrap();
+    (0..count).for_each(|_| _ = TcpStream::connect(address));
+}
+
+/// Offers 12,000 connections, of which each iteration gets fewer than it may accept. The server's clock stands still.
+fn offer_a_stream(rig: &mut Rig) {
+    for _ in 0..120 {
+        connect_and_hang_up(rig, 100);
+        rig.iterate();
+    }
+}
+
+fn is_refusing(rig: &Rig) -> bool {
+    let attempt = TcpStream::connect(rig.server.listener.local_addr().unwrap());
+    attempt.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+#[test]
+fn a_server_that_stays_behind_refuses_a_stream_of_connections_and_one_with_time_to_spare_does_not() {
+    for is_behind in [true, false] {
+        let mut rig = rig();
+        let _busy = is_behind.then(|| keep_behind(&mut rig));
+        offer_a_stream(&mut rig);
+        assert_eq!(is_refusing(&rig), is_behind);
+    }
+}
+
+#[test]
+fn a_server_that_stays_behind_goes_on_admitting_some_newcomers() {
+    let mut rig = rig();
+    let _busy = keep_behind(&mut rig);
+    offer_a_stream(&mut rig);
+    rig.now += LONGEST_WAIT;
+    rig.iterate();
+    let (before, _newcomers) = (rig.server.accepted, [(); 100].map(|()| rig.client("")));
+    sleep(REAL_WAIT);
+    rig.iterate();
+    assert!(rig.server.has_queued_work());
+    assert_eq!(rig.server.accepted - before, 100);
+}
+
+#[test]
+fn clients_that_hang_up_once_they_are_answered_are_not_rationed() {
+    let mut rig = rig();
+    let busy = keep_behind(&mut rig);
+    for _ in 0..120 {
+        send(&busy, &"GET /busy HTTP/1.1\r\n\r\n".repeat(4));
+        let clients = [(); 100].map(|()| rig.client("GET /once HTTP/1.1\r\n\r\n"));
+        clients.iter().for_each(|client| assert!(rig.read(client, "GET /once ").starts_with("HTTP/1.1 200")));
+    }
+    assert!(rig.server.has_queued_work());
+}
+
+/// The queue of a thread that is fully used is often empty for a moment.
+#[test]
+fn an_overdrawn_server_listens_again_when_its_thread_has_been_idle_and_not_as_soon_as_its_queue_is_empty() {
+    let mut rig = rig();
+    let busy = keep_behind(&mut rig);
+    offer_a_stream(&mut rig);
+    drop(busy);
+    rig.run_until(|rig| rig.server.connections.is_empty() && !rig.server.has_queued_work());
+    rig.iterate();
+    assert!(is_refusing(&rig));
+    rig.server.take_abandoned().for_each(drop);
+    assert!((rig.now + 1..=rig.now + MILLISECOND).contains(&rig.server.next_iteration()));
+    rig.server.report_idle(10 * MILLISECOND);
+    rig.iterate();
+    assert!(!is_refusing(&rig));
+}
+
+/// Such connections leave no work in the queue, but on a front they take the shard's time.
+#[test]
+fn one_long_backlog_of_clients_that_hung_up_after_another_gets_further_attempts_refused() {
+    let mut rig = rig();
+    let count = backlog(&rig.server.listener).1.min(2000);
+    for _ in 0..12_000 / count {
+        connect_and_hang_up(&rig, count);
+        rig.iterate();
+    }
+    assert!(is_refusing(&rig));
+}
