@@ -4,17 +4,21 @@
 //! connections as half of its work could serve, and their requests wait in the same queue as all others. If they
 //! come faster than that, the server takes in its backlog and stops listening until it has caught up. The kernel then
 //! refuses further attempts at once, at no cost to this thread, and their clients know that nothing was sent.
+//!
+//! Opening and closing a connection costs more than answering a request, and in an overload the client of a new one is
+//! likely to give up and dial again. So a token bucket limits the connections that displace other work. One crowd is
+//! served whole, and a lasting flood gets the thread's idle time and only a small part of the rest.
 
 use std::io::ErrorKind;
 
-use becalm_node::Time;
 use becalm_node::flow_control::LONGEST_WAIT;
+use becalm_node::{MILLISECOND, Micros, Time};
 use mio::Registry;
 use mio::net::TcpStream;
 use socket2::SockRef;
 
 use super::Server;
-use super::admission::before;
+use super::admission::{WORK_PER_ITERATION, before};
 use super::connection::Connection;
 use super::ids::ConnectionKey;
 use super::parse::Parser;
@@ -22,21 +26,60 @@ use super::transport::Transport;
 use crate::net::Socket;
 use crate::os::tcp;
 
+/// The time in which the token bucket earns one connection. It is some twenty times what a connection costs.
+pub const NEWCOMER_GAP: Micros = 500;
+/// Tokens are earned this many times as fast while the thread is idle, which is faster than it could use them.
+const IDLE_FACTOR: u64 = 100;
+/// A backlog of this length may wait for tokens, since they are earned long before its time is up.
+const SHORT_BACKLOG: usize = 2 * WORK_PER_ITERATION;
+
 impl Server {
-    /// Accepts at `most` so many connections.
-    pub(super) fn accept_connections(&mut self, now: Time, most: usize, registry: &Registry) {
+    /// Accepts one iteration's share of connections. They need tokens only if the last iteration left work undone.
+    pub(super) fn accept_newcomers(&mut self, now: Time, is_behind: bool, registry: &Registry) {
+        let share = self.limits.work_per_iteration / 2;
+        if is_behind && !self.going_away {
+            let accepted = self.accept_connections(now, share.min(self.newcomers.available(now)), registry);
+            self.newcomers.take_many(now, accepted);
+        } else {
+            self.accept_connections(now, share, registry);
+        }
+    }
+
+    /// Accepts at `most` so many connections, and returns how many it did.
+    fn accept_connections(&mut self, now: Time, most: usize, registry: &Registry) -> usize {
         if now >= self.next_accept {
             self.backlog_since = self.backlog_since.min(now);
         }
+        let mut accepted = 0;
         for _ in 0..most {
             if now < self.next_accept || self.refusing_since.is_some() {
                 break;
             } else if self.make_room(now) {
                 self.accept(now, registry);
+                accepted += usize::from(now >= self.next_accept);
             } else {
                 self.next_accept = self.eviction.for_connections.next_search;
             }
         }
+        accepted
+    }
+
+    /// Tells the server that its thread has had nothing to do for so long.
+    pub fn report_idle(&mut self, time: Micros) {
+        self.newcomers.earn(time * IDLE_FACTOR);
+    }
+
+    /// Gives a token back for a connection whose client has hung up, if it has had all that it asked for. So clients that
+    /// open a connection for each request are not rationed, unless they leave before their answers.
+    pub(super) fn refund_if_served(&mut self, connection_id: usize) {
+        if self.connections[connection_id].is_served() {
+            self.newcomers.earn(NEWCOMER_GAP);
+        }
+    }
+
+    /// When the server must next see whether it can listen again.
+    pub(super) fn next_resumption(&self) -> Time {
+        self.refusing_since.map_or(Time::MAX, |_| self.last_iteration + MILLISECOND)
     }
 
     /// Keeps the backlog from overflowing, whereupon the kernel would ignore attempts to connect, and keeps connections
@@ -52,21 +95,39 @@ impl Server {
             self.backlog_since = Time::MAX;
         }
         let is_stuck = now < self.next_accept && now.since(self.backlog_since) >= LONGEST_WAIT;
-        if length > most / 2 || is_stuck {
-            self.accept_connections(now, 2 * most, registry);
-            if !has_time || self.next_accept != Time::MAX {
-                // This also resets whatever is left in the backlog.
+        let longest = self.newcomers.available(now).max(SHORT_BACKLOG).min(most / 2);
+        if length > longest || is_stuck {
+            self.take_in_backlog(now, length, registry);
+            if !has_time || self.newcomers.available(now) == 0 || self.next_accept != Time::MAX {
+                // This also resets whatever is left in the backlog, which costs this thread too.
+                self.newcomers.take_many(now, tcp::backlog(&self.listener).0);
                 self.stop_listening();
                 (self.refusing_since, self.next_accept) = (Some(now), Time::MIN);
             }
         }
     }
 
-    /// Listens again once all that was accepted has been served or refused.
+    /// Accepts a backlog of this `length`, and at most as many more that come meanwhile. It gives up if they come as fast
+    /// as it accepts them, since the backlog would otherwise overflow.
+    fn take_in_backlog(&mut self, now: Time, mut length: usize, registry: &Registry) {
+        let mut most = 2 * length.max(WORK_PER_ITERATION);
+        loop {
+            let accepted = self.accept_connections(now, most.min(WORK_PER_ITERATION), registry);
+            self.newcomers.take_many(now, accepted);
+            most -= accepted;
+            let (left, _) = tcp::backlog(&self.listener);
+            if accepted == 0 || left >= std::mem::replace(&mut length, left) {
+                return;
+            }
+        }
+    }
+
+    /// Listens again once all that was accepted has been served or refused, and paid for.
     fn resume_listening(&mut self, now: Time, refusing_since: Time) {
         (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
-        let has_caught_up = !self.has_queued_work() || now >= refusing_since + LONGEST_WAIT;
-        if has_caught_up && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
+        let has_caught_up = !self.has_queued_work() && self.newcomers.available(now) > 0;
+        let is_due = has_caught_up || now >= refusing_since + LONGEST_WAIT;
+        if is_due && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
             self.refusing_since = None;
         }
     }
