@@ -30,3 +30,6 @@ The reviewer who found the bug ran 2,400 random schedules of recoveries on the f
 
 Review on paper found that a copy of the forgotten fence, delayed for the whole of the recovery, froze the key again and let the commit erase later adds. A fence now names the incarnations that its sender knew,
 and is refused once most of them have ended. So a leader's first fence at a shard that it has never heard from takes one more round trip. `a_fence_that_is_delayed_for_the_whole_of_a_recovery_…` failed before.
+
+**The record of a seal was first stored in the partition of the sealed key.** Where the `once` has another key, that may be another group's. The followers then refused the entry, and the group committed nothing more.
+A random program in `cargo test` showed that. The record is now beside the workflow's answer, and `a_group_remembers_the_seal_of_a_key_that_is_not_that_of_its_once` failed before.

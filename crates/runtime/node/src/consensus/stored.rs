@@ -38,7 +38,8 @@ pub enum Name<'a> {
     /// The outcome that goes with a [`DedupRecord::FoldedLarge`], for as long as that record is kept.
     LargeOutcome(OperationId, &'a Bytes),
     /// That a workflow of this group has sealed the key for good. A forced recovery of the key's own shard may forget that.
-    Sealed(&'a Bytes),
+    /// Like the lock before it, this is in the partition of the workflow's answer.
+    Sealed(#[serde(skip)] Partition, &'a Bytes),
 }
 
 /// What is stored under [`Name::Answer`].
@@ -66,10 +67,10 @@ impl Name<'_> {
             | Name::Answer { key, .. }
             | Name::Hold(_, key)
             | Name::Folded(_, key)
-            | Name::LargeOutcome(_, key)
-            | Name::Sealed(key) => disk.keys.partition(key),
+            | Name::LargeOutcome(_, key) => disk.keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
+            | Name::Sealed(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{NodeId, SECOND};
+use becalm_node::{Bytes, NodeId, Op, Outcome, Program, SECOND, Verdict};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS};
+use crate::edits::run;
+use crate::program::{role, show};
 use crate::stocked;
 
 const SURVIVOR: NodeId = SETS[2];
@@ -118,4 +120,30 @@ fn a_fence_that_is_delayed_for_the_whole_of_a_recovery_does_not_let_its_commit_e
     cluster.stuck = None;
     cluster.wait(10 * SECOND);
     assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
+}
+
+/// Whatever key it is sent for, it seals `k`.
+static SEALING_ANOTHER_KEY: Program = role(
+    1,
+    &[(0, 1, |cx, _| {
+        Box::pin(async move {
+            let sealed_value = cx.perform(1, Op::Seal { table: 0, key: b"k"[..].into() }).await;
+            if let Outcome::SealedValue(_) = sealed_value {
+                cx.perform(2, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
+            }
+            show(sealed_value)
+        })
+    })],
+);
+
+#[test]
+fn a_group_remembers_the_seal_of_a_key_that_is_not_that_of_its_once() {
+    for key in ["a", "b", "c", "d", "e", "f"] {
+        let mut cluster = Cluster::with_groups(3);
+        run(&mut cluster, Some(&SEALING_ANOTHER_KEY));
+        cluster.cut_off.insert(SURVIVOR);
+        assert_eq!(cluster.ask(&format!("buy {key} 1")), "sealed ");
+        recover(&mut cluster);
+        assert_eq!(cluster.ask(&format!("buy {key} 2")), "Sealed");
+    }
 }

@@ -82,7 +82,7 @@ impl Scheduler {
 
     fn begin_reopening(&mut self, cx: &mut Context, fence: Fence, purpose: Purpose) {
         let number = WorkflowId(fence.token.0);
-        let is_sealed = was_sealed(cx, fence.table, &fence.key);
+        let is_sealed = was_sealed(cx, cx.disk.keys.partition(&fence.key), fence.table, &fence.key);
         let doubted_below = if is_sealed { FencingToken(u64::MAX) } else { self.shared.doubted_below };
         let probe = Probe { purpose, token: fence.token, doubted_below };
         cx.caller.begin(cx.env, Owner::Thaw(number), Work::probe(cx.env, [(fence.table, fence.key.clone(), probe)]));

@@ -16,18 +16,19 @@ use crate::consensus::Name;
 use crate::consensus::journal::Intent;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Bytes, Fence, FencingToken, Next, Op, Outcome, StepId, TableId, Verdict};
+use crate::storage::key::partition_of;
+use crate::{Bytes, Fence, FencingToken, Next, Op, Outcome, Partition, StepId, TableId, Verdict};
 
-/// Whether a majority of the key's replicas has acknowledged a commit of this group's.
-pub fn was_sealed(cx: &Context, table: TableId, key: &Bytes) -> bool {
-    cx.proposer.read_once(cx.disk, &Name::Sealed(key).key(cx.disk, table)).unwrap_or(false)
+/// Whether a majority of the key's replicas has acknowledged a commit by a workflow in this partition.
+pub fn was_sealed(cx: &Context, partition: Partition, table: TableId, key: &Bytes) -> bool {
+    cx.proposer.read_once(cx.disk, &Name::Sealed(partition, key).key(cx.disk, table)).unwrap_or(false)
 }
 
 impl Workflow {
     /// Remembers the seals of the pending commit, if there is one, in the entry that ends it and lets go of its locks.
     pub(super) fn remember_seals(&self, cx: &mut Context) {
         for (table, key) in self.obligations.sealing() {
-            cx.proposer.put(Name::Sealed(key).key(cx.disk, *table), &true);
+            cx.proposer.put(Name::Sealed(partition_of(&self.name), key).key(cx.disk, *table), &true);
         }
     }
 
@@ -36,7 +37,7 @@ impl Workflow {
     pub(super) fn unless_sealed_before(&self, cx: &mut Context, shared: &SchedulerState, outcome: Outcome) -> Outcome {
         match (&self.obligations.pending, &outcome) {
             (Some((_, Intent::Op { op: Op::Seal { table, key }, number, .. })), Outcome::SealedValue(_))
-                if was_sealed(cx, *table, key) =>
+                if was_sealed(cx, partition_of(&self.name), *table, key) =>
             {
                 covered("seal that its key had forgotten");
                 let work = Work::reopen(cx.env, *table, key.clone(), FencingToken(*number), shared.doubted_below);
