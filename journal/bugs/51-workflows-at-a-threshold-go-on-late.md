@@ -15,6 +15,7 @@ That table is in memory, and so is bounded, and lost at an election. Reminders m
 and the ceiling rises only as far as keeps a round of them all to half of that time.
 
 **What is left.** A new leader watches a key only once it has looked at a workflow that waits there, and a node watches at most 2,000 keys. The others are polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that.
+Very many workflows at one key that keeps changing, and still falls short, also use up the turns of the woken, and so leave others to their reminders.
 To wake any number, each would have to leave a subscription on the disks of its key's replicas, which must outlast lost disks and be reclaimed. That is possible, and has not been built.
 
 ## Test

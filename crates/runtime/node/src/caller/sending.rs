@@ -51,6 +51,8 @@ impl Caller {
             // A coordinator works under its owner's credits.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
             Some(Owner::Settlement { .. } | Owner::Thaw(_)) => 0,
+            // Nobody waits for these, and there may be thousands at a shard that is down.
+            Some(Owner::Watch(_)) => class_of(EXPENSIVE),
             Some(Owner::Request(_)) => class_of(rpc.cost.max(debt.last_cost).saturating_add(debt.owed)),
             // Work that has begun is not held to account for a key, since others made that key popular.
             _ => class_of(rpc.cost.max(debt.last_cost)),
