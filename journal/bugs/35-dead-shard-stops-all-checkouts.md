@@ -26,7 +26,7 @@ In `protocols/suspension.rs`, `seals_that_gave_up_on_a_dead_shard_leave_room_for
 `protocols/owing.rs` has the rest: takes, increments, folds and reads at a dead shard, and a suspended commit under thaws, restarts and edits. Each failed with the first fix alone.
 
 ## Cost
-Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory for up to 3 s. What is owed is sent at the next look, and so can be a pause late unless a client asks.
+Such workflows are stored, and looked at, until their shard is back. Each look keeps one in memory until its shard has answered nothing for 3 s. What is owed is sent at the next look, and so can be a pause late unless a client asks.
 While folds for a group are suspended, that group keeps the outcomes of the same sender's other folds on disk, for ever. Each look at a fold costs a Raft entry. The format changes. These are reasoned, and not measured.
 A forced recovery that forgets the end of a fold may now make it again, where the workflow used to wait for ever.
 
@@ -46,3 +46,9 @@ The rule that now drops overdue looks has replaced that half for answered workfl
 
 Review on paper of the second fix found that a fold could be made twice: a leader looked at a workflow whose suspension was not yet committed, was deposed, and its copy arrived after the record was gone.
 A look now waits for a commit before it sends a fold. `a_fold_is_made_once_although_a_leader_that_was_deposed_had_suspended_it` fails without that.
+
+Someone else then wrote `protocols/random_suspensions.rs`, in which workflows of 16 shapes are suspended after as little as a millisecond, among cuts, late packets, hung logs, restarts, lost disks, edits, `cancel` and `resolve`.
+In 1,500 seeds, with one to three groups, no fold, increment or take was made twice or lost, every repeat got the same answer, and no hold, stored lock or count of folds was left.
+
+They found one flaw by reading. A look ended after 3 s even while its step was getting done, and the next began that step afresh, so a step of many keys at a slow shard never ended unless its client kept asking.
+A workflow now stays in memory while what it has asked for advances. `a_step_that_takes_longer_than_a_shard_has_to_answer_…` failed before. A shard that takes over 3 s for every single answer still gets none to a look.

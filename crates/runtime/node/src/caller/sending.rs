@@ -171,7 +171,10 @@ impl Caller {
         }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
-            _ if env.outbox.is_carrying(id) => self.rpcs.schedule(id, env.now + RESEND_DELAY),
+            _ if env.outbox.is_carrying(id) => {
+                rpc.advanced_at = Some(env.now);
+                self.rpcs.schedule(id, env.now + RESEND_DELAY)
+            }
             None => self.end_cancelled(env, id),
             // By now the coordinator's owner is asking the replicas itself.
             Some(Owner::Coordinator(..)) if sent_at.is_none() || sending.backoff == LONGEST_BACKOFF => {

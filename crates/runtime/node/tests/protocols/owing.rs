@@ -205,3 +205,32 @@ fn looks_that_wait_for_a_read_of_a_dead_shard_do_not_hold_up_those_of_another() 
     cluster.wait(5 * SECOND);
     assert!(paid > 20 && suspended(&cluster) == 100 - paid, "{paid} {}", suspended(&cluster));
 }
+
+static RESTOCKING_MANY: Program = role(1, &[(0, 1, restock_many)]);
+
+fn restock_many(cx: Cx, _: &[u8]) -> Flow {
+    let increment = |n: u16| Increment { key: b"u"[..].into(), identity: n.to_be_bytes()[..].into(), amount: 1 };
+    let increments = (0..600).map(increment).collect();
+    Box::pin(async move { show(cx.perform(1, Op::Increment { table: 1, increments }).await) })
+}
+
+/// The counter's shard grants the least credits and takes a tenth of a second over each commit, so the step takes over 4 s.
+#[test]
+fn a_step_that_takes_longer_than_a_shard_has_to_answer_is_finished_by_a_look() {
+    let mut cluster = stocked(0);
+    cluster.tune = Some(|tuning| tuning.credits = 32..=32);
+    cluster.edited = Some(&RESTOCKING_MANY);
+    FLOWS.into_iter().chain(UNITS).for_each(|node| cluster.start(node));
+    cluster.wait(3 * SECOND);
+    cluster.disconnect(&FLOWS, &UNITS);
+    begin(&mut cluster, ["buy k".to_string()].into_iter());
+    assert_eq!(suspended(&cluster), 1);
+    cluster.cut_links.clear();
+    cluster.hung_logs.extend(UNITS.map(|node| (node, Default::default())));
+    for _ in 0..1200 {
+        cluster.wait(50 * MILLISECOND);
+        UNITS.into_iter().for_each(|node| while cluster.sync_one(node) {});
+    }
+    cluster.hung_logs.clear();
+    assert_eq!((cluster.ask("count u"), suspended(&cluster)), ("Units([600])".into(), 0));
+}

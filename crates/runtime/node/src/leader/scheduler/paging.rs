@@ -146,7 +146,7 @@ impl Scheduler {
         {
             let is_short = self.is_short(cx.env);
             let workflow = self.running.get(&id).filter(|it| it.should_be_suspended(now, suspend_after, is_short));
-            let Some(workflow) = workflow else { continue };
+            let Some(workflow) = workflow.filter(|it| !it.is_advancing(cx)) else { continue };
             let committed = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
             if workflow.journal.suspended {
                 self.page_out(cx, id, None);

@@ -76,6 +76,17 @@ impl Workflow {
         self.can_be_dropped() && !will_give_up && (!self.awaits_a_shard() || now >= self.wait.since + TIME_TO_ANSWER)
     }
 
+    /// Whether what the workflow has asked of other shards is getting done, however slowly. A look begins that afresh, so if
+    /// it were cut short now, it might be each time.
+    pub fn is_advancing(&self, cx: &mut Context) -> bool {
+        let step = match self.state {
+            State::Working { rpc, .. } | State::Checking { rpc, .. } => Some(rpc),
+            _ => None,
+        };
+        let mut rpcs = step.iter().chain(&self.settlement_rpcs);
+        rpcs.any(|&rpc| cx.caller.has_advanced_within(rpc, TIME_TO_ANSWER, cx.env.now))
+    }
+
     /// Whether the workflow should leave memory now. One that is only being looked at leaves as soon as it may.
     ///
     /// A merge leaves only if memory `is_short`, because one that is begun again needs every replica to say `full`.
