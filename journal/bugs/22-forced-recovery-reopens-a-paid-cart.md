@@ -57,3 +57,5 @@ Someone who had not written the fix read it, and scripted what they suspected.
   The reviewer who found these two wrote their tests, in `forgotten_holds.rs`, saw both fail, and wrote the fixes.
 - **Of two seals that were confirmed together, one that was committed hid one that was lost.** A lost hold now has an outcome of its own, which outranks all others. This was found by reading, and has only a unit test, in `caller/work.rs`.
 - A recovery of the key's own shard alone is bug [105](105-forced-recovery-forgets-a-seal.md).
+
+The random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) were also run with forced recoveries of all three shards, for 1,500 seeds, looking only for panics and for workflows that never end. They led to bug [116](116-half-a-snapshot-strands-suspended-workflows.md), and to no panic.

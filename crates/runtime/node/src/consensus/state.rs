@@ -58,6 +58,17 @@ pub struct CalendarState {
     pub second: u64,
     pub next: u32,
     pub entries: u64,
+    /// The position in the directory of suspended workflows from which they have yet to be given reminders, if any.
+    pub refill_from: Option<u64>,
+}
+
+impl CalendarState {
+    /// An empty calendar, at a second that no earlier term has used. A founder that was fetching a snapshot has entries of
+    /// two moments in its store, and neither need fit its cursor and its count.
+    fn after_forced_recovery(term: Term) -> CalendarState {
+        let now = term.0.saturating_mul(1 << 32);
+        CalendarState { now, second: now, next: 0, entries: 0, refill_from: Some(0) }
+    }
 }
 
 /// What has been done for other workflows' operation ids, kept until their senders say that they have ended.
@@ -89,7 +100,9 @@ impl Resident {
                 Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
                 Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
                 Change::Calendar(state) => self.calendar = state,
-                Change::Forced(term) => self.forced_in = term,
+                Change::Forced(term) => {
+                    (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
+                }
                 Change::ForcedJournal(workflow) => {
                     self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
                 }

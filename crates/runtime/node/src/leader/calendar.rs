@@ -75,6 +75,16 @@ impl Calendar {
         Some(entry)
     }
 
+    /// How far the calendar has been refilled since a forced recovery emptied it, unless that is done.
+    pub fn refill_from(&self) -> Option<u64> {
+        self.state.refill_from
+    }
+
+    pub fn set_refill_from(&mut self, cx: &mut Context, position: Option<u64>) {
+        self.state.refill_from = position;
+        self.log(cx);
+    }
+
     fn log(&self, cx: &mut Context) {
         cx.proposer.change(&Change::Calendar(self.state));
     }

@@ -14,7 +14,10 @@ use super::Context;
 use super::calendar::Calendar;
 use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
+use crate::bytes::decode_each;
+use crate::consensus::journal::{Intent, JournalEntry};
 use crate::consensus::{Change, Name, Resident};
+use crate::sim_hooks::covered;
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
 use crate::{Bytes, GroupId, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowSummary};
 
@@ -28,6 +31,8 @@ const FEW_LOOKS: u64 = 100;
 /// whole set. That is half of what a node's looks may do, which leaves the retries of calls their turns.
 const LONGEST_PAUSE: u64 = 30;
 const MANY_LOOKS: u64 = 1000;
+/// How much of the store is read at a time, to find the workflows that need new reminders.
+const REFILL_BYTES: usize = 4 << 10;
 
 pub struct SuspendedSet {
     /// The group's first partition, which has the set's directory.
@@ -169,6 +174,28 @@ impl SuspendedSet {
         Some((id, journal))
     }
 
+    /// Gives some more workflows their reminders, if a forced recovery has emptied the calendar.
+    pub fn refill_calendar(&mut self, cx: &mut Context) {
+        while let Some(from) = self.calendar.refill_from()
+            && cx.proposer.has_room()
+            && cx.run_queue.has_time(cx.env)
+        {
+            let (found, next) = self.list(cx, from, REFILL_BYTES);
+            for (_, workflow) in found {
+                let Some((entry, journal)) = self.locate(cx, workflow).zip(self.journal(cx, workflow)) else {
+                    continue;
+                };
+                covered("reminder written again after a forced recovery");
+                let (journal_bytes, is_calling) = (journal.bytes.len(), ends_at_a_call(&journal.bytes));
+                self.remind(cx, Reminder { workflow, journal_bytes, work: entry.work, is_calling, waited: 0 }, true);
+                cx.run_queue.charge(cx.env, journal_bytes);
+            }
+            cx.run_queue.charge(cx.env, WORK_OF_A_LOOK);
+            self.calendar.set_refill_from(cx, next);
+            cx.proposer.may_end_entry(cx.env);
+        }
+    }
+
     /// Schedules the next look. The pause grows with the wait so far and with the work of a look, but only as far as
     /// the size of the set makes that worthwhile. A call's grows in any case, for the sake of its service.
     fn remind(&mut self, cx: &mut Context, mut reminder: Reminder, must_shuffle: bool) {
@@ -229,7 +256,9 @@ impl SuspendedSet {
     /// The suspended workflow that has locked this key, if any. The checker sees to it that all workflows which seal a key
     /// have one key at their `once`, and so one `partition`.
     pub fn lock(&self, cx: &Context, partition: Partition, (table, key): &LockKey) -> Option<(WorkflowId, Lock)> {
-        self.read(cx, Name::Lock(partition, key), *table)
+        let lock = self.read(cx, Name::Lock(partition, key), *table);
+        // An owner that a forced recovery has forgotten would never let go. If it had frozen the key, that is in doubt.
+        lock.filter(|&(owner, _)| !self.may_be_miscounted || self.journal(cx, owner).is_some())
     }
 
     fn is_empty(&self) -> bool {
@@ -239,6 +268,11 @@ impl SuspendedSet {
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
         (!self.is_empty()).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
     }
+}
+
+fn ends_at_a_call(journal: &[u8]) -> bool {
+    let last = decode_each(journal).last();
+    matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
 }
 
 /// How many ordinary looks a look of this much work counts as.

@@ -113,6 +113,7 @@ impl Scheduler {
         if self.is_crowded() {
             self.end_overdue_looks(cx, self.paging.is_short, memory_for_looks(cx.env) / 2);
         }
+        self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
         if !self.has_looks_due() {

@@ -1,0 +1,63 @@
+//! A forced recovery from a replica that was fetching a snapshot, so that part of its store is ahead of the rest of its state.
+
+use becalm_node::{NodeId, SECOND};
+
+use crate::cluster::{Cluster, Data, FLOWS};
+use crate::stocked;
+use crate::suspension::begin;
+
+/// Runs `check` after a recovery at each point of the snapshot, which brings the founder what it has missed in `miss`.
+fn at_each_point(miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
+    for packets in 1.. {
+        let mut cluster = stocked(3);
+        let leader = cluster.leader(FLOWS);
+        let founder = FLOWS.into_iter().find(|&node| node != leader).unwrap();
+        miss(&mut cluster, founder);
+        cluster.cut_off.clear();
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.packets(&FLOWS, &[founder]).len() >= packets);
+        if cluster.figure(founder, "workflows_suspended") == cluster.figure(leader, "workflows_suspended") {
+            return assert!(packets > 5, "the snapshot has too few chunks");
+        }
+        FLOWS.into_iter().filter(|&node| node != founder).for_each(|node| cluster.restart_with(node, Data::default()));
+        cluster.found(founder);
+        cluster.stuck = None;
+        cluster.wait(30 * SECOND);
+        check(cluster, packets);
+    }
+}
+
+fn suspend_three_calls(cluster: &mut Cluster) {
+    cluster.stuck = Some("k");
+    begin(cluster, (0..3).map(|n| format!("buy k{n} 1")));
+}
+
+#[test]
+fn suspended_workflows_go_on_although_their_reminders_are_of_another_moment() {
+    let miss = |cluster: &mut Cluster, founder| {
+        cluster.cut_off.insert(founder);
+        suspend_three_calls(cluster);
+    };
+    at_each_point(miss, |mut cluster, packets| {
+        let left = cluster.workflows(cluster.leader(FLOWS));
+        assert!(left.iter().all(|it| !it.suspended), "after {packets} packets, nobody looks at {left:?}");
+    });
+}
+
+#[test]
+fn a_stored_lock_does_not_outlast_its_workflow() {
+    let miss = |cluster: &mut Cluster, founder| {
+        suspend_three_calls(cluster);
+        cluster.cut_off.insert(founder);
+        cluster.stuck = None;
+        begin(cluster, (0..20).map(|n| format!("pay j{n}")));
+    };
+    at_each_point(miss, |mut cluster, packets| {
+        let leader = cluster.leader(FLOWS);
+        for call in cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call) {
+            cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+        }
+        cluster.wait(SECOND);
+        (0..3).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 2")), "Sealed", "after {packets} packets"));
+    });
+}
