@@ -113,6 +113,7 @@ impl Scheduler {
         if self.is_crowded() {
             self.end_overdue_looks(cx, self.paging.is_short, memory_for_looks(cx.env) / 2);
         }
+        self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
         if !self.has_looks_due() {
@@ -146,7 +147,7 @@ impl Scheduler {
         {
             let is_short = self.is_short(cx.env);
             let workflow = self.running.get(&id).filter(|it| it.should_be_suspended(now, suspend_after, is_short));
-            let Some(workflow) = workflow else { continue };
+            let Some(workflow) = workflow.filter(|it| !it.is_advancing(cx)) else { continue };
             let committed = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
             if workflow.journal.suspended {
                 self.page_out(cx, id, None);
