@@ -51,6 +51,8 @@ impl Caller {
             // A coordinator works under its owner's credits.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
             Some(Owner::Settlement { .. } | Owner::Thaw(_)) => 0,
+            // Nobody waits for these, and there may be thousands at a shard that is down.
+            Some(Owner::Watch(_)) => class_of(EXPENSIVE),
             Some(Owner::Request(_)) => class_of(rpc.cost.max(debt.last_cost).saturating_add(debt.owed)),
             // Work that has begun is not held to account for a key, since others made that key popular.
             _ => class_of(rpc.cost.max(debt.last_cost)),
@@ -171,7 +173,10 @@ impl Caller {
         }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
-            _ if env.outbox.is_carrying(id) => self.rpcs.schedule(id, env.now + RESEND_DELAY),
+            _ if env.outbox.is_carrying(id) => {
+                rpc.advanced_at = Some(env.now);
+                self.rpcs.schedule(id, env.now + RESEND_DELAY)
+            }
             None => self.end_cancelled(env, id),
             // By now the coordinator's owner is asking the replicas itself.
             Some(Owner::Coordinator(..)) if sent_at.is_none() || sending.backoff == LONGEST_BACKOFF => {
