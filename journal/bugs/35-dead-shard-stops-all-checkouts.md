@@ -49,6 +49,7 @@ A look now waits for a commit before it sends a fold. `a_fold_is_made_once_altho
 
 Someone else then wrote `protocols/random_suspensions.rs`, in which workflows of 16 shapes are suspended after as little as a millisecond, among cuts, late packets, hung logs, restarts, lost disks, edits, `cancel` and `resolve`.
 In 1,500 seeds, with one to three groups, no fold, increment or take was made twice or lost, every repeat got the same answer, and no hold, stored lock or count of folds was left.
+A watermark that never keeps folds is caught in about one seed of fifty, and so not by the 40 that the test runs; `owing.rs` guards that. The simulator reaches little of this: in 1,500 seeds of Quillmart, one dropped an overdue look, and none looked at a workflow that had answered.
 
 They found one flaw by reading. A look ended after 3 s even while its step was getting done, and the next began that step afresh, so a step of many keys at a slow shard never ended unless its client kept asking.
 A workflow now stays in memory while what it has asked for advances. `a_step_that_takes_longer_than_a_shard_has_to_answer_…` failed before. A shard that takes over 3 s for every single answer still gets none to a look.

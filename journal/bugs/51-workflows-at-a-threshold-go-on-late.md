@@ -24,3 +24,6 @@ In `protocols/thresholds.rs`, `suspended_workflows_go_on_within_a_minute_of_thei
 
 ## Cost
 Each watched key takes a message a second to each of its replicas. Workflows that wait for long are looked at more often: up to about 1,300 ordinary looks a second, where it was about 100. The format changes. These are reasoned, and not measured.
+
+## Review
+Someone who had not written the watches read them, and ran 1,200 of the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) on them. No leader panicked, and every workflow went on. How soon was not checked.
