@@ -123,3 +123,16 @@ fn a_large_key_is_stored_in_parts_which_go_when_it_shrinks() {
     assert!(checkpoint(&mut cluster, 1).1 < 12_000, "parts of the old value are left");
     assert_eq!(cluster.ask("read k"), "open pb");
 }
+
+/// Every checkpoint has them, so a merge of eight tables would hold eight copies.
+#[test]
+fn the_digests_of_the_buckets_are_stored_in_parts() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.bucket_bits = Tuning::default().bucket_bits);
+    (0..40).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} {}", "y".repeat(100))), "Done"));
+    cluster.quiesce();
+    let (sizes, digest) = (cluster.data(SETS[0]).value_sizes(), cluster.status(SETS[0]).digest);
+    assert!(sizes.iter().sum::<usize>() > 2 << 20, "there has been no checkpoint");
+    assert!(sizes.iter().all(|&size| size < 100_000), "the store has a value of {:?} bytes", sizes.iter().max());
+    cluster.start(SETS[0]);
+    assert_eq!(cluster.status(SETS[0]).digest, digest);
+}
