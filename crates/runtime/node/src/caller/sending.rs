@@ -76,11 +76,12 @@ impl Caller {
         sending.tries = sending.tries.saturating_add(1);
         // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
         let only_waits = is_forwarded && !is_first && matches!(exchange, Exchange::Leader(_));
+        let only_waits = only_waits && !planted(Bug::ForwarderResends);
         match exchange {
             _ if only_waits => {}
             Exchange::Quorum(quorum) if is_first => quorum.begin(env, &mut self.peers, id),
             Exchange::Quorum(quorum) => quorum.retry(env, &mut self.peers, id),
-            Exchange::Leader(exchange) => exchange.send(env, &self.peers, id),
+            Exchange::Leader(exchange) => exchange.send(env, &mut self.peers, id),
             Exchange::Watch(watch) => watch.send(env, id),
             Exchange::Done(_) => unreachable!("what is done is neither queued nor offered"),
         }
@@ -179,7 +180,9 @@ impl Caller {
             }
             // A standing queue is served newest first. If a resend were the newest, it would take back the very credits
             // that it gives up, and those that are never answered would keep the window for ever.
-            Some(_) => self.offer_as_of(env, id, sent_at.unwrap_or(env.now)),
+            Some(_) if sending.backoff == LONGEST_BACKOFF => self.offer_as_of(env, id, sent_at.unwrap_or(env.now)),
+            // One that was merely lost or late should not wait behind all that has come since.
+            Some(_) => self.offer(env, id),
         }
     }
 
