@@ -552,3 +552,8 @@ The fault `slow_disks` wants ten checkouts confirmed in three tries, just after 
 `a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought` resolved such a call by hand as paid, and expected the workflow to end. It ended by telling its client that it had sealed the key, which was wrong.
 The test now also requires that the client is told no such thing, and that `cancel` ends the workflow.
 Someone who had not written the change found it at least as strict.
+
+## The generator in a surge, and a response that can never fit
+- The generator sent any number of retries in one turn of its loop, so when connections were refused its arrivals fell up to 20 s behind, and [a surge outlasted its time](bugs/75-new-connections-crowd-out-answers.md). It now queues them, and keeps to its schedule.
+  The workload and the targets are the same. `08985fa`, which never refused, misses the same targets with either.
+- `a_response_that_can_never_fit_costs_nobody_else_a_connection` required that response's connection to be closed at once, which was [a bug](bugs/70-long-answer-is-never-delivered.md). It must now be closed, and its memory freed, when its 10 s are up. The other client must be served as before.

@@ -82,7 +82,7 @@ were 78% and 20%, so **the surge's 80% is not safe either**.
 - **The gateway gets about a seventh of its machine** in either overload. The host takes three tenths, and the kernel and the tunnel take the rest, so ignoring a connection is far from free here.
   Nearly all of the flood's 55,000 refused attempts a second never connected: the gateway that we watched refused only about 500 a second itself.
 - **The clients' retries outlast the surge**, and keep the gateways full for several seconds more.
-- **Behind HAProxy, the gateways' machines stayed fully busy** after the retries had ended, with a median of 60 ms at a rate that had taken 12 ms before. We do not know why.
+- **Behind HAProxy, the gateways' machines stayed fully busy** after the retries had ended, with a median of 60 ms at a rate that had taken 12 ms before. [HAProxy had probably stopped reusing its connections](bugs/76-balancer-stops-reusing-connections.md).
 
 ## After, on 8 cores of a slow host
 `a8cb1f3`, with `RATE` set to 160,000, which that kind of machine had passed before; [single runs](../bench/results/resilience-slow-host.json). **That was a mistake: the rate was not measured first.** Straight afterwards, 112,000/s cost

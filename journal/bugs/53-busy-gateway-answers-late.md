@@ -26,8 +26,8 @@ In the reproduction no shopper was late, and 5,761 were served. A gateway on a t
 | After | 64,000 | 0 | 1.5 s |
 | After, with 8,000 files | 81,000 | 0 | 0.9 s |
 
-In three runs of the `surge` of `bench/resilience.py`, late answers fell from about 150,000 to none. But the worst second fell from 125% of the rate to 64%, and none of the runs recovered in time,
-though the generator could not keep up either ([the figures](costs.md#a-surge)). `flood` has not been run to its end since the fix.
+In three runs of the `surge` of `bench/resilience.py`, late answers fell from about 150,000 to none. But the worst second fell from 125% of the rate to 64%, and none of the runs recovered in time.
+That is [bug 75](75-new-connections-crowd-out-answers.md), whose fix rations new connections. `flood` has no late answers either ([the figures](costs.md#a-surge)).
 
 ## Cost
 Throughput: while the shoppers came, the busy connections got 31,000 answers a second, where they had got 65,000. A flood of new connections now takes up to half of a gateway's work from the connections that it has.
@@ -40,5 +40,5 @@ An independent review found two flaws that this fix had brought. Both are fixed,
 - Taking in the whole backlog applied to the admin port too, where 4,000 connections that had hung up made one iteration last 111 ms. Its backlog is now 512 (`a_server_with_a_small_part_of_each_iteration_has_a_small_backlog_to_take_in`).
   So a smaller burst than before makes that port refuse connections for a moment.
 
-The public port still takes in up to twice its backlog in one iteration, and connections that have hung up never make it look overloaded. On a front that is the shard's thread.
-In one run, each front was offered some 40,000 such connections a second, and all of 10,000 adds a second through another gateway were acknowledged. Their latency was not measured.
+Connections that had hung up never made the public port look overloaded, so it took in one long backlog after another. On a front that is the shard's thread. They now use up the ration of bug 75, and further attempts are then refused
+(`one_long_backlog_of_clients_that_hung_up_after_another_gets_further_attempts_refused`). Before that, in one run, each front was offered some 40,000 such connections a second, and all of 10,000 adds a second through another gateway were acknowledged. Their latency was not measured.

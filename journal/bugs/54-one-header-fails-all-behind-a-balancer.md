@@ -24,6 +24,8 @@ Behind the real HAProxy, with the manual's configuration, about 28 checkouts wer
 | A fragment, a byte over 127 in the target, `CONNECT`, or too large a head | all confirmed | all confirmed |
 | Bodies a byte at a time and then trailers, on 50 streams that are refused or time out | all confirmed | all confirmed |
 
+These were all run again after the later changes to the server and to the manual's configuration, and every checkout was confirmed.
+
 So the relative showed only with a scripted balancer. HAProxy 2.6 stopped sending as soon as it heard of a reset.
 
 ## Cost

@@ -27,13 +27,19 @@ Over HTTP/1.1 the median CPU rose by 3%, which is less than the runs differ amon
 Over HTTP/2, where our own code has replaced the `h2` crate, the gateways use about a quarter less CPU.
 
 ## A surge
-`bench/resilience.py 140000 --only surge` offers 420,000/s for 20 s. Both commits missed in every run, and none broke a promise in its checked history.
+`bench/resilience.py 140000 --only surge flood` offers 420,000/s for 20 s. No run broke a promise in its checked history. The first fix for late answers made [less be answered, and the runs did not recover](75-new-connections-crowd-out-answers.md).
+"Now" is with that fixed too. All but `83ac87c` ran with the generator's own fix.
 
-| commit | answers later than the contract allows | answered in the worst second (target: 80% of 140,000) | p99 from 3 s after it, ms |
-| --- | --- | --- | --- |
-| `08985fa` | 152,000 (149,000–160,000) | 125% (93–127%) | 25 (19–346) |
-| `83ac87c` | 0 | **64%** (64–86%) | **over 1% unanswered**, in all three |
+| | commit | runs | answers later than the contract allows | answered in the worst second (target: 80% of 140,000) | p99 from 3 s after it, ms (target: 20) |
+| --- | --- | --- | --- | --- | --- |
+| `surge` | `08985fa` | 1 | 152,000 | 133% | 27 |
+| | `83ac87c` | 3 | 0 | 64% (64–86%) | over 1% unanswered |
+| | now | 3 | 0 | 104% (98–123%) | 11 (7–150) |
+| `flood` | `08985fa` | 1 | 169,000 | 115% | 212 |
+| | now | 3 | 0 | 90% (84–96%) | 61 (18–328) |
 
-The late answers are gone, but **less is answered, and the runs did not recover**: answers went on for 8 to 24 s after the traffic should have ended, where before they ended on time.
-In those three runs the generator reported that it could not keep up, which it did not in the other three. The likely cause is that [an overloaded gateway now refuses connections](53-busy-gateway-answers-late.md), and impatient clients dial again.
-We have not separated the gateways' part from the generator's. `flood` was cut off each time for lack of time, so it has no result.
+**Answering every attempt in time costs about a fifth of the worst second.** Two surges and one flood met every target, and the other three missed only the latency afterwards.
+That surge recovered a second late. In those two floods, the host kept the machine's cores waiting three or four times as long as in the third, and we did not separate that from the service's part.
+
+None is a pass: the generator spends all its time on connections that are refused, and says that it could not keep up, which makes the verdict "unsure".
+[Behind HAProxy](76-balancer-stops-reusing-connections.md), a smaller surge passed.
