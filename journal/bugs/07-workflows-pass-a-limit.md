@@ -1,5 +1,7 @@
 # 07. Workflows passed a limit without bound
 
+**Part of this is still open.**
+
 ## How it showed
 Adds went through a `once` into a set with `limit 50`, and waited while a slow payment held it. When they went on, the set grew to 6,574 facts, with no fault.
 The purchase that followed was charged, went over its budget, and was never answered. A leader's first merges into a full key passed its limit too.
@@ -33,15 +35,18 @@ The old volume was mounted again, and the fact appeared. So data is now *vetted*
 That leaves the replica with what a blank one would have, so it does not matter whether the stand-in ever caught up. Two simpler rules were rejected on paper. To erase such data when it is admitted would lose
 acknowledged facts if a second disk then failed. To have it wait for an operator would need the operator to erase it, at the same risk.
 
-**What this does not cover.** Forced recovery is outside the bound, and one that comes before the vetting has ended can bring back a refused fact: with a second disk gone, nothing tells that from an acknowledged one.
-So can an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
+**What this does not cover.** Forced recovery is outside the bound, and one that comes before the vetting has ended can bring back a refused fact. With the stand-in and a second disk gone, a fact that only the
+old volume has was either refused, or acknowledged by that volume and the disk that is gone. The disks that are left are the same in both cases, so no rule is right in both, and we keep the fact.
+`a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet` shows that, and is expected to fail.
+A refused fact can also come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
 
 ## Test
 `protocols/limits.rs`. Each of its tests failed on the old code, some of them in setting up, which relies on the check. Three also fail when only the refusal in rule 2 is taken out.
 The rule's cause has no test of its own. The model of the seal has the fence that starts again, and its case `disk-safe` holds.
 
 `protocols/remounted.rs` has the volume that comes back: with a restart or a second lost disk at each of the vetting's first 60 packets, with frozen, sealed and large keys, with rules, and with two such volumes among five.
-Five of its tests fail without vetting, and the one about a second lost disk fails if one peer's answer is enough. The need for a majority that has caught up has no test of its own, and the model of the seal has no vetting.
+Five of its tests fail without vetting, and the one about a second lost disk fails if one peer's answer is enough. `a_peer_that_has_not_caught_up_is_no_evidence_against_a_fact` fails without the need for a majority that has caught up. It plants a bug to get there,
+since no schedule was found in which admission lets that majority be lacking. The model of the seal has no vetting.
 The simulator vets volumes, but no seed that was looked at had a fact to give up, so only the scripted tests guard that.
 
 ## Cost
@@ -58,6 +63,6 @@ Scripted schedules found two wrong answers that no seed did. One is the late cop
 That was new, since the old code forced such a merge, and vetting fixes it. Nothing that a rule derived from such a fact can be left, since a rule saves its cause on a majority first.
 
 Someone who had not written the vetting read it, and found no flaw. `protocols/shuffled_volumes.rs` mounts blank and old volumes at random, on three replicas and on five, among cuts, late packets and restarts. In 300 such schedules
-keys gave up facts 284 times, no acknowledged add was lost, and every catch-up ended. Those schedules pass without the need for a majority that has caught up, so that still has no test.
+keys gave up facts 284 times, no acknowledged add was lost, and every catch-up ended. Those schedules pass without the need for a majority that has caught up, which is why that has a test of its own.
 On real processes with 16 MiB, a volume whose tables had facts of its own was mounted again as the manual says, and once more with six kills just after its starts. The shard was then recovered from it alone.
 All 52,541 carts had exactly their acknowledged lines.

@@ -1,15 +1,26 @@
 # 51. Workflows at a threshold go on minutes late
 
-**This is still open, and no fix has been made.**
+**Part of this is still open.**
 
 ## How it showed
 400 workflows with some data in hand waited for one flag, and their clients left. When it was set 70 s later, some had not gone on after another 75 s.
 
 ## Cause
-Nothing wakes a suspended workflow. The pause between looks at it grows with its wait and with its size, and has no ceiling (`leader/suspended.rs`).
+Nothing woke a suspended workflow. The pause between looks at it grew with its wait and with its size, and had no ceiling (`leader/suspended.rs`).
 
-## A direction
-A ceiling alone would let many large workflows take all of a leader's time. They need to be woken by the key that they wait for.
+## Fix
+A leader keeps one watch for each key at which suspended workflows wait, however many do, and looks at them when it fires (`scheduler/watches.rs`). Those looks take turns with the others, and share their time.
+
+That table is in memory, and so is bounded, and lost at an election. Reminders make up for it, and now no pause is longer than 30 s. A fixed ceiling would let many large workflows take all the time that looks may have, and delay the retries of calls. So the group keeps the total *weight* of its suspended workflows, which is what a look at each would cost,
+and the ceiling rises only as far as keeps a round of them all to half of that time.
+
+**What is left.** A new leader watches a key only once it has looked at a workflow that waits there, and a node watches at most 2,000 keys. The others are polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that.
+Very many workflows at one key that keeps changing, and still falls short, also use up the turns of the woken, and so leave others to their reminders.
+To wake any number, each would have to leave a subscription on the disks of its key's replicas, which must outlast lost disks and be reclaimed. That is possible, and has not been built.
 
 ## Test
-`suspended_workflows_go_on_within_a_minute_of_their_threshold`, in `node/tests/protocols/known_issues.rs`, is expected to fail.
+In `protocols/thresholds.rs`, `suspended_workflows_go_on_within_a_minute_of_their_threshold` failed before the ceiling, and `they_are_woken_by_their_key` and one more before the watches.
+`a_new_leader_wakes_them_too` shows what is left, and is expected to fail.
+
+## Cost
+Each watched key takes a message a second to each of its replicas. Workflows that wait for long are looked at more often: up to about 1,300 ordinary looks a second, where it was about 100. The format changes. These are reasoned, and not measured.

@@ -7,7 +7,9 @@ use std::task::{Context, Poll, Waker};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, Facts, Flow, LastRead, Reply, RoleId, Seen, Settings, StepId, TableId, Version};
+use crate::{
+    Bytes, Facts, FencingToken, Flow, LastRead, Reply, RoleId, Seen, Settings, Shard, StepId, TableId, Version,
+};
 
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
 /// The variants from `Seal` on are for workflows only.
@@ -176,6 +178,10 @@ pub enum Outcome {
         key: Bytes,
         token: u64,
     },
+    /// A key is no longer frozen under the token that was to be confirmed. Nor is any flow given this.
+    HoldLost,
+    /// The answer of a workflow that gave up on some seals. A gateway reopens their keys, and gives its flow an `Answer`.
+    AnswerAndReopen(Box<AnswerAndReopen>),
 }
 
 /// Turns a key's facts into the encoding of its value.
@@ -188,6 +194,23 @@ pub struct Reduced {
     pub digest: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerAndReopen {
+    pub reply: Reply,
+    pub fences: Vec<Fence>,
+    /// The workflow's shard, and the token below which that takes a frozen key to be in doubt.
+    pub decider: Shard,
+    pub doubted_below: FencingToken,
+}
+
+/// One attempt to seal one key, under a fencing token that no other attempt has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub table: TableId,
+    pub key: Bytes,
+    pub token: FencingToken,
+}
+
 impl Outcome {
     pub(crate) fn bytes_read(&self) -> usize {
         match self {
@@ -196,6 +219,16 @@ impl Outcome {
             Outcome::Reduced(keys) => keys.iter().map(|key| key.value.len()).sum(),
             Outcome::Values(values) => values.iter().flatten().map(|value| value.len()).sum(),
             _ => 0,
+        }
+    }
+
+    /// About how long a message with this outcome is, if that can be much.
+    pub(crate) fn bytes_carried(&self) -> usize {
+        match self {
+            Outcome::Answer(reply) => reply.body.len(),
+            Outcome::SealedValue(facts) => facts.view().bytes().len(),
+            Outcome::Folded { before, after } => before.as_ref().map_or(0, |before| before.len()) + after.len(),
+            other => other.bytes_read(),
         }
     }
 }

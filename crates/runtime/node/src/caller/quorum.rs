@@ -6,21 +6,19 @@
 //! limit, but only copies what its *suppliers* have said that they hold, and is refused once one of them has lost its
 //! data. So a key never has more facts than its limit times its replicas.
 
+mod judging;
+
 use std::mem::replace;
 
 use super::peers::Peers;
-use super::{Merger, Probe, Purpose, RESEND_DELAY, Responder, SubRequestStatus};
+use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers, ToReplica,
+    CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
+    ToReplica,
 };
-use crate::{
-    Bytes, Facts, FactsRef, FencingToken, Incarnation, MILLISECOND, Micros, NodeId, Outcome, Shard, TableId, Time,
-};
-
-/// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
-const HEDGE: Micros = 4 * MILLISECOND;
+use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
 pub struct Quorum {
     shard: Shard,
@@ -40,7 +38,7 @@ pub struct Quorum {
     /// How often the exchange has started again, because a supplier had ended.
     round: u32,
     /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
-    /// next five fields are such masks too.
+    /// next six fields are such masks too.
     asked: u8,
     /// The replicas that may be sent a merge which is not forced.
     allowed: u8,
@@ -48,8 +46,10 @@ pub struct Quorum {
     suppliers: u8,
     votes: u8,
     /// For a merge or a check, the replicas at which the key has reached its size limit. For a read, those that hold all of
-    /// `facts`.
+    /// `facts`. For a commit, those that are not frozen under its token.
     flagged: u8,
+    /// The replicas that a peer has said are as full as itself.
+    vouched: u8,
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
     frozen_at: Phase,
@@ -57,6 +57,8 @@ pub struct Quorum {
     coordinator: Option<NodeId>,
     /// On whose behalf this is, if it is a merge into a state that has a size limit.
     merger: Option<Merger>,
+    /// On whose word this is, if it is a gateway's reopening.
+    decider: Option<Box<Decider>>,
 }
 
 pub enum Stage {
@@ -113,11 +115,17 @@ impl Quorum {
             suppliers: 0,
             votes: 0,
             flagged: 0,
+            vouched: 0,
             frozen: 0,
             frozen_at: Phase::default(),
             coordinator: None,
             merger: None,
+            decider: None,
         }
+    }
+
+    pub fn on_the_word_of(self, decider: Decider) -> Quorum {
+        Quorum { decider: Some(Box::new(decider)), ..self }
     }
 
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
@@ -134,7 +142,7 @@ impl Quorum {
                 return Some(Quorum::merge(env, Merger::Forwarder(allowed), table, key.into(), facts.to_facts()));
             }
             ToReplica::Read => (Stage::Read, FactsRef::default()),
-            ToReplica::Fence { token } => (Stage::Fence { token }, FactsRef::default()),
+            ToReplica::Fence { token, .. } => (Stage::Fence { token }, FactsRef::default()),
             ToReplica::SealDecision { phase, sealed_value, payload } => {
                 (Stage::SealDecision { phase, payload: payload.into() }, sealed_value)
             }
@@ -160,7 +168,10 @@ impl Quorum {
     }
 
     pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
-        self.first_incarnations = peers.incarnations(env, self.shard);
+        self.first_incarnations = match self.stage {
+            Stage::Fence { .. } => peers.witnessed(env, self.shard),
+            _ => peers.incarnations(env, self.shard),
+        };
         self.choose_recipients(env, peers);
         let is_direct = matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. });
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
@@ -228,7 +239,10 @@ impl Quorum {
             }
             Stage::Check { .. } => ToReplica::Check { facts },
             Stage::Read => ToReplica::Read,
-            &Stage::Fence { token } => ToReplica::Fence { token },
+            &Stage::Fence { token } => {
+                let heard = std::array::from_fn(|index| self.first_incarnations[index].max(self.incarnations[index]));
+                ToReplica::Fence { token, heard }
+            }
             &Stage::FenceRepair { token } => {
                 ToReplica::WriteBack { phase: Phase::frozen(token), facts, suppliers: self.suppliers() }
             }
@@ -262,7 +276,11 @@ impl Quorum {
 
     fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
         let correlation_id = CorrelationId { round: self.round, ..correlation_id };
-        let message = Message::ToReplica(correlation_id, KeyRef { table: self.table, key: &self.key }, request);
+        let key = KeyRef { table: self.table, key: &self.key };
+        let message = match (&self.stage, &self.decider) {
+            (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
+            _ => Message::ToReplica(correlation_id, key, request),
+        };
         for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
             if replica_mask & 1 << replica_index != 0 {
                 env.outbox.send(node, &message);
@@ -290,6 +308,8 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
+            (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
             // A key is sealed only once, so one replica can tell whose seal it is.
             (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
@@ -297,7 +317,7 @@ impl Quorum {
             }
             (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
                 let is_own = SealPayload::decode(payload).token == token;
-                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::Busy });
+                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
             | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
@@ -308,10 +328,10 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
             }
             (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
-            (FromReplica::Room(phase) | FromReplica::Full(phase), Stage::Check { .. }) => {
+            (FromReplica::Room(phase) | FromReplica::Full(phase, _), Stage::Check { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
-                self.flagged |= if let FromReplica::Full(_) = reply { voter } else { 0 };
+                self.flagged |= if let FromReplica::Full(..) = reply { voter } else { 0 };
             }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
             (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
@@ -325,13 +345,18 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose == Purpose::Reopen => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
             (FromReplica::Stored(phase), Stage::Probe(_)) => {
                 self.probed = self.probed.max(phase);
                 self.votes |= voter;
+            }
+            (FromReplica::Stored(phase), Stage::SealDecision { phase: Phase::SEALED, .. })
+                if phase != Phase::SEALED =>
+            {
+                self.flagged |= voter
             }
             (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
                 self.learn_phase(phase);
@@ -344,8 +369,9 @@ impl Quorum {
                 covered("better value forced into a key past its limit");
                 self.force(env, correlation_id, voter);
             }
-            (FromReplica::Full(phase), Stage::Merge { .. }) => {
+            (FromReplica::Full(phase, vouched), Stage::Merge { .. }) => {
                 self.learn_phase(phase);
+                self.vouched |= vouched;
                 self.flagged |= voter;
             }
             (FromReplica::Facts(phase, facts), Stage::Read | Stage::Fence { .. }) => {
@@ -380,7 +406,8 @@ impl Quorum {
         if let Stage::Sealed { before, .. } = &mut self.stage {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
-        (self.stage, self.facts) = match self.stage {
+        (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
+            commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
             Stage::Fence { token } | Stage::FenceRepair { token } => (Stage::Fence { token }, Facts::default()),
@@ -412,6 +439,7 @@ impl Quorum {
         }
         self.votes &= if planted(Bug::EndedIncarnationKeepsItsVote) { u8::MAX } else { !ended };
         self.flagged &= !ended;
+        self.vouched &= if ended == 0 { u8::MAX } else { 0 };
         ended
     }
 
@@ -430,124 +458,6 @@ impl Quorum {
         }
         if facts == self.facts.view() {
             self.flagged |= voter;
-        }
-    }
-
-    /// Ends the exchange if a majority has voted. Otherwise it begins a repair if one is needed, or goes on waiting.
-    fn judge(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
-        let replicas = env.replicas(self.shard).len() as u32;
-        let majority = |mask: u8| mask.count_ones() > replicas / 2;
-        let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
-        match self.stage {
-            Stage::Sealed { ref payload, ref mut outcome, .. } if enough => {
-                let note = SealPayload::decode(payload).note;
-                let read = || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: note.into() };
-                return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
-            }
-            Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
-            Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
-            Stage::Fence { token }
-                if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>
-            {
-                covered("sealed value written back");
-                (self.stage, self.votes) = (Stage::FenceRepair { token }, self.flagged);
-                self.send(env, correlation_id, !self.votes);
-            }
-            Stage::Fence { .. } | Stage::FenceRepair { .. } if enough => {
-                return SubRequestStatus::Done(Outcome::SealedValue(std::mem::take(&mut self.facts)));
-            }
-            Stage::Read if enough && !majority(self.flagged) && !planted(Bug::ReadWithoutRepair) => {
-                covered("read repair");
-                env.counts.read_repairs += 1;
-                (self.stage, self.votes) = (Stage::ReadRepair, self.flagged);
-                self.send(env, correlation_id, !self.votes);
-            }
-            Stage::Read | Stage::ReadRepair if enough => {
-                return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
-            }
-            Stage::Check { .. } if enough => {
-                let full = majority(self.flagged).then(|| self.key.clone());
-                return SubRequestStatus::Done(Outcome::FullKeys(Vec::from_iter(full)));
-            }
-            // A coordinator may be one of several for the same merge, so what to do at a size limit is left to the owner.
-            Stage::Merge { .. } if matches!(self.merger, Some(Merger::Forwarder(_))) => {}
-            Stage::Merge { forced: false } if self.is_full(replicas) && !self.stays_unknown() => {
-                return SubRequestStatus::Done(Outcome::Full);
-            }
-            Stage::Merge { forced: false }
-                if self.votes != 0 && (self.flagged != 0 || self.merger == Some(Merger::Holder)) =>
-            {
-                covered("merge passed a limit to repair");
-                self.force(env, correlation_id, self.votes);
-            }
-            _ => {}
-        }
-        self.wait(env, correlation_id)
-    }
-
-    /// Acts on a majority's replies to a probe. What follows is a new round, in which its late replies do not count.
-    fn judge_probe(&mut self, env: &mut Env, correlation_id: CorrelationId, probe: Probe) -> SubRequestStatus {
-        let (token, all_have_answered) =
-            (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
-        self.stage = match (probe.purpose, probe.doubt(self.probed)) {
-            (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
-                return SubRequestStatus::Done(Outcome::Busy);
-            }
-            (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
-            (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
-            (_, Some(FencingToken(token))) => {
-                covered("key in doubt");
-                return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
-            }
-            (Purpose::Fence, None) => Stage::Fence { token },
-            (Purpose::Reopen, None) => Stage::SealDecision { phase: Phase::reopened(token), payload: Bytes::default() },
-        };
-        (self.votes, self.round) = (0, self.round + 1);
-        self.send(env, correlation_id, u8::MAX);
-        SubRequestStatus::Waiting
-    }
-
-    fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
-        if self.frozen != 0 && self.open > self.frozen_at {
-            covered("unfroze a replica that missed a release");
-            // The replica then says that the key has changed. Its reply to this must not pass for a vote.
-            let reopen = ToReplica::SealDecision { phase: self.open, sealed_value: FactsRef::default(), payload: &[] };
-            self.post(env, CorrelationId { sub_request: u32::MAX, ..correlation_id }, self.frozen, reopen);
-            return SubRequestStatus::RetryIn(RESEND_DELAY);
-        }
-        let replicas = env.replicas(self.shard).len() as u32;
-        match self.stage {
-            // No majority can be had until some replica thaws, and says so.
-            _ if replicas - self.frozen.count_ones() <= replicas / 2 => SubRequestStatus::Parked,
-            Stage::Read | Stage::Sealed { .. } if self.asked.trailing_ones() < replicas => {
-                SubRequestStatus::RetryIn(HEDGE)
-            }
-            _ => SubRequestStatus::Waiting,
-        }
-    }
-
-    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. They must be a majority,
-    /// so that if one of them loses its disk, another makes it full again as it catches up.
-    fn is_full(&self, replicas: u32) -> bool {
-        let silent = self.asked & !self.flagged & ((1 << replicas) - 1);
-        self.flagged.count_ones() > replicas / 2 && (silent == 0 || planted(Bug::FullIgnoresASilentReplica))
-            || self.flagged != 0 && planted(Bug::FullOnOneReplica)
-    }
-
-    /// Whether a gateway does better to say that it does not know than to say `full`. An incarnation that has ended
-    /// meanwhile may have stored the facts on a volume that is only unmounted. A workflow has no such choice.
-    fn stays_unknown(&self) -> bool {
-        let has_ended =
-            |index: usize| self.asked & 1 << index != 0 && self.first_incarnations[index] != self.incarnations[index];
-        self.merger == Some(Merger::Ordinary) && (0..self.incarnations.len()).any(has_ended)
-    }
-
-    fn trusts_one_replica(&self) -> bool {
-        match self.stage {
-            Stage::Merge { .. } => planted(Bug::AckOnOneCopy),
-            Stage::Fence { .. } => planted(Bug::SealFromOneReplica),
-            Stage::Sealed { .. } => planted(Bug::OneSealedReplicaSuffices),
-            _ => false,
         }
     }
 }

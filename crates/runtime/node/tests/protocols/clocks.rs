@@ -224,6 +224,41 @@ fn a_leader_whose_clock_runs_at_half_speed_stops_in_time() {
     assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR).contains(&retried), "retried for {retried} µs");
 }
 
+/// A leader that is a front sends itself a request, and half a minute later begins a call. One follower's clock runs at
+/// half speed from then on, so the leader's own must give the true age. Returns for how long the call was retried.
+fn retried_beside_a_slow_clock() -> Micros {
+    let (mut cluster, [leader, slow, _]) = (Cluster::with_groups(1), FLOWS);
+    cluster.fast.insert(slow, HOURS);
+    let own_request = cluster.send_to(leader, "pay j");
+    assert_eq!(cluster.answer(own_request), "Done");
+    cluster.wait(30 * SECOND);
+    cluster.stuck = Some("k");
+    let began = cluster.now;
+    cluster.send("order k");
+    run_slow(&mut cluster, slow, 50, 3 * RETRY_FOR, |_| {});
+    assert_eq!(cluster.leader(FLOWS), leader);
+    cluster.last_call - began
+}
+
+#[test]
+fn a_leader_that_sends_packets_to_itself_stops_in_time_beside_a_slow_clock() {
+    let retried = retried_beside_a_slow_clock();
+    assert!((RETRY_FOR - 10 * SECOND..RETRY_FOR).contains(&retried), "retried for {retried} µs");
+}
+
+/// Either would let a service that has forgotten the call charge again. Too few of the simulator's seeds show that.
+#[cfg(feature = "sim")]
+#[test]
+fn it_does_not_if_it_notes_the_start_late_or_believes_the_slow_clock() {
+    use becalm_node::sim_hooks::{Bug, plant};
+    for bug in [Bug::CallStartNotedLate, Bug::LowestAgeBelieved] {
+        plant(Some(bug));
+        let retried = retried_beside_a_slow_clock();
+        plant(None);
+        assert!(retried > RETRY_FOR, "with {bug:?}, retried for {retried} µs");
+    }
+}
+
 /// Its entries keep its followers from standing for election, although it sends next to no heartbeats.
 #[test]
 fn a_busy_leader_whose_clock_has_all_but_stopped_gives_way() {
@@ -381,4 +416,20 @@ fn an_answer_from_before_a_pause_corrects_no_other_clock() {
     cluster.cut_off.clear();
     cluster.wait(30 * SECOND);
     assert!(cluster.last_call <= woke, "called {} s after it began", (cluster.last_call - began) / SECOND);
+}
+
+#[test]
+fn certificates_are_checked_at_the_right_time_whichever_one_clock_is_wrong() {
+    let is_right = |cluster: &Cluster, node| (cluster.now + HOURS).abs_diff(cluster.shard_time(node).0) < SECOND;
+    for wrong in [0, 2 * HOURS] {
+        let mut cluster = Cluster::new();
+        cluster.fast.extend(FLOWS.into_iter().zip([wrong, HOURS, HOURS]));
+        cluster.wait(5 * SECOND);
+        assert!(FLOWS.iter().all(|&node| is_right(&cluster, node)));
+
+        // The last reading of a replica that is away does not count, and of two clocks the later does.
+        cluster.kill(FLOWS[2]);
+        cluster.wait(10 * SECOND);
+        assert_eq!(is_right(&cluster, FLOWS[0]), wrong < HOURS);
+    }
 }

@@ -12,9 +12,8 @@ use crate::stocked;
 
 static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, ..WATCHED_SETS };
 
-#[test]
-fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
-    let replica = SETS[0];
+/// A cluster in which this replica has just been started on a volume with a fact for which a workflow was told `full`.
+fn with_a_refused_fact_back(replica: NodeId) -> Cluster {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
     cluster.disconnect(&[GATE], &[replica]);
@@ -36,6 +35,29 @@ fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_fu
 
     cluster.anchors.insert(replica, anchor);
     cluster.restart_with(replica, volume);
+    cluster
+}
+
+#[test]
+fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
+    let mut cluster = with_a_refused_fact_back(SETS[0]);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
+}
+
+// Expected to fail: see "Known issues" in the README. The disks that are left are like those in
+// `a_forced_recovery_keeps_all_of_a_volume_that_was_not_vetted_yet`, where the volume's own fact was acknowledged.
+#[test]
+#[should_panic(expected = "a merge that was told `full` leaves nothing")]
+fn a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet() {
+    let [replica, lost, survivor] = SETS;
+    let mut cluster = with_a_refused_fact_back(replica);
+    await_admission(&mut cluster, replica);
+    mount(&mut cluster, lost, Volume::default());
+    cluster.anchors.remove(&survivor);
+    cluster.start(survivor);
+    cluster.wait(3 * SECOND);
+    cluster.found(SETS.into_iter().find(|&node| cluster.status(node).needs_founding).expect("the shard waits"));
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
 }
@@ -219,4 +241,30 @@ fn nothing_follows_from_a_fact_that_is_given_up_and_the_rules_go_on() {
         }
         assert_eq!(cluster.figure(replica, "rule_bytes"), 0);
     }
+}
+
+/// No second replica is admitted while one is being vetted, so it takes a planted bug to get this far.
+#[cfg(feature = "sim")]
+#[test]
+fn a_peer_that_has_not_caught_up_is_no_evidence_against_a_fact() {
+    use becalm_node::sim_hooks::{Bug, plant};
+
+    let (mut cluster, [replica, holder, lacker]) = (Cluster::new(), SETS);
+    cluster.disconnect(&[GATE, replica, holder], &[lacker]);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let digest = cluster.status(replica).digest;
+    let volume = mount(&mut cluster, replica, Volume::default());
+    cluster.cut_links.retain(|link| link.0 != replica);
+    await_admission(&mut cluster, replica);
+    mount(&mut cluster, replica, volume);
+    await_admission(&mut cluster, replica);
+
+    // The only other copy is lost. Its successor answers pulls, but cannot catch up.
+    plant(Some(Bug::NoWaitForData));
+    cluster.restart_with(holder, Default::default());
+    await_admission(&mut cluster, holder);
+    plant(None);
+    cluster.wait(3 * SECOND);
+    assert!(!cluster.status(holder).data_missing && !cluster.status(holder).ready);
+    assert_eq!(cluster.status(replica).digest, digest, "the only copy of a fact has been given up");
 }

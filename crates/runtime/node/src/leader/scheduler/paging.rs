@@ -1,5 +1,6 @@
 //! Which workflows are in memory. Those that wait are suspended when they have waited long or memory is short, so they
-//! keep no other out. Each is brought back for a *look* when its reminder is due, or when its client asks.
+//! keep no other out. Each is brought back for a *look* when its reminder is due, when its key changes,
+//! or when its client asks.
 
 use super::{Act, Scheduler};
 use crate::caller::{Owner, WAIT_LEASE};
@@ -7,7 +8,7 @@ use crate::consensus::{Answer, Resident};
 use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Context;
-use crate::leader::suspended::WORK_OF_A_LOOK;
+use crate::leader::suspended::{StoredJournal, WORK_OF_A_LOOK};
 use crate::leader::workflow::{Footprint, Workflow};
 use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
@@ -35,8 +36,7 @@ pub struct Paging {
     refunded: usize,
     /// Whether the next look waits for something other than the time.
     is_held_up: bool,
-    /// Whether the last answered workflow to leave memory had waited for its settlements in vain.
-    pub are_settlements_stuck: bool,
+    is_calendars_turn: bool,
 }
 
 impl Paging {
@@ -45,7 +45,6 @@ impl Paging {
         self.total.journal = self.total.journal + after.journal - before.journal;
         self.total.memory = self.total.memory + after.memory - before.memory;
         self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
-        self.total.settling = self.total.settling + after.settling - before.settling;
         self.total.expected_cost = self.total.expected_cost + after.expected_cost - before.expected_cost;
         env.memory.update(Holder::Workflows, before.memory, after.memory);
     }
@@ -111,17 +110,27 @@ impl Scheduler {
         let Footprint { journal, memory, looked_at, .. } = self.paging.total;
         assert!(!self.running.is_empty() || journal + memory + looked_at == 0, "each change of a footprint is counted");
         self.evict(cx, resident);
+        if self.is_crowded() {
+            self.end_overdue_looks(cx, self.paging.is_short, memory_for_looks(cx.env) / 2);
+        }
+        self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
-        if !self.shared.suspended.calendar.is_behind() {
+        if !self.has_looks_due() {
             self.paging.refunded = 0;
         }
     }
 
     pub(super) fn next_look(&self) -> Time {
         let calendar = &self.shared.suspended.calendar;
-        let is_wanted = calendar.is_behind() && !self.paging.is_held_up;
-        calendar.next_tick().min(if is_wanted { self.paging.paid_at } else { Time::MAX })
+        let is_wanted = self.has_looks_due() && !self.paging.is_held_up;
+        let sweep_at = if self.is_crowded() { self.looks.next_sweep() } else { Time::MAX };
+        calendar.next_tick().min(sweep_at).min(if is_wanted { self.paging.paid_at } else { Time::MAX })
+    }
+
+    /// Whether the looks in memory may be keeping out other looks, or new workflows.
+    fn is_crowded(&self) -> bool {
+        self.paging.is_short || self.paging.is_held_up && self.has_looks_due()
     }
 
     fn evict(&mut self, cx: &mut Context, resident: &Resident) {
@@ -138,7 +147,7 @@ impl Scheduler {
         {
             let is_short = self.is_short(cx.env);
             let workflow = self.running.get(&id).filter(|it| it.should_be_suspended(now, suspend_after, is_short));
-            let Some(workflow) = workflow else { continue };
+            let Some(workflow) = workflow.filter(|it| !it.is_advancing(cx)) else { continue };
             let committed = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
             if workflow.journal.suspended {
                 self.page_out(cx, id, None);
@@ -149,18 +158,40 @@ impl Scheduler {
         }
     }
 
+    fn has_looks_due(&self) -> bool {
+        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty()
+    }
+
+    /// Those that their keys have woken take turns with those whose reminders are due.
+    fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
+        self.paging.is_calendars_turn = !self.paging.is_calendars_turn;
+        let is_calendars_turn = self.paging.is_calendars_turn && self.shared.suspended.calendar.is_behind();
+        match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
+            Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
+            None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
+        }
+    }
+
     fn look(&mut self, cx: &mut Context) {
         // Looks are made in bursts, so that their writes share an entry.
-        while self.shared.suspended.calendar.is_behind() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
-            self.paging.is_held_up = self.paging.total.looked_at >= memory_for_looks(cx.env) || !cx.proposer.has_room();
+        while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
+            let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
+            self.paging.is_held_up = is_out_of_memory || !cx.proposer.has_room();
             if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
-            let due = self.shared.suspended.next_due(cx, self.paging.are_settlements_stuck);
+            let due = self.next_due(cx);
             match due.filter(|(id, _)| !self.running.contains_key(id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
                 None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
             }
+        }
+    }
+
+    /// Looks at the suspended workflows whose locks others are waiting for.
+    pub(super) fn look_at_wanted(&mut self, cx: &mut Context) {
+        for id in std::mem::take(&mut self.shared.locks.wanted) {
+            self.with_any(cx, id, |_, _, _| {});
         }
     }
 
@@ -180,8 +211,8 @@ impl Scheduler {
         }
     }
 
-    /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response or an operator, and is no
-    /// look, so it is not charged.
+    /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response, an operator or a seal,
+    /// and is no look, so it is not charged.
     pub(super) fn with_any(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
@@ -190,7 +221,13 @@ impl Scheduler {
         }
     }
 
-    fn look_at(&mut self, cx: &mut Context, id: WorkflowId, journal: &[u8], waiter: Option<(NodeId, CorrelationId)>) {
+    fn look_at(
+        &mut self,
+        cx: &mut Context,
+        id: WorkflowId,
+        journal: &StoredJournal,
+        waiter: Option<(NodeId, CorrelationId)>,
+    ) {
         let work = self.page_in(cx, id, journal, waiter, |_, _, _| {});
         if Paging::is_chargeable(work, waiter.is_some()) {
             self.paging.charge(cx.env, WORK_OF_A_LOOK + work);
@@ -203,25 +240,29 @@ impl Scheduler {
         &mut self,
         cx: &mut Context,
         id: WorkflowId,
-        journal: &[u8],
+        journal: &StoredJournal,
         waiter: Option<(NodeId, CorrelationId)>,
         after: impl Act,
     ) -> usize {
-        let (replayed, work) = metered(|| self.replay(cx, id, journal, true));
+        let (replayed, work) = metered(|| self.replay(cx, id, &journal.bytes, Some(journal.notes)));
         cx.run_queue.charge(cx.env, work);
         let Some(mut replayed) = replayed else { return work };
-        if let Some(Answer::Given(_)) = cx.proposer.read_once(cx.disk, &replayed.workflow.name) {
-            // Looks that wait for a dead shard must not hold up the others. One that is left out has its next reminder.
-            if !self.paging.are_settlements_stuck || self.paging.total.settling < memory_for_looks(cx.env) / 2 {
-                self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
-            }
+        self.looks.begin(cx.env.now, id);
+        self.watches.remove(cx, id);
+        let answer = cx.proposer.read_once(cx.disk, &replayed.workflow.name);
+        if let Some(Answer::Given(..)) = answer {
+            self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
             return work;
         }
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
             waiter.into_iter().for_each(|(node, correlation_id)| workflow.add_waiter(cx, node, correlation_id));
-            workflow.go_on(cx, shared, next);
+            workflow.send_settlements(cx, shared);
+            match answer {
+                Some(Answer::Withheld(_, reply)) => workflow.go_on_to(cx, shared, reply),
+                _ => workflow.go_on(cx, shared, next),
+            }
             after(workflow, cx, shared);
         });
         work
@@ -231,7 +272,8 @@ impl Scheduler {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
-        self.paging.are_settlements_stuck |= workflow.is_answered();
+        self.looks.forget(id);
+        workflow.watched().into_iter().for_each(|read| self.watches.add(cx, &mut self.shared.numbers, id, read));
         self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
         self.paging.update(cx.env, workflow.footprint(), Footprint::default());
         workflow.suspend(cx, &mut self.shared, journal);
