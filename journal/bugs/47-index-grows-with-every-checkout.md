@@ -1,6 +1,6 @@
 # 47. Memory grew with every checkout ever made
 
-**This is still open for a store that is over a thousand times the size of its node's memory.**
+**Part of this is still open,** for a store that is over a thousand times the size of its node's memory.
 
 ## How it showed
 A store of 16 million keys was opened with a budget of 16 MiB, and pinned more than that at once. Answers and sealed keys are kept for ever, so a store only grows.

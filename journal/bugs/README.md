@@ -2,9 +2,9 @@
 
 One file for each bug that was known at commit 08985fa, or has been found since: how it showed, its cause, its fix, the test that shows it, what the fix cost, and what an independent review found.
 Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
-[two tests that failed by chance](flaky-drain-tests.md) have a file too.
+there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), and on [what had only been suspected](suspicions.md). Some numbers above 68 were never used.
 
-The fixes changed what nodes store and send, from format 12 to 13. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+The fixes changed what nodes store and send, from format 12 to 14. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
 
 ## Lost data and wrong answers that need no mistake by an operator
 | | Bug | State |
@@ -51,23 +51,23 @@ The fixes changed what nodes store and send, from format 12 to 13. Each format [
 ## Work that stops or hangs, and memory that grows
 | | Bug | State |
 | --- | --- | --- |
-| 35 | [One dead shard of carts stopped the checkouts of all the others](35-dead-shard-stops-all-checkouts.md) | **Partly open** |
+| 35 | [One dead shard of carts stopped the checkouts of all the others](35-dead-shard-stops-all-checkouts.md) | Fixed |
 | 36 | [A workflow hung at a full key while one replica was away](36-workflow-hangs-at-a-full-key.md) | **Partly open** |
 | 37 | [A full key got 504 for as long as a replica was away](37-full-key-gets-504.md) | **Partly open** |
-| 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | **Open** |
+| 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | Fixed |
 | 39 | [A leader whose checkpoint was stuck refused all checkouts, and `status` said healthy](39-stuck-checkpoint-at-a-leader.md) | Fixed |
 | 40 | [A payment that was seconds old was not retried](40-recent-payment-is-not-retried.md) | Fixed |
 | 41 | [After an outage, calls were retried far too late](41-calls-retried-too-late.md) | **Partly open** |
 | 42 | [A provider's outage exhausted all three Cart replicas](42-frozen-keys-exhaust-replicas.md) | Fixed |
-| 43 | [No leader was elected while syncs took 0.6 s](43-no-leader-on-slow-disks.md) | **Partly open** |
+| 43 | [No leader was elected while syncs took 0.6 s](43-no-leader-on-slow-disks.md) | Fixed |
 | 44 | [A follower with a slow disk never trimmed its Raft log](44-slow-follower-never-trims-its-log.md) | Fixed |
 | 45 | [A slow snapshot exhausted the healthy leader](45-slow-snapshot-exhausts-the-leader.md) | Fixed |
 | 46 | [A shard that was slow for 4 s stayed down for 48 more](46-slow-shard-stays-down.md) | Fixed |
 | 47 | [Memory grew with every checkout ever made](47-index-grows-with-every-checkout.md) | **Partly open** |
 | 48 | [One cut link stopped deduplication records from being reclaimed](48-cut-link-stops-reclaiming.md) | Fixed |
 | 49 | [A rule's backlog refused writes that no rule reads](49-rule-backlog-refuses-writes.md) | Fixed |
-| 50 | [Carts are held for long before the provider is called](50-carts-held-before-the-provider-is-called.md) | **Open** |
-| 51 | [Workflows at a threshold go on minutes late](51-workflows-at-a-threshold-go-on-late.md) | **Open** |
+| 50 | [Carts are held for long before the provider is called](50-carts-held-before-the-provider-is-called.md) | Fixed |
+| 51 | [Workflows at a threshold go on minutes late](51-workflows-at-a-threshold-go-on-late.md) | **Partly open** |
 | 52 | [Hanging calls stopped honest checkouts](52-hanging-calls-use-up-ports.md) | Fixed |
 
 ## Deadlines, and what one client can do to the others
@@ -84,7 +84,7 @@ The fixes changed what nodes store and send, from format 12 to 13. Each format [
 | 61 | [Long identities disabled `workflows`, `cancel` and `resolve`](61-long-identities-disable-commands.md) | Fixed |
 | 62 | [Small values of a wide type escaped the budget](62-wide-types-escape-the-budget.md) | Fixed |
 | 63 | [Calls in flight were outside the account of memory](63-calls-in-flight-outside-the-account.md) | Fixed |
-| 64 | [One large key takes its replicas to many times its size](64-large-key-exhausts-its-replicas.md) | **Open** |
+| 64 | [One large key took its replicas to many times its size](64-large-key-exhausts-its-replicas.md) | Fixed |
 | 65 | [Anyone could make `poll`, `ledger` and `chat` answer 422 for ever](65-examples-answer-422-for-ever.md) | **Partly open** |
 | 66 | [A gateway that can serve says for 15 s that it cannot](66-gateway-is-unhealthy-while-a-shard-is-down.md) | Fixed |
 | 67 | [A draining gateway closes idle connections unread](67-draining-gateway-breaks-requests.md) | Fixed |
@@ -93,5 +93,23 @@ The fixes changed what nodes store and send, from format 12 to 13. Each format [
 ## Found while those were being fixed
 | | Bug | State |
 | --- | --- | --- |
-| 69 | [A long entry on a slow link deposes each leader in turn](69-long-entry-deposes-its-leader.md) | **Open** |
-| 70 | [An answer that is longer than a quarter of a gateway's memory is never delivered](70-long-answer-is-never-delivered.md) | **Open** |
+| 69 | [A long entry on a slow link deposed each leader in turn](69-long-entry-deposes-its-leader.md) | Fixed |
+| 70 | [An answer that is longer than a quarter of a gateway's memory is never delivered](70-long-answer-is-never-delivered.md) | Fixed |
+| 75 | [In a surge, new connections crowd out answers](75-new-connections-crowd-out-answers.md) | Fixed |
+| 76 | [After a flood, HAProxy opens a connection for every request](76-balancer-stops-reusing-connections.md) | Fixed |
+| 80 | [With two leaders cut apart, a heavy load of checkouts got none confirmed](80-cut-leaders-confirm-nothing-under-load.md) | Fixed |
+| 81 | [Copies of the digests took a small node to several times its budget](81-digests-fill-a-small-node.md) | Fixed |
+| 85 | [A start deleted what may have been the only copy](85-a-start-deletes-what-may-be-the-only-copy.md) | Fixed |
+| 86 | [`status --ready` passed with a cut link or a stuck checkpoint](86-ready-with-a-cut-link-or-a-stuck-checkpoint.md) | Fixed |
+| 90 | [A gateway whose program has no roles says that it is not ready](90-gateway-with-no-roles-is-never-ready.md) | Fixed |
+| 91 | [A busy key stays in debt after its burst is over](91-busy-key-stays-in-debt.md) | **Open** |
+| 92 | [A surge leaves some kinds of request far less than their share](92-surge-starves-some-requests.md) | **Open** |
+| 93 | [Responses bring more workflows into memory than the budget allows](93-responses-exceed-memory.md) | **Open** |
+| 95 | [Rules never derived again what a forced recovery had forgotten](95-derived-facts-lost-by-a-forced-recovery.md) | Fixed |
+| 96 | [One wrong clock stopped every call over HTTPS](96-one-wrong-clock-stops-https-calls.md) | Fixed |
+| 97 | [Two `close`s gave different final values](97-two-closes-differ.md) | Fixed |
+| 98 | [Requests that are resent for ever kept their window from all others](98-resends-starve-a-window.md) | Fixed |
+| 99 | [Folds of a large value took several times a node's memory](99-fold-records-hold-large-values.md) | Fixed |
+| 105 | [Forced recovery of a cart's own shard let it be paid for twice](105-forced-recovery-forgets-a-seal.md) | Fixed |
+| 115 | [A failed call was not retried while first attempts kept its service busy](115-retries-starve-behind-first-attempts.md) | Fixed |
+| 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
