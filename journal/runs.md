@@ -42,6 +42,7 @@ These are all of those trials, with their attempts in brackets. Most shared very
 | `recovery-groups`, with an operator who keeps at it | 21122 |  | Held (39,795) |
 
 The rush was given 32 MiB after it had failed with 16. A Checkout leader then takes about 50 MiB more than its budget, at either size, and the check allows the budget and 32 MiB more.
+The run with 16 MiB has since been put back, as `rush-small`.
 
 ### 1374045
 The whole check: `verify/check 21000 4`, on six cores of its own, in 28 minutes. None of the 3,464,974 attempts had a wrong answer.

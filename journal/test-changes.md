@@ -593,3 +593,23 @@ asks for, where it took the first read's. That is still one id, and other steps 
 - The generator sent any number of retries in one turn of its loop, so when connections were refused its arrivals fell up to 20 s behind, and [a surge outlasted its time](bugs/75-new-connections-crowd-out-answers.md). It now queues them, and keeps to its schedule.
   The workload and the targets are the same. `08985fa`, which never refused, misses the same targets with either.
 - `a_response_that_can_never_fit_costs_nobody_else_a_connection` required that response's connection to be closed at once, which was [a bug](bugs/70-long-answer-is-never-delivered.md). It must now be closed, and its memory freed, when its 10 s are up. The other client must be served as before.
+
+## A review of the mended simulator, the audit and the surge
+By a reviewer who wrote none of the changes. The verdicts are from reading them, unless a run is named.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `still_crowded` and `met_a_backlog` | Yes, for a few seeds outside `cargo test`, such as `auction` 30 and `limits.calm` 9. | **No**, since they also applied to seeds that had passed without them. *Mended:* the old rule is judged first, a seed that needs the allowance is counted, and the examples' seeds in `overload.rs` must need none. |
+| Keys wear out no faster in a surge | Yes. It compared the rates of two different mixes of requests. | It is another workload, with the same limits. The examples' 36 seeds in `overload.rs` pass with the old one too. |
+| A slow shard is fast as soon as its trouble ends | Yes. A fault of 4 s lasted for up to 19. | The load is lighter and the rule stricter. The same 36 seeds pass with the old slowness too. |
+| Most of five seeds must catch a bug in flow control | It was brittle. | Yes. No limit moved, and seeds 0 and 1 must still pass whole without a bug. Both still caught theirs when this was written, seed 1 by little (88.6%, where 90% is needed). |
+| "No hold is left" | Yes | Stricter. The risk was that endings would go uncounted. In 280 seeds of Quillmart, half of them optimised, all 11,569 workflows that sealed and finished had a counted ending. |
+| `Forgotten` | Yes | Yes. Only a leader's own traces are renamed, and not what reaches the log, so such a workflow fails the run if it is admitted or has an effect. |
+| `waits_at` | Yes | Yes. It still allows one step, which is the one that the reference asks for. |
+| The fuzz target `log`, `drain` in `syncs.rs`, and the longer `copied_backup` and `full_disks` | Yes, or too weak | No assertion has changed. The fuzzer no longer copies an old copy back. |
+| `workflows(tries=3)` after a forced recovery | Yes. The manual lets the command fail while a group changes its leader. | Any other error, or a third of these, is still a trouble. |
+| `reopen_keys_in_doubt` waits for up to 90 s | Not for `force_recover`, which had never failed for that reason | **No**, since the rules for calm were off meanwhile. *Undone* for `force_recover`, which has its 15 s again. Only the new recoveries that forget payments wait longer. |
+| `rush` with 32 MiB | **No.** With 16 MiB it had found [a real bug](bugs/81-digests-fill-a-small-node.md). | **No.** *Mended:* `rush-small` has 16 MiB. It is expected to fail the limit of 70 s, which is [a known issue](bugs/41-calls-retried-too-late.md), and may fail nothing else. |
+| The generator's `direct_sends` | Yes. Its arrivals fell up to 20 s behind their schedule. | The schedule, the retries and the targets are the same. A retry that queues for too long counts as refused, and the queue counts as the generator's lag. With this change alone the surge still failed, by its author's run. |
+| HAProxy keeps idle connections | Its configuration was [at fault](bugs/76-balancer-stops-reusing-connections.md). | The clients and limits are the same, and the manual has the same two lines. Gateways get fewer connections, so earlier results behind a balancer are not comparable. |
+| `a_response_that_can_never_fit_…` | Yes. It required the very close that was bug 70. | **No.** With the rule that it guarded taken out, all 103 tests of HTTP passed. *Mended:* `an_answer_that_is_not_spared_and_cannot_fit_…` fails without that rule. |

@@ -395,16 +395,16 @@ class Faults:
             self.reopen_keys_in_doubt()
             self.heal(2.2)
 
-    def reopen_keys_in_doubt(self, meanwhile=lambda row: None):
-        """Carts that were frozen at a forced recovery wait for an operator. One may be listed only when its payment is declined,
-        so the operator keeps at it until every workflow that was there at first has ended."""
+    def reopen_keys_in_doubt(self, meanwhile=lambda row: None, keeps_at_it=False):
+        """Carts that were frozen at a forced recovery wait for an operator, who has 15 s. After a recovery that forgets payments, one may
+        be listed only when its payment is declined, so the operator `keeps_at_it` until every workflow that was there at first has ended."""
         c, start, inherited = self.cluster, time.monotonic(), set()
         with c.change("carts in doubt reopened"):
             c.revive(list(c.down))
             for seconds in itertools.count(1):
                 time.sleep(1)
                 rows = c.workflows(tries=3)  # The founder is still handing groups back.
-                inherited.update(row["workflow"] for row in rows if seconds <= 3)
+                inherited.update(row["workflow"] for row in rows if keeps_at_it and seconds <= 3)
                 for row in rows:
                     meanwhile(row)
                     if row["waits_for"] == "operator" and not row["identity"]:

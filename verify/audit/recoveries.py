@@ -104,7 +104,7 @@ class Recoveries(Backups):
             rivals = {cart: shop.order(rng, declines=1) for cart in carts[:20]}
             said = outcomes(await through_spare(shop, "checkout", {**orders, **rivals}))
             self.expect(said.keys() <= set(NOT_FINAL), f"their checkouts wait for the operator: {said}")
-            await asyncio.to_thread(self.reopen_keys_in_doubt, self.resolve_if_expired)
+            await asyncio.to_thread(self.reopen_keys_in_doubt, self.resolve_if_expired, keeps_at_it=True)
             await buy(shop, rng, rivals, tries=6)
             said = await buy(shop, rng, orders, tries=6)
             self.expect(said == {"confirmed": len(carts)}, f"the forgotten checkouts are confirmed when sent again: {said}")
