@@ -42,3 +42,11 @@ In a lasting overload most new connections are refused, and a few are reset afte
 can bring that about for all newcomers, where it took about ten times as many. Open connections, such as a balancer's, are not affected. That is reasoned, and not measured.
 
 A refusal takes no time, so impatient clients dial far more often than when their attempts were ignored. The generator's 20 threads make 500,000 attempts a second and cannot keep up, so the benchmark says "unsure" at best.
+
+## Review
+An independent review found one flaw, which is fixed. A gateway listened again after 0.9 s even if it was still in debt, and the debt could grow with each spell. While the gateway stayed behind, a short backlog was then
+neither accepted nor refused until all of that was paid, so a newcomer could wait for many seconds with no answer. What is left of a debt is now written off when the gateway listens again.
+`a_server_that_listens_again_leaves_no_newcomer_waiting_for_its_debt_to_be_paid` failed before. The surge was not run again after this change.
+
+A drain serves a backlog that was waiting for tokens (`a_drain_serves_a_backlog_that_was_waiting_for_tokens`). By reading, a gateway that is not draining always listens again within 0.9 s,
+one with idle time refills its bucket in some 40 ms, and the admin port has a bucket of its own. A check of `/healthz` can be refused like any newcomer, so the manual's section on HAProxy now says so too.

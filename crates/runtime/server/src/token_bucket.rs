@@ -33,6 +33,11 @@ impl TokenBucket {
         self.whole_at = self.whole_at.max(now) + count as u64 * self.gap;
     }
 
+    /// Writes off any debt, so that tokens are earned from `now`.
+    pub fn forgive(&mut self, now: Time) {
+        self.whole_at = self.whole_at.min(now + self.burst * self.gap);
+    }
+
     /// Earns at once what it would have in this much `time`.
     pub fn earn(&mut self, time: Micros) {
         self.whole_at = Time(self.whole_at.0.saturating_sub(time));

@@ -122,13 +122,15 @@ impl Server {
         }
     }
 
-    /// Listens again once all that was accepted has been served or refused, and paid for.
+    /// Listens again once all that was accepted has been served or refused, and paid for, or when its time is up.
     fn resume_listening(&mut self, now: Time, refusing_since: Time) {
         (self.next_accept, self.backlog_since) = (Time::MAX, Time::MAX);
         let has_caught_up = !self.has_queued_work() && self.newcomers.available(now) > 0;
         let is_due = has_caught_up || now >= refusing_since + LONGEST_WAIT;
         if is_due && !self.going_away && SockRef::from(&self.listener).listen(self.limits.backlog()).is_ok() {
             self.refusing_since = None;
+            // A short backlog would otherwise wait, unanswered, for as long as the debt took to pay.
+            self.newcomers.forgive(now);
         }
     }
 

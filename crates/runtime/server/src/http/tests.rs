@@ -148,7 +148,10 @@ impl Rig {
 
     fn iterate(&mut self) {
         let mut events = Events::with_capacity(1024);
-        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        // A process that is stopped and continued has its wait interrupted.
+        while let Err(error) = self.poll.poll(&mut events, Some(Duration::from_millis(1))) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted);
+        }
         events.iter().for_each(|event| self.server.handle_event(Source::of(event.token()).1, event));
         self.server.receive(self.now, self.poll.registry(), &mut |caller, request| {
             self.handled.push((caller, request.target.into()));

@@ -65,3 +65,36 @@ fn a_second_long_answer_is_504_until_the_first_is_sent_or_its_time_is_up() {
         assert!(rig.read(&client, "the end").ends_with("the end"));
     }
 }
+
+/// The handler's own answers are never spared, and nor is one that only just fits while another is.
+#[test]
+fn an_answer_that_is_not_spared_and_cannot_fit_costs_only_its_own_connection() {
+    let mut rig = Rig::new(8, LIMIT);
+    let mut honest = rig.client(&format!("POST /p HTTP/1.1\r\nContent-Length: 60001\r\n\r\n{}", "x".repeat(60_000)));
+    let _reader = rig.client(LATER);
+    rig.run_until(|rig| rig.server.buffered_bytes >= 60_000 && !rig.later.is_empty());
+    rig.now += 9 * SECOND;
+    let origin = rig.server.requests.take_origin(rig.later[0]).unwrap();
+    rig.server.deliver(rig.now, rig.later[0], origin, &Response::json(200, vec![b' '; 64 << 20]), false);
+    assert_eq!(rig.server.connections.len(), 1);
+    honest.write_all(b"!").unwrap();
+    assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
+}
+
+/// The stalling client has one connection at a time, and asks again as soon as that is closed.
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "every attempt got 504")]
+fn a_client_that_reads_none_of_its_long_answers_does_not_keep_others_from_theirs() {
+    let (mut rig, long) = (Rig::new(8, LIMIT), long());
+    let is_served = (0..3).any(|_| {
+        let _never_reads = answered(&mut rig, &long);
+        rig.now += 5 * SECOND;
+        let honest = answered(&mut rig, &long);
+        let is_served = rig.read(&honest, "}").starts_with("HTTP/1.1 200");
+        rig.now += 6 * SECOND;
+        rig.iterate();
+        is_served
+    });
+    assert!(is_served, "every attempt got 504");
+}

@@ -100,3 +100,44 @@ fn one_long_backlog_of_clients_that_hung_up_after_another_gets_further_attempts_
     }
     assert!(is_refusing(&rig));
 }
+
+/// Overdraws the bucket by several seconds' worth, with long backlogs that are each followed by a spell of refusing.
+fn run_up_a_debt(rig: &mut Rig) {
+    let count = backlog(&rig.server.listener).1.min(4000);
+    for _ in 0..28_000 / count {
+        connect_and_hang_up(rig, count);
+        rig.iterate();
+        rig.now += LONGEST_WAIT;
+        rig.iterate();
+    }
+}
+
+#[test]
+fn a_server_that_listens_again_leaves_no_newcomer_waiting_for_its_debt_to_be_paid() {
+    let mut rig = rig();
+    let _busy = keep_behind(&mut rig);
+    run_up_a_debt(&mut rig);
+    let (before, _newcomer) = (rig.server.accepted, rig.client("GET / HTTP/1.1\r\n\r\n"));
+    rig.run_until(|rig| rig.server.next_accept != Time::MAX || rig.server.accepted > before);
+    for _ in 0..9 {
+        rig.now += 100 * MILLISECOND;
+        rig.iterate();
+    }
+    assert!(rig.server.has_queued_work());
+    assert!(rig.server.accepted > before, "it has been neither accepted nor refused");
+}
+
+#[test]
+fn a_drain_serves_a_backlog_that_was_waiting_for_tokens() {
+    let mut rig = rig();
+    let _busy = keep_behind(&mut rig);
+    rig.iterate();
+    rig.server.newcomers.take_many(rig.now, rig.server.newcomers.available(rig.now));
+    let newcomers = [(); 50].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
+    rig.run_until(|rig| backlog(&rig.server.listener).0 == newcomers.len());
+    rig.iterate();
+    assert_eq!(backlog(&rig.server.listener).0, newcomers.len());
+    rig.server.drain(false);
+    newcomers.iter().for_each(|client| assert!(rig.read(client, "GET /new ").starts_with("HTTP/1.1 200")));
+    assert!(is_refusing(&rig));
+}
