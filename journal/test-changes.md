@@ -613,3 +613,8 @@ By a reviewer who wrote none of the changes. The verdicts are from reading them,
 | The generator's `direct_sends` | Yes. Its arrivals fell up to 20 s behind their schedule. | The schedule, the retries and the targets are the same. A retry that queues for too long counts as refused, and the queue counts as the generator's lag. With this change alone the surge still failed, by its author's run. |
 | HAProxy keeps idle connections | Its configuration was [at fault](bugs/76-balancer-stops-reusing-connections.md). | The clients and limits are the same, and the manual has the same two lines. Gateways get fewer connections, so earlier results behind a balancer are not comparable. |
 | `a_response_that_can_never_fit_…` | Yes. It required the very close that was bug 70. | **No.** With the rule that it guarded taken out, all 103 tests of HTTP passed. *Mended:* `an_answer_that_is_not_spared_and_cannot_fit_…` fails without that rule. |
+
+## A sync for a new term, in the count of hops and syncs
+When `closes.calm` was added, `latency.rs` counted one sync too many for a workflow's read of another shard, at seeds 76 and 84. The packets showed why. That read was the first packet from its leader to that shard,
+whose replicas then logged the leader's term, as they have always done once in a term. The count already left out requests that met a node's other housekeeping, and now leaves out those that meet this.
+Every request's main line must still be counted, and every count must still equal the plan's.

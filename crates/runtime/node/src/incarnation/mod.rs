@@ -24,7 +24,7 @@ use probation::Witnesses;
 use crate::clocks::Clocks;
 use crate::env::Env;
 use crate::last_seen::{LastSeen, LogProgress};
-use crate::sim_hooks::{Bug, planted};
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::{Disk, Identity, Record, Stage};
 use crate::wire::{Founding, Header, MAX_REPLICAS};
 use crate::{Anchor, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
@@ -249,6 +249,7 @@ impl Lifecycle {
     /// Records a Raft term of any shard. A shard that is founded again must go on from above its old terms.
     pub fn handle_term(&mut self, disk: &mut Disk, term: Term) {
         if term > self.identity.highest_term {
+            covered("term saved");
             self.identity.highest_term = term;
             self.save_unless_waiting(disk);
         }

@@ -17,8 +17,8 @@ const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
 /// Enough time for a workflow that waits at a threshold to read again, and for a shard to choose a leader.
 const QUIET_PERIOD: Micros = 3 * SECOND;
-/// What nodes do once a second that takes a sync or a Raft entry, which a request may then have to wait behind.
-const HOUSEKEEPING: [&str; 2] = ["clock saved", "watermark asked for"];
+/// What nodes do once a second, or once in a term, that takes a sync or a Raft entry, which a request may then have to wait behind.
+const HOUSEKEEPING: [&str; 3] = ["clock saved", "watermark asked for", "term saved"];
 
 impl World<'_> {
     pub fn run(&mut self, measure_idling: bool) -> Result<(), Violation> {
