@@ -50,3 +50,6 @@ neither accepted nor refused until all of that was paid, so a newcomer could wai
 
 A drain serves a backlog that was waiting for tokens (`a_drain_serves_a_backlog_that_was_waiting_for_tokens`). By reading, a gateway that is not draining always listens again within 0.9 s,
 one with idle time refills its bucket in some 40 ms, and the admin port has a bucket of its own. A check of `/healthz` can be refused like any newcomer, so the manual's section on HAProxy now says so too.
+
+Some of the new tests depended on the machine's speed: if the process was stopped for a second, the kernel reported that wait, and a request was late. In `surges.rs` the clock now starts at zero, where nothing can have waited.
+The test of refunds then passed without them, so it now requires every hundred newcomers to be accepted in one iteration, and fails without refunds again. Those tests pass in a process that is stopped for 1.2 s after every 0.3 s or so.

@@ -318,6 +318,7 @@ fn a_response_that_can_never_fit_costs_nobody_else_a_connection() {
     let (mut honest, _deaf) = (rig.client(&begin_body(2, 1)), rig.client("GET /later HTTP/1.1\r\n\r\n"));
     rig.run_until(|rig| rig.server.buffered_bytes > 0 && !rig.later.is_empty());
     rig.now += 9 * SECOND;
+    rig.iterate();
     rig.server.respond(rig.now, rig.later[0], &Response::json(200, vec![b' '; 64 << 20]));
     honest.write_all(b"!").unwrap();
     assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));

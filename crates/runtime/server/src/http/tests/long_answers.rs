@@ -13,9 +13,12 @@ fn long() -> String {
     "x".repeat(48 << 20) + "the end"
 }
 
-/// Gives a new client an answer, of which it has read nothing yet.
+/// Gives a new client an answer, of which it has read nothing yet. It asks only once it has been accepted, since a wait in
+/// the backlog of a slow machine could make it late.
 fn answered(rig: &mut Rig, body: &str) -> TcpStream {
-    let client = rig.client(LATER);
+    let mut client = super::admission::pool(rig, 1).remove(0);
+    rig.iterate();
+    client.write_all(LATER.as_bytes()).unwrap();
     rig.run_until(|rig| !rig.later.is_empty());
     let id = rig.later.remove(0);
     respond(rig, id, body);
@@ -74,6 +77,7 @@ fn an_answer_that_is_not_spared_and_cannot_fit_costs_only_its_own_connection() {
     let _reader = rig.client(LATER);
     rig.run_until(|rig| rig.server.buffered_bytes >= 60_000 && !rig.later.is_empty());
     rig.now += 9 * SECOND;
+    rig.iterate();
     let origin = rig.server.requests.take_origin(rig.later[0]).unwrap();
     rig.server.deliver(rig.now, rig.later[0], origin, &Response::json(200, vec![b' '; 64 << 20]), false);
     assert_eq!(rig.server.connections.len(), 1);

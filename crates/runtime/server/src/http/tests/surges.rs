@@ -4,9 +4,14 @@ use std::thread::sleep;
 
 use becalm_node::flow_control::LONGEST_WAIT;
 
-use super::admission::{REAL_WAIT, pool, rig, send};
+use super::admission::{self, REAL_WAIT, pool, send};
 use super::*;
 use crate::os::tcp::backlog;
+
+/// Its clock is at the beginning of time, so no request can be late for having waited in the kernel of a slow machine.
+fn rig() -> Rig {
+    Rig { now: Time::MIN, ..admission::rig() }
+}
 
 /// Opens connections that leave work undone in each of the next 400 iterations, for as long as they are kept.
 fn keep_behind(rig: &mut Rig) -> Vec<TcpStream> {
@@ -29,6 +34,17 @@ fn offer_a_stream(rig: &mut Rig) {
         connect_and_hang_up(rig, 100);
         rig.iterate();
     }
+}
+
+/// Waits until the kernel has finished so many handshakes, without letting the server accept them.
+fn await_backlog(rig: &Rig, length: usize) {
+    for _ in 0..30_000 {
+        if backlog(&rig.server.listener).0 >= length {
+            return;
+        }
+        sleep(Duration::from_millis(1));
+    }
+    panic!("they never came");
 }
 
 fn is_refusing(rig: &Rig) -> bool {
@@ -54,7 +70,7 @@ fn a_server_that_stays_behind_goes_on_admitting_some_newcomers() {
     rig.now += LONGEST_WAIT;
     rig.iterate();
     let (before, _newcomers) = (rig.server.accepted, [(); 100].map(|()| rig.client("")));
-    sleep(REAL_WAIT);
+    await_backlog(&rig, 100);
     rig.iterate();
     assert!(rig.server.has_queued_work());
     assert_eq!(rig.server.accepted - before, 100);
@@ -67,6 +83,10 @@ fn clients_that_hang_up_once_they_are_answered_are_not_rationed() {
     for _ in 0..120 {
         send(&busy, &"GET /busy HTTP/1.1\r\n\r\n".repeat(4));
         let clients = [(); 100].map(|()| rig.client("GET /once HTTP/1.1\r\n\r\n"));
+        let before = rig.server.accepted;
+        await_backlog(&rig, clients.len());
+        rig.iterate();
+        assert_eq!(rig.server.accepted - before, 100, "they wait for tokens");
         clients.iter().for_each(|client| assert!(rig.read(client, "GET /once ").starts_with("HTTP/1.1 200")));
     }
     assert!(rig.server.has_queued_work());
@@ -118,7 +138,7 @@ fn a_server_that_listens_again_leaves_no_newcomer_waiting_for_its_debt_to_be_pai
     let _busy = keep_behind(&mut rig);
     run_up_a_debt(&mut rig);
     let (before, _newcomer) = (rig.server.accepted, rig.client("GET / HTTP/1.1\r\n\r\n"));
-    rig.run_until(|rig| rig.server.next_accept != Time::MAX || rig.server.accepted > before);
+    await_backlog(&rig, 1);
     for _ in 0..9 {
         rig.now += 100 * MILLISECOND;
         rig.iterate();
@@ -134,7 +154,7 @@ fn a_drain_serves_a_backlog_that_was_waiting_for_tokens() {
     rig.iterate();
     rig.server.newcomers.take_many(rig.now, rig.server.newcomers.available(rig.now));
     let newcomers = [(); 50].map(|()| rig.client("GET /new HTTP/1.1\r\n\r\n"));
-    rig.run_until(|rig| backlog(&rig.server.listener).0 == newcomers.len());
+    await_backlog(&rig, newcomers.len());
     rig.iterate();
     assert_eq!(backlog(&rig.server.listener).0, newcomers.len());
     rig.server.drain(false);
