@@ -31,7 +31,7 @@ These are all of those trials, with their attempts in brackets. Most shared very
 | `provider_down_in_a_rush`, with 16 MiB | 21108 | **Broken**: a Cart replica took 133 MiB, and 175,661 were left after 70 s (204,890) |  |
 | The same, on two cores | 21120 |  | **Broken**: a Checkout replica took 75 MiB, and 126,858 were left after 70 s (168,080) |
 | The same, on six cores | 21124 |  | **Broken**: the leader took 66 MiB, where 64 are allowed. The payments ended in 67 s (95,537) |
-| With 32 MiB, on three cores, as the check now has it | 21125 | **Broken**: a Cart replica took 122 MiB, and 170,630 were left after 70 s (155,711) | Held, with 84 MiB and 67 s (81,956) |
+| With 32 MiB, on three cores | 21125 | **Broken**: a Cart replica took 122 MiB, and 170,630 were left after 70 s (155,711) | Held, with 84 MiB and 67 s (81,956) |
 | `busy_beside_a_bomb`, and newcomers that came too slowly | 21109 | **Broken** by the bomb alone (51,366) |  |
 | `newcomers_in_a_flood` | 21118 | **Broken**: 1,574 were late (27,593) |  |
 | Both | 21121 | **Broken**: 1,547 were late, and 3% of views were served beside the bomb (36,682) | Held (36,514) |
@@ -42,7 +42,7 @@ These are all of those trials, with their attempts in brackets. Most shared very
 | `recovery-groups`, with an operator who keeps at it | 21122 |  | Held (39,795) |
 
 The rush was given 32 MiB after it had failed with 16. A Checkout leader then takes about 50 MiB more than its budget, at either size, and the check allows the budget and 32 MiB more.
-The run with 16 MiB has since been put back, as `rush-small`.
+It has 16 MiB again since [the cause](bugs/81-digests-fill-a-small-node.md) was fixed, and then held with seed 24052 (127,122 attempts).
 
 ### 1374045
 The whole check: `verify/check 21000 4`, on six cores of its own, in 28 minutes. None of the 3,464,974 attempts had a wrong answer.

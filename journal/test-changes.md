@@ -609,7 +609,7 @@ By a reviewer who wrote none of the changes. The verdicts are from reading them,
 | The fuzz target `log`, `drain` in `syncs.rs`, and the longer `copied_backup` and `full_disks` | Yes, or too weak | No assertion has changed. The fuzzer no longer copies an old copy back. |
 | `workflows(tries=3)` after a forced recovery | Yes. The manual lets the command fail while a group changes its leader. | Any other error, or a third of these, is still a trouble. |
 | `reopen_keys_in_doubt` waits for up to 90 s | Not for `force_recover`, which had never failed for that reason | **No**, since the rules for calm were off meanwhile. *Undone* for `force_recover`, which has its 15 s again. Only the new recoveries that forget payments wait longer. |
-| `rush` with 32 MiB | **No.** With 16 MiB it had found [a real bug](bugs/81-digests-fill-a-small-node.md). | **No.** *Mended:* `rush-small` has 16 MiB. It is expected to fail the limit of 70 s, which is [a known issue](bugs/41-calls-retried-too-late.md), and may fail nothing else. |
+| `rush` with 32 MiB | **No.** With 16 MiB it had found [a real bug](bugs/81-digests-fill-a-small-node.md). | **No.** *Undone.* With that bug fixed, one run with 16 MiB held (seed 24052). On a busy machine the backlog has taken longer than the 70 s that it may. |
 | The generator's `direct_sends` | Yes. Its arrivals fell up to 20 s behind their schedule. | The schedule, the retries and the targets are the same. A retry that queues for too long counts as refused, and the queue counts as the generator's lag. With this change alone the surge still failed, by its author's run. |
 | HAProxy keeps idle connections | Its configuration was [at fault](bugs/76-balancer-stops-reusing-connections.md). | The clients and limits are the same, and the manual has the same two lines. Gateways get fewer connections, so earlier results behind a balancer are not comparable. |
 | `a_response_that_can_never_fit_…` | Yes. It required the very close that was bug 70. | **No.** With the rule that it guarded taken out, all 103 tests of HTTP passed. *Mended:* `an_answer_that_is_not_spared_and_cannot_fit_…` fails without that rule. |

@@ -24,4 +24,4 @@ The format of the store changes.
 About 25 MiB of the leader's resident memory is held by the allocator and is not in use. Over a run of four minutes the least resident memory rose from 35 MiB to 51, also while the backlog fell.
 The store's index, which had reached its share, is 4 MiB of that. No longer run was made, so it has not been shown where this levels off.
 
-With 16 MiB the backlog took 136 s to drain, and with 32 MiB it took 79 s, both on a busy machine. The check allows 70 s, so its `rush-small`, which has 16 MiB, is expected to fail that limit.
+With 16 MiB the backlog took 136 s to drain, and with 32 MiB it took 79 s, both on a busy machine. The check allows 70 s, and a later run of its `rush`, which has 16 MiB again, kept that limit and the one on memory.
