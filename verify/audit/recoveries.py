@@ -5,12 +5,13 @@ The shoppers' gateways are dead while a replica falls behind, so only the fault'
 import asyncio
 import ctypes
 import ctypes.util
+import io
 import re
 import time
 from pathlib import Path
 
 from backups import Backups
-from client import NOT_FINAL
+from client import NOT_FINAL, Client
 from cluster import ROLES
 from faults import wipe
 from large_carts import filled_carts, outcomes, send_through
@@ -142,6 +143,10 @@ class Recoveries(Backups):
                     await asyncio.sleep(10)
                     self.expect(not self.raised("becalm_ready", found) and not c.healthy(), "such a volume waits, and `status` fails")
             await asyncio.to_thread(self.heal, 0)
+            # The checkouts' shard knows that these carts were paid for, but this record does not. A charge would show in the ledger.
+            unrecorded = Client(shop.client.gateways, io.StringIO())
+            said = outcomes([await unrecorded.attempt(spare, "checkout", *checkout) for checkout in new_orders(shop, rng, carts).items()])
+            self.expect(said == {409: len(carts)}, f"carts whose seals were forgotten are not bought again: {said}")
 
         self.visit(before)
         with c.change("two cart columns lost, and a stale one recovered"):
