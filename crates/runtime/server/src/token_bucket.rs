@@ -19,8 +19,23 @@ impl TokenBucket {
         Time(self.whole_at.0.saturating_sub((self.burst - 1) * self.gap))
     }
 
+    /// How many can be taken `now`.
+    pub fn available(&self, now: Time) -> usize {
+        self.burst.saturating_sub(self.whole_at.since(now).div_ceil(self.gap)) as usize
+    }
+
     pub fn take(&mut self, now: Time) {
-        self.whole_at = self.whole_at.max(now) + self.gap;
+        self.take_many(now, 1);
+    }
+
+    /// Takes more than there are, if need be, and then has a debt.
+    pub fn take_many(&mut self, now: Time, count: usize) {
+        self.whole_at = self.whole_at.max(now) + count as u64 * self.gap;
+    }
+
+    /// Earns at once what it would have in this much `time`.
+    pub fn earn(&mut self, time: Micros) {
+        self.whole_at = Time(self.whole_at.0.saturating_sub(time));
     }
 }
 
@@ -36,5 +51,6 @@ mod tests {
             .filter(|&now| (now >= token_bucket.next()).then(|| token_bucket.take(now)).is_some())
             .collect();
         assert_eq!(taken, [100, 101, 102, 110, 120, 130].map(Time));
+        assert_eq!([135, 140, 159, 160, 999].map(|now| token_bucket.available(Time(now))), [0, 1, 2, 3, 3]);
     }
 }
