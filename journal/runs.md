@@ -8,6 +8,110 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### f1da80b
+The runs that bear most on the last fixes, four at a time on six cores, like those of the next three commits.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `dead-shards` | 25013 | 214,004 | Held |  |
+| `sick-disks` | 25015 | 93,823 | Held |  |
+| `hostile` | 25019 | 68,571 | Held |  |
+| `overload` | 25020 | 131,867 | Held |  |
+| `busy-gateway` | 25021 | 36,159 | Held |  |
+| `recovery` | 25026 | 55,279 | Held |  |
+| `stale-checkouts` | 25029 | 56,324 | Held |  |
+| `stale-checkouts-groups` | 25030 | 61,316 | Held |  |
+| `stale-survivors` | 25031 | 62,646 | Held |  |
+| `checkpoints` | 25032 | 61,513 | Held |  |
+| `throng` | 25037 | 20,160 | Held |  |
+| `sluices` | 25041 | 28,223 | Held |  |
+
+### 59b221b
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-followers` | 24001 | 157,474 | Held |  |
+| `clocks-groups` | 24002 | 187,382 | Held |  |
+| `deck` | 24005 | 127,896 | Held |  |
+| `courtesy-fronts` | 24011 | 117,142 | Held |  |
+| `dead-shards` | 24013 | 220,102 | Held |  |
+| `rush` | 24014 | 179,925 | **Broken**: 1 trouble | 130,754 payments were left after 70 s, on three cores |
+| `volumes` | 24018 | 47,576 | Held |  |
+| `overload` | 24020 | 130,738 | **Inconclusive** | No finding, but its floods had no recorded request refused, so they may not have overloaded anything |
+| `recovery-five` | 24028 | 43,882 | Held |  |
+| `stale-checkouts-groups` | 24030 | 52,969 | Held |  |
+| `stale-survivors` | 24031 | 58,522 | Held |  |
+| `aftermath` | 24033 | 34,003 | Held |  |
+| `backups` | 24035 | 60,945 | Held |  |
+| `bare-mounts` | 24036 | 11,952 | Held |  |
+| `strangers` | 24038 | 17,178 | Held |  |
+| `sluices` | 24041 | 30,595 | Held |  |
+| `basket` | 24048 | 27,608 | Held |  |
+| `roads` | 24049 | 36,440 | Held |  |
+
+`rush` was then run beside the same on 1374045, with seed 24102 and more cores. Both held, in 69 and 66 s (92,212 and 87,888 attempts), and both leaders took over a core meanwhile.
+So its 70 s has little margin, and want of CPU is the likely cause of the failure. That was not measured in the run itself.
+
+`old_volume_after_recovery` was given a second checkout of its carts. With seed 24100 those got 409, which the record could not account for, so it had 40 findings in 34,529 attempts. They are now judged by the fault and the ledger.
+With seed 24101 it held (36,044 attempts), and on 1374045 it was **broken**: all 20 carts were bought twice (50,682 attempts).
+
+### cfd24e3
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 23000 | 177,639 | Held |  |
+| `hubs` | 23003 | 175,457 | Held |  |
+| `stuck-payments` | 23004 | 189,488 | Held |  |
+| `five-replicas` | 23007 | 121,263 | Held |  |
+| `fronts` | 23008 | 129,454 | Held |  |
+| `tls` | 23009 | 138,686 | Held |  |
+| `courtesy` | 23010 | 144,198 | Held |  |
+| `outages` | 23012 | 165,310 | Held |  |
+| `sick-disks` | 23015 | 85,508 | Held |  |
+| `idle-disks` | 23016 | 59,388 | Held |  |
+| `upgrades` | 23017 | 116,493 | Held |  |
+| `volumes` | 23018 | 46,372 | Held |  |
+| `hostile` | 23019 | 75,291 | Held |  |
+| `busy-gateway` | 23021 | 37,296 | Held |  |
+| `passes` | 23022 | 68,971 | Held |  |
+| `large-carts-five` | 23025 | 167,913 | Held |  |
+| `new-provider` | 23034 | 44,557 | Held |  |
+| `bare-mounts` | 23036 | 11,567 | Held |  |
+| `throng` | 23037 | 18,242 | Held |  |
+| `strangers-tls` | 23039 | 18,026 | Held |  |
+| `pages` | 23040 | 30,046 | Held |  |
+| `auction` | 23042 | 17,588 | Held |  |
+| `chat` | 23043 | 33,836 | Held |  |
+| `ledger` | 23044 | 32,345 | Held |  |
+| `poll` | 23045 | 45,742 | Held |  |
+| `seats` | 23047 | 42,204 | Held |  |
+| `language` | 23050 | 64 | Held |  |
+| `cut-link` | 23051 | 16,224 | Held |  |
+
+### 66e2214
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `deck` | 22005 | 124,754 | Held |  |
+| `four-shards` | 22006 | 156,580 | Held |  |
+| `dead-shards` | 22013 | 219,995 | Held |  |
+| `sick-disks` | 22015 | 85,444 | **Broken**: 1 trouble | After an election on very slow disks, 1 of 10 checkouts was refused three times. That was not yet fixed |
+| `idle-disks` | 22016 | 70,753 | Held |  |
+| `overload` | 22020 | 123,430 | Held |  |
+| `full-disks` | 22023 | 60,189 | Held |  |
+| `large-carts` | 22024 | 119,506 | Held |  |
+| `recovery` | 22026 | 53,565 | Held |  |
+| `recovery-groups` | 22027 | 38,409 | Held |  |
+| `recovery-five` | 22028 | 37,058 | Held |  |
+| `stale-checkouts` | 22029 | 53,037 | Held |  |
+| `stale-checkouts-groups` | 22030 | 48,592 | Held |  |
+| `stale-survivors` | 22031 | 57,669 | Held |  |
+| `checkpoints` | 22032 | 58,801 | Held |  |
+| `aftermath` | 22033 | 30,924 | Held |  |
+| `backups` | 22035 | 58,543 | Held |  |
+| `pages` | 22040 | 26,410 | **Broken**: 1 trouble | A replica took 419 MiB of 128. That was not yet fixed |
+| `sluices` | 22041 | 28,024 | **Broken**: 1 trouble | The last workflow went on 30 s late |
+| `reach` | 22046 | 43,393 | Held |  |
+| `basket` | 22048 | 27,900 | Held |  |
+| `roads` | 22049 | 34,313 | Held |  |
+
 ### New faults, on 08985fa and 1374045
 The check had no fault for some known bugs, and its faults for others had never shown them. Each new one was made stronger until it showed its bug on 08985fa.
 These are all of those trials, with their attempts in brackets. Most shared very busy cores. The end of a leader's numbers cannot be reached from outside.
