@@ -36,3 +36,5 @@ A random program in `cargo test` showed that. The record is now beside the workf
 
 Another reviewer looked for ordinary faults that leave a majority not frozen under a commit's token, by reading and with the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review), on three replicas and on five.
 They found none. That test fails if a leader ever says that a fence has been forgotten.
+
+A third read every kind of stored key for another whose partition could be a different group's, and found none. Each is in the group's first partition, in that of a workflow's answer, or in that of a key which the leader has checked to be its own.

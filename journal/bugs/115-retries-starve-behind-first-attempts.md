@@ -15,3 +15,6 @@ While retries have less than an eighth of a service's window, a place that comes
 
 ## Cost
 Retries that hang can keep an eighth of the window from first attempts even in an overload. They could already take half of it at other times. That is reasoned, and not measured.
+
+## Review
+Someone who had not written the fix read it, and found no way for retries to take more than their eighth from queued first attempts, beyond the places of one large call. Within that eighth, retries that a client waits for still go before the others.

@@ -18,4 +18,9 @@ In a group that has been recovered, a stored lock counts only if its owner can b
 
 ## Cost
 The format changes. After a forced recovery, the leader reads its first partition once, and looks at every suspended workflow as if it had only begun to wait. The old reminders stay on disk.
-A repeat of a request whose workflow is forgotten in this way still gets no answer. These are reasoned, and not measured.
+These are reasoned, and not measured.
+
+## Review
+The first fix left a repeat of a request whose workflow was forgotten in this way with no answer, for ever, and with nothing listed: its answer key still led to that workflow.
+It now runs again, as it would had the founder never heard of it, and makes its calls under their old keys. `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` failed before.
+Someone who had not written the first fix read the refilling of the calendar and the rule for locks, and found nothing more.

@@ -30,4 +30,5 @@ An independent review simulated a program in which many workflows seal four keys
 It found that the oracle still took every `sealed` for proof of a committed intent, which a waiter no longer has. That gave a false alarm in 4 of the first 1,500 seeds without the optimiser, and [is corrected](../test-changes.md#a-review-of-the-checker-the-budget-and-the-rules).
 
 A step that is given more time was attacked by reading, and in the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review), a quarter of which have two to four credits. Every workflow ended once the faults had.
-By reading, a seal that waits for the lock of a key in doubt does not give up for as long as its own node stays overloaded.
+That reading found that a seal which waited for the lock of a key in doubt did not give up for as long as its own node stayed overloaded, and it cannot be suspended. Only an operator can free such a key, so that seal now gets no more time.
+`a_seal_that_is_queued_behind_a_key_in_doubt_gives_up_…`, in `protocols/forgotten_holds.rs`, failed before.

@@ -52,4 +52,7 @@ In 1,500 seeds, with one to three groups, no fold, increment or take was made tw
 A watermark that never keeps folds is caught in about one seed of fifty, and so not by the 40 that the test runs; `owing.rs` guards that. The simulator reaches little of this: in 1,500 seeds of Quillmart, one dropped an overdue look, and none looked at a workflow that had answered.
 
 They found one flaw by reading. A look ended after 3 s even while its step was getting done, and the next began that step afresh, so a step of many keys at a slow shard never ended unless its client kept asking.
-A workflow now stays in memory while what it has asked for advances. `a_step_that_takes_longer_than_a_shard_has_to_answer_…` failed before. A shard that takes over 3 s for every single answer still gets none to a look.
+A workflow now stays in memory while what it has asked for advances. `a_step_that_takes_longer_than_a_shard_has_to_answer_…` failed before.
+
+That left a shard which takes over 3 s for every single answer: it never got one to a look. Now one look in four waits twice as long, one in sixteen four times as long, and so on, unless it is dropped as overdue.
+`a_look_gets_an_answer_from_a_shard_that_is_slow_over_every_one` failed before. By reasoning, a look at a dead shard now stays for 4.5 s on average, and a shard whose answers take 10 s needs sixteen looks.

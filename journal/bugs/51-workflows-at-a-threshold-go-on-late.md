@@ -27,3 +27,4 @@ Each watched key takes a message a second to each of its replicas. Workflows tha
 
 ## Review
 Someone who had not written the watches read them, and ran 1,200 of the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) on them. No leader panicked, and every workflow went on. How soon was not checked.
+A second reader followed the table's counts through firing, cancelling, a full table and the end of a term, and found no flaw.

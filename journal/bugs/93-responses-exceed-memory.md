@@ -1,17 +1,25 @@
 # 93. Responses bring more workflows into memory than the budget allows
 
-**This is still open.**
-
 ## How it showed
 `corners.calm`, at overload seeds 29 and 53, took a leader to over twice its budget, just after a slow service had answered. A scripted test with workflows of 50 KB takes it to five times.
 
 ## Cause
-Workflows that wait for a service are suspended when memory is short, which lets new ones in. A response resumes its workflow whatever memory there is. If the next step needs a slow shard, the workflow then stays until that has had time to answer.
-The only bound is the number of calls in flight, which allows about 13 KB for each.
+Workflows that wait for a service are suspended when memory is short, which lets new ones in. A response resumed its workflow whatever memory there was. If the next step needs a slow shard, the workflow then stays until that has had time to answer.
+The only bound was the number of calls in flight, which allows about 13 KB for each.
 
-## What was tried
-Dropping a suspended workflow's response while memory is over its budget, so that the call is retried under the same key, passes that test and both seeds. But it delays a payment that has been made, and near the end of
-`retry for` would leave it to an operator.
+## Fix
+A response for a suspended workflow waits, in order, while its group is over its limit (`scheduler/responses.rs`). Meanwhile the group admits nothing, and clients that ask for suspended workflows are told to wait, so room comes.
+One response a second is delivered in any case. Looks go on, but pass over the workflows that have a response. Once the responses would fill all of the group's share of the places for calls, looks stop too, and a further response of 16 KB or more is dropped, so that its call is retried.
+
+Dropping every such response was tried first. That delays a payment which has been made, and near the end of `retry for` would leave it to an operator.
 
 ## Test
-`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `node/tests/protocols/after_a_burst.rs`, is expected to fail.
+`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `protocols/after_a_burst.rs`, failed before. The tests after it cover clients that keep asking, an election, and large responses. None reaches the delivery of one a second.
+
+## Cost
+If the next step needs a dead shard, the group is full for about 3 s for each budget's worth of answered workflows, where it was 3 s for any number. A backlog of calls that are being retried can prolong that until all have been answered.
+An election or a handover in that time loses the responses, as it does those in flight. Their calls are retried under the same keys, or need an operator if `retry for` is over. These are reasoned, and not measured.
+
+## Review
+Review of the rule on paper found that `resolve` could overrule a response that was waiting, so that a shopper who had been charged was told otherwise. Whatever now brings a workflow into memory delivers its response first.
+`an_operator_does_not_overrule_a_response_that_waits_for_room` failed before that. The same review asked for the bound on large responses.

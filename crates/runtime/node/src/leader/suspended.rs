@@ -258,7 +258,12 @@ impl SuspendedSet {
     pub fn lock(&self, cx: &Context, partition: Partition, (table, key): &LockKey) -> Option<(WorkflowId, Lock)> {
         let lock = self.read(cx, Name::Lock(partition, key), *table);
         // An owner that a forced recovery has forgotten would never let go. If it had frozen the key, that is in doubt.
-        lock.filter(|&(owner, _)| !self.may_be_miscounted || self.journal(cx, owner).is_some())
+        lock.filter(|&(owner, _)| !self.has_forgotten(cx, owner))
+    }
+
+    /// Whether a forced recovery has lost a workflow which some stored key still says is suspended.
+    pub fn has_forgotten(&self, cx: &Context, id: WorkflowId) -> bool {
+        self.may_be_miscounted && self.journal(cx, id).is_none()
     }
 
     fn is_empty(&self) -> bool {

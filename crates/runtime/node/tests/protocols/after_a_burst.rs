@@ -1,8 +1,12 @@
 //! What a burst of requests, or of a service's responses, leaves behind.
 
-use becalm_node::{MILLISECOND, SECOND};
+use std::collections::BTreeSet;
+
+use becalm_node::{Call, Cx, Flow, Input, MILLISECOND, Op, Outcome, Program, Reply, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
+use crate::edits::run;
+use crate::program::role;
 use crate::suspension::suspended;
 
 /// A key is read 20 times in each round trip of 10 ms, which takes a third of the credits, and once `burst` times more.
@@ -33,13 +37,19 @@ fn a_busy_key_is_served_as_before_once_its_burst_is_over() {
     assert_eq!(backlog_of_a_busy_key(300), 0, "a key is still held back ten seconds after its burst");
 }
 
+const BUDGET: usize = 2_000_000;
+
 /// The node has as many places for calls as a real one with this budget, and each workflow has an identity of 50 KB.
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "responses have brought too many workflows into memory")]
-fn workflows_whose_calls_are_answered_together_stay_within_the_budget() {
-    const BUDGET: usize = 2_000_000;
-    let mut cluster = Cluster::tuned(|tuning| (tuning.flow_bytes, tuning.max_calls) = (BUDGET, 150));
+/// Their next step needs a shard that does not answer.
+fn with_large_workflows_just_answered() -> Cluster {
+    answer_large_workflows(small_cluster(), &[])
+}
+
+fn small_cluster() -> Cluster {
+    Cluster::tuned(|tuning| (tuning.flow_bytes, tuning.max_calls) = (BUDGET, 150))
+}
+
+fn answer_large_workflows(mut cluster: Cluster, body: &[u8]) -> Cluster {
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     for n in 0..100 {
         cluster.send(&format!("order k{n} {}", "x".repeat(50_000)));
@@ -49,8 +59,89 @@ fn workflows_whose_calls_are_answered_together_stay_within_the_budget() {
     let leader = cluster.leader(FLOWS);
     assert!(suspended(&cluster) > 50 && cluster.figure(leader, "flow_bytes") <= BUDGET as u64);
     cluster.disconnect(&SETS, &[leader]);
-    cluster.answer_calls();
-    cluster.wait(SECOND / 10);
-    let held = cluster.figure(leader, "flow_bytes") as usize;
-    assert!(held <= BUDGET + BUDGET / 2, "responses have brought too many workflows into memory: {held} bytes");
+    cluster.answer_calls_with(body);
+    cluster
+}
+
+#[test]
+fn workflows_whose_calls_are_answered_together_stay_within_the_budget() {
+    let mut cluster = with_large_workflows_just_answered();
+    for _ in 0..300 {
+        cluster.wait(SECOND / 10);
+        let held = cluster.figure(cluster.leader(FLOWS), "flow_bytes") as usize;
+        assert!(held <= BUDGET + BUDGET / 2, "responses have brought too many workflows into memory: {held} bytes");
+    }
+}
+
+#[test]
+fn responses_that_wait_for_room_are_all_delivered_although_clients_keep_asking() {
+    let mut cluster = with_large_workflows_just_answered();
+    for n in 0..500 {
+        cluster.send(&format!("order k{} {}", n % 100, "x".repeat(50_000)));
+        cluster.wait(50 * MILLISECOND);
+    }
+    let workflows = cluster.workflows(cluster.leader(FLOWS));
+    assert_eq!(workflows.iter().filter(|it| it.waits_for == WaitsFor::Data).count(), 100);
+    assert_eq!(cluster.calls.len(), 100, "a call that had been answered was made again");
+}
+
+#[test]
+fn responses_that_an_election_loses_are_asked_for_again_under_the_same_keys() {
+    let mut cluster = with_large_workflows_just_answered();
+    cluster.wait(SECOND);
+    cluster.stuck = None;
+    cluster.start(cluster.leader(FLOWS));
+    cluster.cut_links.clear();
+    cluster.wait(20 * SECOND);
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} a")), "Done"));
+    cluster.quiesce();
+    assert_eq!((BTreeSet::from_iter(&cluster.calls).len(), suspended(&cluster)), (100, 0));
+}
+
+#[test]
+fn large_responses_for_which_there_is_no_room_even_to_wait_are_asked_for_again() {
+    let mut cluster = answer_large_workflows(small_cluster(), &[0; 100_000]);
+    cluster.stuck = None;
+    cluster.cut_links.clear();
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} a")), "Done"));
+    cluster.quiesce();
+    assert!(cluster.calls.len() > 150, "megabytes of responses were kept");
+    assert_eq!((BTreeSet::from_iter(&cluster.calls).len(), suspended(&cluster)), (100, 0));
+}
+
+static TELLING: Program = role(1, &[(30, 1, tell_the_response)]);
+
+/// Calls out, reads the set, and answers with the body of the response.
+fn tell_the_response(cx: Cx, event: &[u8]) -> Flow {
+    let call = Call {
+        service: "bank",
+        method: "POST",
+        url: String::new(),
+        bearer: None,
+        content_type: "",
+        body: event.into(),
+    };
+    let read = Op::Read { table: 0, keys: vec![event.into()], may_give_up: false };
+    Box::pin(async move {
+        let call = Op::Call { call: Box::new(call), retry_seconds: 100, resolves: |_, _| true };
+        let Outcome::Response { body, .. } = cx.perform(31, call).await else { unreachable!() };
+        cx.perform(32, read).await;
+        Ok(Reply { status: 200, body })
+    })
+}
+
+#[test]
+fn an_operator_does_not_overrule_a_response_that_waits_for_room() {
+    let mut cluster = small_cluster();
+    run(&mut cluster, Some(&TELLING));
+    let mut cluster = answer_large_workflows(cluster, &[]);
+    let leader = cluster.leader(FLOWS);
+    let calling = Vec::from_iter(cluster.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Call));
+    assert!(calling.len() > 50);
+    for mut it in calling {
+        let (workflow, idempotency_key) = (it.workflow, it.calls.remove(0));
+        cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 402, body: b"declined".into() });
+    }
+    cluster.cut_links.clear();
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("order k{n} {}", "x".repeat(50_000))), ""));
 }

@@ -315,8 +315,12 @@ impl Cluster {
 
     /// Answers the calls that hang, as a slow service does in the end.
     pub fn answer_calls(&mut self) {
+        self.answer_calls_with(&[]);
+    }
+
+    pub fn answer_calls_with(&mut self, body: &[u8]) {
         for (node, id) in std::mem::take(&mut self.hanging) {
-            self.input(node, Input::Called { id, response: Some((200, Vec::new())) });
+            self.input(node, Input::Called { id, response: Some((200, body.into())) });
         }
     }
 

@@ -134,6 +134,26 @@ fn a_seal_that_waits_for_a_key_in_doubt_goes_on_waiting_after_another_recovery()
     assert_eq!(charges(&cluster), 1, "the key is paid for twice");
 }
 
+/// Each of the shard's commits takes a second or more.
+#[test]
+fn a_seal_that_is_queued_behind_a_key_in_doubt_gives_up_although_its_own_shard_stays_slow() {
+    let mut cluster = with_a_forgotten_checkout();
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("buy k 2"), "504");
+    cluster.hung_logs.extend(FLOWS.map(|node| (node, Default::default())));
+    let leader = cluster.leader(FLOWS);
+    cluster.send("buy k 3");
+    for n in 0..20 {
+        cluster.send(&format!("pay j{n}"));
+        cluster.wait(SECOND + SECOND / 10);
+        FLOWS.into_iter().for_each(|node| while cluster.sync_one(node) {});
+        let is_waiting = cluster.workflows(leader).iter().any(|it| it.identity == "33");
+        assert!(if n == 0 { is_waiting } else { n < 8 || !is_waiting }, "after {n} commits");
+    }
+    cluster.hung_logs.clear();
+    assert_eq!((cluster.ask("buy k 3"), charges(&cluster)), ("Unavailable".into(), 1));
+}
+
 #[test]
 fn an_operator_does_not_reopen_a_key_that_a_forgotten_commit_has_sealed_at_one_replica() {
     let mut cluster = with_a_forgotten_checkout();

@@ -1,5 +1,7 @@
 //! A forced recovery from a replica that was fetching a snapshot, so that part of its store is ahead of the rest of its state.
 
+use std::collections::BTreeSet;
+
 use becalm_node::{NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS};
@@ -60,4 +62,33 @@ fn a_stored_lock_does_not_outlast_its_workflow() {
         cluster.wait(SECOND);
         (0..3).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 2")), "Sealed", "after {packets} packets"));
     });
+}
+
+#[test]
+fn a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered() {
+    let suspended_meanwhile = |cluster: &mut Cluster, founder| {
+        cluster.cut_off.insert(founder);
+        suspend_three_orders(cluster);
+    };
+    let ended_meanwhile = |cluster: &mut Cluster, founder| {
+        suspend_three_orders(cluster);
+        cluster.cut_off.insert(founder);
+        cluster.stuck = None;
+        begin(cluster, (0..20).map(|n| format!("pay j{n}")));
+    };
+    for miss in [suspended_meanwhile, ended_meanwhile] {
+        at_each_point(miss, |mut cluster, packets| {
+            let leader = cluster.leader(FLOWS);
+            for call in cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call) {
+                cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+            }
+            (0..3).for_each(|n| assert_eq!(cluster.ask(&format!("order k{n} 1")), "open a", "after {packets} packets"));
+            assert_eq!(BTreeSet::from_iter(&cluster.calls).len(), 3, "a call was made under a new key");
+        });
+    }
+}
+
+fn suspend_three_orders(cluster: &mut Cluster) {
+    cluster.stuck = Some("k");
+    begin(cluster, (0..3).flat_map(|n| [format!("add k{n} a"), format!("order k{n} 1")]));
 }

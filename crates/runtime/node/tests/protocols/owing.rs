@@ -234,3 +234,22 @@ fn a_step_that_takes_longer_than_a_shard_has_to_answer_is_finished_by_a_look() {
     cluster.hung_logs.clear();
     assert_eq!((cluster.ask("count u"), suspended(&cluster)), ("Units([600])".into(), 0));
 }
+
+/// Every packet from the counter's shard takes between four and five seconds.
+#[test]
+fn a_look_gets_an_answer_from_a_shard_that_is_slow_over_every_one() {
+    let mut cluster = stocked(0);
+    cluster.disconnect(&UNITS, &FLOWS);
+    begin(&mut cluster, ["say k 1".to_string()].into_iter());
+    assert_eq!(suspended(&cluster), 1);
+    cluster.lost.clear();
+    let mut on_the_way = std::collections::VecDeque::from(vec![Vec::new(); 4]);
+    for _ in 0..300 {
+        cluster.wait(SECOND);
+        on_the_way.push_back(std::mem::take(&mut cluster.lost));
+        for (from, to, packet) in on_the_way.pop_front().unwrap() {
+            cluster.input(to, Input::Packet { from, bytes: &packet });
+        }
+    }
+    assert_eq!(suspended(&cluster), 0, "no look has waited for the answer");
+}

@@ -6,8 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::Scheduler;
 use crate::leader::Context;
+use crate::leader::workflow::TIME_TO_ANSWER;
 use crate::sim_hooks::covered;
 use crate::{MILLISECOND, Micros, SECOND, Time, WorkflowId};
 
@@ -46,6 +49,15 @@ impl Looks {
 
     pub fn forget(&mut self, id: WorkflowId) {
         self.spared -= self.under_way.remove(&id).map_or(0, |look| look.spared);
+    }
+
+    /// Whether a look is to go on waiting for a shard. One in four waits twice as long as is usual, one in sixteen four times
+    /// as long, and so on. So a shard gets to answer however slow it is, and the mean wait for a dead one is only half as long again.
+    pub fn is_patient(&self, now: Time, id: WorkflowId) -> bool {
+        self.under_way.get(&id).is_some_and(|look| {
+            let doublings = xxh3_64_with_seed(&id.0.to_le_bytes(), look.began.0).trailing_zeros() / 2;
+            now.since(look.began) < TIME_TO_ANSWER << doublings
+        })
     }
 
     pub fn spared(&self) -> usize {

@@ -76,6 +76,10 @@ impl Scheduler {
 
     /// Whether the group can take no new workflow. Suspension begins well before this, so it has not helped.
     pub fn is_full(&self, env: &Env) -> bool {
+        self.is_over_its_limit(env) || !self.responses.is_empty()
+    }
+
+    pub(super) fn is_over_its_limit(&self, env: &Env) -> bool {
         self.has_more_than(env, |limit| limit)
     }
 
@@ -113,6 +117,7 @@ impl Scheduler {
         if self.is_crowded() {
             self.end_overdue_looks(cx, self.paging.is_short, memory_for_looks(cx.env) / 2);
         }
+        self.deliver_waiting_responses(cx);
         self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
         self.look(cx);
@@ -148,6 +153,9 @@ impl Scheduler {
             let is_short = self.is_short(cx.env);
             let workflow = self.running.get(&id).filter(|it| it.should_be_suspended(now, suspend_after, is_short));
             let Some(workflow) = workflow.filter(|it| !it.is_advancing(cx)) else { continue };
+            if workflow.awaits_a_shard() && self.looks.is_patient(now, id) {
+                continue;
+            }
             let committed = resident.journals.get(&id).filter(|journal| journal.len() == workflow.journal.bytes);
             if workflow.journal.suspended {
                 self.page_out(cx, id, None);
@@ -176,12 +184,12 @@ impl Scheduler {
         // Looks are made in bursts, so that their writes share an entry.
         while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
             let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
-            self.paging.is_held_up = is_out_of_memory || !cx.proposer.has_room();
+            self.paging.is_held_up = is_out_of_memory || self.responses.are_too_many(cx.env) || !cx.proposer.has_room();
             if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
                 return;
             }
             let due = self.next_due(cx);
-            match due.filter(|(id, _)| !self.running.contains_key(id)) {
+            match due.filter(|(id, _)| !self.running.contains_key(id) && !self.responses.has_one_for(*id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
                 None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
             }
@@ -196,7 +204,8 @@ impl Scheduler {
     }
 
     /// Adds a caller to the waiters of a suspended workflow. An expensive one is left alone unless looks have time to
-    /// spare, so that asking costs the leader no more than waiting does. Its caller asks again when its lease is over.
+    /// spare, so that asking costs the leader no more than waiting does. So is any, while responses wait for room.
+    /// Its caller asks again when its lease is over.
     pub(super) fn ask_suspended(
         &mut self,
         cx: &mut Context,
@@ -204,7 +213,8 @@ impl Scheduler {
         from: NodeId,
         correlation_id: CorrelationId,
     ) {
-        if self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id) {
+        let is_too_expensive = self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id);
+        if is_too_expensive || !self.responses.is_empty() {
             cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
             self.look_at(cx, id, &journal, Some((from, correlation_id)));
@@ -214,6 +224,7 @@ impl Scheduler {
     /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response, an operator or a seal,
     /// and is no look, so it is not charged.
     pub(super) fn with_any(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
+        self.deliver_responses_for(cx, id);
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {

@@ -37,6 +37,10 @@ impl Thaws {
         }
     }
 
+    pub fn is_in_doubt(&self, (table, key): (TableId, &Bytes)) -> bool {
+        self.in_doubt.values().any(|doubted| doubted.0 == table && doubted.1 == *key)
+    }
+
     /// The keys in doubt from this token on, as an operator is shown them.
     pub fn summaries(&self, from: WorkflowId) -> impl Iterator<Item = WorkflowSummary> {
         self.in_doubt.range(from..).map(|(token, (_, key))| WorkflowSummary {

@@ -23,7 +23,7 @@ pub struct WaitHistory {
 /// A number of failures that is enough to take any backoff to its limit.
 const MANY_FAILURES: u32 = 16;
 /// What takes longer than this is waiting for a frozen key or an operator, or for a shard that is down.
-const TIME_TO_ANSWER: Micros = 3 * SECOND;
+pub const TIME_TO_ANSWER: Micros = 3 * SECOND;
 
 const MOST_BYTES_LISTED: usize = 1000;
 

@@ -1,0 +1,124 @@
+//! The responses that wait for room, because their workflows are suspended and memory is full.
+//!
+//! While any waits, neither a new workflow nor one that a client asks for is let into memory, so room comes as those that
+//! are there end or are suspended. Like a response that is still in flight, one that waits is lost with its leader.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::Scheduler;
+use crate::env::Env;
+use crate::flow_control::services::BYTES_PER_PLACE;
+use crate::leader::Context;
+use crate::sim_hooks::covered;
+use crate::{Micros, SECOND, StepId, Time, WorkflowId};
+
+/// One is delivered this often in any case, since memory may be full of workflows that cannot be suspended.
+const AT_LEAST_EVERY: Micros = SECOND;
+
+#[derive(Default)]
+pub struct Responses {
+    queue: VecDeque<Response>,
+    calls: BTreeSet<(WorkflowId, StepId)>,
+    /// How many places for calls they would take.
+    places: usize,
+    /// When the first is delivered, room or no room.
+    due_at: Time,
+    /// Whether the first waits only for the next iteration.
+    is_ready: bool,
+}
+
+struct Response {
+    workflow: WorkflowId,
+    step: StepId,
+    status: u16,
+    body: Vec<u8>,
+}
+
+impl Response {
+    fn places(&self) -> usize {
+        1 + self.body.len() / BYTES_PER_PLACE
+    }
+}
+
+impl Responses {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// A look at such a workflow would only make its call again.
+    pub fn has_one_for(&self, id: WorkflowId) -> bool {
+        self.calls.range((id, 0)..).next().is_some_and(|call| call.0 == id)
+    }
+
+    /// Whether looks must stop, because the calls that they retry would bring more.
+    pub fn are_too_many(&self, env: &Env) -> bool {
+        self.places > env.share(env.config.tuning.max_calls)
+    }
+
+    pub fn next_timer(&self) -> Time {
+        match self.queue.front() {
+            None => Time::MAX,
+            Some(_) if self.is_ready => Time::MIN,
+            Some(_) => self.due_at,
+        }
+    }
+
+    fn push(&mut self, now: Time, response: Response) {
+        if self.is_empty() {
+            self.due_at = now + AT_LEAST_EVERY;
+        }
+        if self.calls.insert((response.workflow, response.step)) {
+            self.places += response.places();
+            self.queue.push_back(response);
+        }
+    }
+
+    fn take(&mut self, index: usize) -> Response {
+        let response = self.queue.remove(index).expect("it is waiting");
+        self.calls.remove(&(response.workflow, response.step));
+        self.places -= response.places();
+        response
+    }
+}
+
+impl Scheduler {
+    /// Gives a workflow the response that resolves its call, as soon as there is room for the workflow.
+    pub fn respond(&mut self, cx: &mut Context, workflow: WorkflowId, step: StepId, status: u16, body: Vec<u8>) {
+        let response = Response { workflow, step, status, body };
+        if self.running.contains_key(&workflow) || !self.is_full(cx.env) {
+            self.deliver(cx, response);
+        } else if response.places() > 1 && self.responses.are_too_many(cx.env) {
+            // The places for calls bound how many there can be, but not how large. A look makes this call again.
+            covered("large response dropped for want of room");
+        } else {
+            covered("response waited for room");
+            self.responses.push(cx.env.now, response);
+        }
+    }
+
+    pub(super) fn deliver_waiting_responses(&mut self, cx: &mut Context) {
+        while !self.responses.is_empty() {
+            self.responses.is_ready = cx.env.now >= self.responses.due_at || !self.is_over_its_limit(cx.env);
+            if !self.responses.is_ready || !cx.run_queue.has_time(cx.env) {
+                return;
+            }
+            self.responses.due_at = cx.env.now + AT_LEAST_EVERY;
+            let response = self.responses.take(0);
+            self.deliver(cx, response);
+        }
+    }
+
+    /// Delivers what waits for a workflow that is wanted in memory anyway, so that no operator overrules its service.
+    pub(super) fn deliver_responses_for(&mut self, cx: &mut Context, id: WorkflowId) {
+        while self.responses.has_one_for(id) {
+            let index =
+                self.responses.queue.iter().position(|it| it.workflow == id).expect("each call has its response");
+            let response = self.responses.take(index);
+            self.deliver(cx, response);
+        }
+    }
+
+    fn deliver(&mut self, cx: &mut Context, Response { workflow, step, status, body }: Response) {
+        self.with_any(cx, workflow, |workflow, cx, shared| workflow.called(cx, shared, step, Some((status, body))));
+    }
+}
