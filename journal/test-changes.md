@@ -588,3 +588,8 @@ By a reviewer who wrote none of them. The verdicts are from reading the changes,
 
 The reviewer made one change of its own, which someone else must read. The oracle lets a leader have begun the step at which a workflow stopped, though that is not logged. For a `close` it now takes the id of the read that the reference
 asks for, where it took the first read's. That is still one id, and other steps are judged as before.
+
+## The generator in a surge, and a response that can never fit
+- The generator sent any number of retries in one turn of its loop, so when connections were refused its arrivals fell up to 20 s behind, and [a surge outlasted its time](bugs/75-new-connections-crowd-out-answers.md). It now queues them, and keeps to its schedule.
+  The workload and the targets are the same. `08985fa`, which never refused, misses the same targets with either.
+- `a_response_that_can_never_fit_costs_nobody_else_a_connection` required that response's connection to be closed at once, which was [a bug](bugs/70-long-answer-is-never-delivered.md). It must now be closed, and its memory freed, when its 10 s are up. The other client must be served as before.

@@ -32,7 +32,8 @@ On real processes, five replicas with four groups and a gateway shared one link,
 | 100 Mbit/s | 4 MB | 85 depositions; no answer in 40 s | none; 8 to 25 s |
 
 With a `memory` of 128 MiB, a request of 7.4 MB is more than a gateway's whole budget, and is dropped whenever another comes. A client that sent it again at once, for two minutes,
-kept the link of 400 Mbit/s full. Leaders were then deposed 11 times, against 105 before the fix, and not at all in another run of 40 s. The cause of those 11 was not found.
+kept the link of 400 Mbit/s full. Leaders then changed 105 times before the fix, and 11, 7, 0 and 0 times in four runs after it. The logs of the run with 7 show that all were handovers:
+the machine's one disk, which other work shared, was found slow, and 5 s later prompt again. No link was lost and no election timed out. The logs of the run with 11 were not kept.
 
 ## Cost
 The format of messages changes. A long message takes a few round trips more, and moves at most 2 MiB in each, so one of many MB is slower than it was between distant machines.
