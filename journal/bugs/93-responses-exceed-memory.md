@@ -14,7 +14,7 @@ One response a second is delivered in any case. Looks go on, but pass over the w
 Dropping every such response was tried first. That delays a payment which has been made, and near the end of `retry for` would leave it to an operator.
 
 ## Test
-`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `protocols/after_a_burst.rs`, failed before. The tests after it cover clients that keep asking, an election, and large responses. None reaches the delivery of one a second.
+`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `protocols/after_a_burst.rs`, failed before. Both seeds now pass, at 1.3 times the budget. The tests after it cover clients that keep asking, an election, and large responses. None reaches the delivery of one a second.
 
 ## Cost
 If the next step needs a dead shard, the group is full for about 3 s for each budget's worth of answered workflows, where it was 3 s for any number. A backlog of calls that are being retried can prolong that until all have been answered.
