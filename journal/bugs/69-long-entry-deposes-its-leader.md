@@ -38,3 +38,18 @@ the machine's one disk, which other work shared, was found slow, and 5 s later p
 ## Cost
 The format of messages changes. A long message takes a few round trips more, and moves at most 2 MiB in each, so one of many MB is slower than it was between distant machines.
 A lost piece holds up its lane for 0.5 s. Shorter messages still go whole, in packets of up to 1.5 MiB, so a link that cannot carry that in 0.7 s is still too slow. None of this was measured.
+
+## Review
+Someone who had not written the fix tried to break it. The simulator's messages are too short to travel in pieces, so it was built once with pieces of 15 to 40 bytes. That and a reading found these flaws, and each has a test that failed.
+
+- **A long message could take all later ones to the same node with it.** If it followed messages that a sync had just released, the count of what is queued for that node fell below zero. A build with overflow checks panicked, in 18 of 140 seeds.
+  In a node's usual build the count wraps, so the rest of that iteration's messages to the node, heartbeats too, are dropped as if the queue were full (`a_long_message_may_follow_those_that_a_sync_has_released`).
+  Whether that caused the 11 depositions above was not tested.
+- **A replica on probation acknowledged pieces.** Those packets showed its peers a clock that it had not yet saved, and it then ignored the whole message. It now ignores the pieces, which are sent again
+  (`a_replica_that_has_just_started_acknowledges_no_piece_before_its_first_batch_is_synced`).
+
+With the first fixed, about 13,000 seeds of ten programs, with pieces of 9 to 40 bytes, showed no lost data, no wrong answer and no panic. In about 40, overload scenarios included, requests were answered late or not in 150 s.
+Those that were looked into had more long messages than a lane could carry: it takes one at a time, for two round trips or more, and such pieces make nearly every message long. The simulator in the tree still sends nothing in pieces.
+
+That cost was then measured at the real sizes, in the protocols' test cluster, with values of 550 KB, a round trip of 30 ms to the gateway, and no limit on bandwidth. With 8, 100 and 300 clients,
+2 to 6 reads, writes or workflows were answered each second, against 10 to 16 with such messages sent whole. The rest were refused with 503, as many were without pieces.
