@@ -266,7 +266,7 @@ impl SuspendedSet {
         self.may_be_miscounted && self.journal(cx, id).is_none()
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.len == 0 && !self.may_be_miscounted
     }
 
@@ -275,7 +275,7 @@ impl SuspendedSet {
     }
 }
 
-fn ends_at_a_call(journal: &[u8]) -> bool {
+pub fn ends_at_a_call(journal: &[u8]) -> bool {
     let last = decode_each(journal).last();
     matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
 }

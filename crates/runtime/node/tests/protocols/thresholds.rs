@@ -1,6 +1,6 @@
 //! How soon a suspended workflow goes on once its threshold is reached, if no client asks for it.
 
-use becalm_node::{Cx, Flow, Program, SECOND, count_work};
+use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
 
 use crate::cluster::{Cluster, FLOWS};
 use crate::edits::run;
@@ -59,14 +59,39 @@ fn a_key_that_changes_and_still_falls_short_is_watched_again() {
     assert_eq!(suspended(&cluster), 0);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "workflows go on late")]
 fn a_new_leader_wakes_them_too() {
     let mut cluster = waiting(400);
     cluster.start(cluster.leader(FLOWS));
     cluster.wait(3 * SECOND);
     assert_eq!(cluster.ask("pay k"), "Done");
     cluster.wait(10 * SECOND);
+    assert_eq!(suspended(&cluster), 0, "workflows go on late");
+}
+
+#[test]
+fn a_new_leader_watches_their_key_once_it_has_looked_at_each() {
+    let mut cluster = waiting(100);
+    cluster.wait(60 * SECOND);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(8 * SECOND);
+    assert_eq!(cluster.ask("pay k"), "Done");
+    cluster.wait(3 * SECOND);
+    assert_eq!(suspended(&cluster), 0, "workflows go on late");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "workflows go on late")]
+fn they_are_woken_however_many_keys_they_wait_at() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
+    for n in 0..3000 {
+        cluster.send(&format!("ship k{n} 1"));
+        cluster.wait(MILLISECOND);
+    }
+    cluster.wait(150 * SECOND);
+    assert_eq!(suspended(&cluster), 3000);
+    (0..3000).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
+    cluster.wait(3 * SECOND);
     assert_eq!(suspended(&cluster), 0, "workflows go on late");
 }

@@ -167,15 +167,18 @@ impl Scheduler {
     }
 
     fn has_looks_due(&self) -> bool {
-        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty()
+        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty() || !self.survey.is_over()
     }
 
-    /// Those that their keys have woken take turns with those whose reminders are due.
+    /// Those that their keys have woken, and after them those of the survey, take turns with those whose reminders are due.
     fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
         self.paging.is_calendars_turn = !self.paging.is_calendars_turn;
         let is_calendars_turn = self.paging.is_calendars_turn && self.shared.suspended.calendar.is_behind();
         match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
             Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
+            None if !is_calendars_turn && !self.survey.is_over() => {
+                self.survey.next(cx, &self.shared.suspended).filter(|(id, _)| !self.watches.has(*id))
+            }
             None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
         }
     }

@@ -1,7 +1,7 @@
 //! The keys at which suspended workflows wait for thresholds, each with one watch however many wait there.
 //!
 //! A watch that fires only brings its workflows' next looks forward. So nothing is stored, and the table may be incomplete:
-//! it is bounded, and a new leader fills it as it looks at each workflow. Reminders serve all the same.
+//! it is bounded, and a new leader fills it by its `survey`. Reminders serve all the same.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -65,6 +65,10 @@ impl Watches {
         self.numbers.insert(sight.clone(), number);
         self.watches.insert(number, Watch { sight, rpc, workflows: BTreeSet::new() });
         number
+    }
+
+    pub fn has(&self, id: WorkflowId) -> bool {
+        self.by_workflow.contains_key(&id)
     }
 
     /// Forgets a workflow, and ends the watches at which it was the last.

@@ -1,0 +1,42 @@
+//! A new leader's one round of looks at the suspended workflows that it has inherited, by which it learns what to watch.
+//!
+//! It only brings looks forward. It takes the turns that woken workflows leave, and so never more than half of them.
+
+use crate::WorkflowId;
+use crate::leader::Context;
+use crate::leader::suspended::{StoredJournal, SuspendedSet, ends_at_a_call};
+use crate::sim_hooks::covered;
+
+/// How much of the directory is read at a time.
+const PAGE_BYTES: usize = 4 << 10;
+
+pub struct Survey {
+    page: Vec<WorkflowId>,
+    /// Where in the directory the next page begins.
+    next_page: Option<u64>,
+}
+
+impl Survey {
+    pub fn new(suspended: &SuspendedSet) -> Survey {
+        Survey { page: Vec::new(), next_page: (!suspended.is_empty()).then_some(0) }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.page.is_empty() && self.next_page.is_none()
+    }
+
+    /// Takes one small step, which may give a workflow to look at. One that waits at a call has no key to watch, and a
+    /// look would cut short the pause before its retry.
+    pub fn next(&mut self, cx: &mut Context, suspended: &SuspendedSet) -> Option<(WorkflowId, StoredJournal)> {
+        let Some(id) = self.page.pop() else {
+            let (found, next_page) = suspended.list(cx, self.next_page?, PAGE_BYTES);
+            *self = Survey { page: found.into_iter().map(|(_, id)| id).collect(), next_page };
+            cx.run_queue.charge(cx.env, PAGE_BYTES);
+            return None;
+        };
+        let journal = suspended.journal(cx, id)?;
+        cx.run_queue.charge(cx.env, journal.bytes.len());
+        covered("suspended workflow surveyed by a new leader");
+        (!ends_at_a_call(&journal.bytes)).then_some((id, journal))
+    }
+}
