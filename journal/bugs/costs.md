@@ -26,6 +26,15 @@ $short --rate 160000 --http2 16 --threads 8
 Over HTTP/1.1 the median CPU rose by 3%, which is less than the runs differ among themselves. 160,000/s is at the limit of both commits on this machine, and three runs cannot tell whether that limit has moved.
 Over HTTP/2, where our own code has replaced the `h2` crate, the gateways use about a quarter less CPU.
 
+The fixes from `1374045` to `f1da80b` were timed in the same way, on a host that kept the machine's cores waiting so long that both commits missed in some runs. The differences are within the range of the runs.
+
+| traffic | commit | passed | CPU µs a request |
+| --- | --- | --- | --- |
+| standard, 140,000/s | `1374045` | 1 | 46.7 (42.9–48.5) |
+| | `f1da80b` | 2 | 47.2 (44.4–47.7) |
+| mostly checkouts, 15,000/s | `1374045` | 1 | 294 (278–327) |
+| | `f1da80b` | 1 | 321 (295–331) |
+
 ## A surge
 `bench/resilience.py 140000 --only surge flood` offers 420,000/s for 20 s. No run broke a promise in its checked history. The first fix for late answers made [less be answered, and the runs did not recover](75-new-connections-crowd-out-answers.md).
 "Now" is with that fixed too. All but `83ac87c` ran with the generator's own fix.

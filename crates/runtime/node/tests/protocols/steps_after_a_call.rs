@@ -41,7 +41,7 @@ fn buy<const PAYS: bool>(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-fn running(program: &'static Program) -> Cluster {
+pub fn running(program: &'static Program) -> Cluster {
     let mut cluster = stocked(2);
     cluster.edited = Some(program);
     FLOWS.into_iter().for_each(|node| cluster.start(node));
@@ -61,7 +61,7 @@ fn with_a_journal_that_ends_at_the_take(program: &'static Program) -> Cluster {
     cluster
 }
 
-fn recover(cluster: &mut Cluster) {
+pub fn recover(cluster: &mut Cluster) {
     FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
     cluster.cut_off.remove(&SURVIVOR);
     cluster.cut_links.clear();
