@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use becalm_node::*;
 
-use crate::cluster::FLOWS;
+use crate::cluster::{Cluster, FLOWS, SETS};
 use crate::program::{role, show};
 use crate::steps_after_a_call::{recover, running};
+use crate::suspension::suspended;
 
 static DECLINABLE: Program = role(1, &[(0, 1, pay_or_release)]);
 
@@ -16,6 +17,9 @@ fn pay_or_release(cx: Cx, event: &[u8]) -> Flow {
     let call = Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body: key.clone() };
     Box::pin(async move {
         let sealed_value = cx.perform(1, Op::Seal { table: 0, key }).await;
+        if !matches!(sealed_value, Outcome::SealedValue(_)) {
+            return show(sealed_value);
+        }
         let call = Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status < 500 };
         if let Outcome::Response { status: 402, .. } = cx.perform(2, call).await {
             return show(Outcome::Unavailable);
@@ -25,25 +29,85 @@ fn pay_or_release(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the key is paid for twice")]
-fn a_call_that_an_operator_has_declined_is_not_made_after_another_has_paid() {
+fn decline_by_hand(cluster: &mut Cluster, StuckCall { workflow, idempotency_key, .. }: StuckCall) {
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
+}
+
+/// An operator has declined a stuck payment, and the survivor has missed that. The service has received no attempt at it.
+fn with_a_call_declined_by_hand() -> Cluster {
     let mut cluster = running(&DECLINABLE);
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     cluster.wait(70 * SECOND);
     cluster.cut_off.insert(FLOWS[2]);
     cluster.wait(5 * SECOND);
-    let leader = cluster.leader(FLOWS);
-    let StuckCall { workflow, idempotency_key, .. } = cluster.status(leader).stuck_calls.remove(0);
-    cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
+    let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
+    decline_by_hand(&mut cluster, call);
     assert_eq!(cluster.ask("buy k 1"), "Unavailable");
-
-    // The service is back, and has received none of the attempts so far.
     (cluster.stuck, cluster.calls) = (None, Vec::new());
+    cluster
+}
+
+fn charges(cluster: &Cluster) -> usize {
+    BTreeSet::from_iter(&cluster.calls).len()
+}
+
+#[test]
+fn a_call_that_an_operator_has_declined_is_not_made_after_another_has_paid() {
+    let mut cluster = with_a_call_declined_by_hand();
     assert_eq!(cluster.ask("buy k 2"), "sealed a");
     recover(&mut cluster);
     cluster.wait(70 * SECOND);
-    assert_eq!(BTreeSet::from_iter(&cluster.calls).len(), 1, "the key is paid for twice");
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+
+    // It takes no memory meanwhile, and every leader lists it, so that it can be declined again.
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(70 * SECOND);
+    let call = cluster.workflows(cluster.leader(FLOWS)).remove(0).stuck_call.unwrap();
+    assert!(call.expired && suspended(&cluster) == 1);
+    decline_by_hand(&mut cluster, call);
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["Unavailable", "sealed a"]);
+    cluster.quiesce();
+    assert_eq!(charges(&cluster), 1);
+}
+
+#[test]
+fn nor_is_it_made_while_another_that_may_have_paid_has_left_the_key_frozen() {
+    let mut cluster = with_a_call_declined_by_hand();
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 2"), "504");
+    cluster.cut_off.insert(SETS[0]);
+    FLOWS[..2].iter().for_each(|&node| cluster.kill(node));
+    cluster.stuck = None;
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
+
+#[test]
+fn if_nobody_has_had_the_key_the_call_is_made_and_nobody_else_can_pay() {
+    let mut cluster = with_a_call_declined_by_hand();
+    recover(&mut cluster);
+    for _ in 0..3 {
+        cluster.ask("buy k 2");
+        cluster.wait(70 * SECOND);
+    }
+    assert_eq!((charges(&cluster), cluster.status(cluster.leader(FLOWS)).errored.len()), (1, 1));
+}
+
+#[test]
+fn a_call_can_be_resolved_while_its_keys_replicas_are_away() {
+    let mut cluster = with_a_call_declined_by_hand();
+    cluster.cut_off.extend(SETS);
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    let call = cluster.workflows(cluster.leader(FLOWS)).remove(0).stuck_call.unwrap();
+    // Its client keeps it in memory, where it is waiting for its probe.
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 10);
+    decline_by_hand(&mut cluster, call);
+    cluster.cut_off.clear();
+    assert_eq!((cluster.ask("buy k 1"), charges(&cluster)), ("Unavailable".into(), 0));
+    cluster.quiesce();
 }

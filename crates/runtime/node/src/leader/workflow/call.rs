@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{SchedulerState, State, Workflow};
 use crate::bytes::encode;
-use crate::caller::WAIT_LEASE;
+use crate::caller::{RpcId, WAIT_LEASE};
 use crate::clocks::{ClockReadings, slack};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
@@ -50,6 +50,10 @@ pub enum Attempt {
     First {
         timer_restarted: bool,
     },
+    /// The attempt waits to hear that no rival has had the workflow's keys in what a forced recovery forgot.
+    Probing {
+        rpc: RpcId,
+    },
     /// The attempt waits for a place in its service's window.
     Queued,
     /// The attempt has a place, and waits for clock readings from this ReadIndex round or a later one.
@@ -69,7 +73,9 @@ impl Attempt {
     pub(super) fn deadline(self) -> Time {
         match self {
             Attempt::Timing { until, .. } | Attempt::BackingOff { until } => until,
-            Attempt::First { .. } | Attempt::Inherited | Attempt::Queued | Attempt::Sent => Time::MAX,
+            Attempt::First { .. } | Attempt::Inherited | Attempt::Probing { .. } | Attempt::Queued | Attempt::Sent => {
+                Time::MAX
+            }
         }
     }
 }
@@ -90,7 +96,7 @@ impl Workflow {
             asked: since,
             retry_for,
             is_withheld,
-            has_lost_a_hold: self.has_forced_intent,
+            has_lost_a_hold: self.has_forced_intent || self.has_rival == Some(true),
             attempt,
             is_unsent: matches!(attempt, Attempt::First { .. }),
         })
@@ -129,6 +135,7 @@ impl Workflow {
 
     /// Begins an attempt at a call that is in the committed journal. An expired or withheld call only backs off.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        let must_look_for_rivals = self.must_look_for_rivals(shared);
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
         let has_holds = self.obligations.holds().next().is_some();
@@ -158,6 +165,8 @@ impl Workflow {
         } else if !needs_no_round && calling.is_expired(env, env.now) {
             covered("call expired");
             self.back_off(env, shared);
+        } else if must_look_for_rivals {
+            self.look_for_rivals(cx, shared);
         } else if !env.services.request(env.now, ticket) {
             calling.attempt = Attempt::Queued;
         } else if needs_no_round {
@@ -228,6 +237,7 @@ impl Workflow {
         response: Option<(u16, Vec<u8>)>,
     ) {
         if matches!(&self.state, State::Calling(at, _) if *at == step) {
+            self.stop_waiting(cx, shared);
             // This also gives back the place of a further attempt that has not been sent.
             self.back_off(cx.env, shared);
             if let Some((status, body)) = response {
@@ -255,6 +265,10 @@ impl Workflow {
 }
 
 impl Calling {
+    pub(super) fn probe(&self) -> Option<RpcId> {
+        if let Attempt::Probing { rpc } = self.attempt { Some(rpc) } else { None }
+    }
+
     /// Whether this is a first attempt that the clock readings of this very iteration show to be young. Older readings
     /// will not do: if it was this node's own disk that completed the commit, the peers may have spoken long ago, and a
     /// successor may have made the call since.

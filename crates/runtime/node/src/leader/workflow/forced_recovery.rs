@@ -4,14 +4,18 @@
 //! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
 //! before a call too, unless only services' answers have led it on since its first, for those are given again.
 //!
-//! But the recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
+//! An operator's answer is not given again, and may have released the key to a *rival*: another workflow, which may have paid
+//! for it. So no attempt at a call is made before a probe has found none. None can come later, since the key stays locked.
+//!
+//! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
 //! service knows whether it was made; and a commit is withdrawn.
 //!
 //! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
+use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
-use crate::caller::{Owner, Probe, Purpose, Work};
+use crate::caller::{Owner, Probe, Purpose, RpcId, Work};
 use crate::consensus::Name;
 use crate::consensus::journal::Intent;
 use crate::leader::Context;
@@ -77,14 +81,41 @@ impl Workflow {
         relies_on_holds && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
     }
 
-    pub(super) fn confirm_holds(&mut self, cx: &mut Context, shared: &SchedulerState, step: StepId, op: Op) {
+    fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState, purpose: Purpose) -> RpcId {
         let probe = |fence: &Fence| {
-            let probe = Probe { purpose: Purpose::Confirm, token: fence.token, doubted_below: shared.doubted_below };
+            let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below };
             (fence.table, fence.key.clone(), probe)
         };
         let work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
-        self.state =
-            State::Confirming { step, rpc: cx.caller.begin(cx.env, Owner::Step(self.id), work), op: Box::new(op) };
+        cx.caller.begin(cx.env, Owner::Step(self.id), work)
+    }
+
+    pub(super) fn confirm_holds(&mut self, cx: &mut Context, shared: &SchedulerState, step: StepId, op: Op) {
+        self.state = State::Confirming { step, rpc: self.probe_holds(cx, shared, Purpose::Confirm), op: Box::new(op) };
+    }
+
+    pub(super) fn must_look_for_rivals(&self, shared: &SchedulerState) -> bool {
+        self.has_rival.is_none() && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
+    }
+
+    /// This is part of an attempt, so that a response or an operator can resolve the call meanwhile.
+    pub(super) fn look_for_rivals(&mut self, cx: &mut Context, shared: &SchedulerState) {
+        let rpc = self.probe_holds(cx, shared, Purpose::FindRival);
+        let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
+        calling.attempt = Attempt::Probing { rpc };
+    }
+
+    /// Goes on with the attempt, or else leaves the call for an operator to resolve.
+    pub(super) fn looked_for_rivals(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
+        let has_rival = outcome == Outcome::HoldLost;
+        let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
+        (self.has_rival, calling.has_lost_a_hold, calling.attempt) = (Some(has_rival), has_rival, Attempt::Inherited);
+        if has_rival {
+            covered("call not retried, for a rival");
+            // Its next suspension notes this.
+            self.unsuspend(cx, shared);
+        }
+        self.attempt_call(cx, shared);
     }
 
     /// Goes on with the operation that waited for this, or else waits for an operator.

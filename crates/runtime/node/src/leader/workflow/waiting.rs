@@ -67,7 +67,8 @@ impl Workflow {
     /// Whether the workflow needs an answer from some shard, which it would have to ask for again if it were dropped.
     pub fn awaits_a_shard(&self) -> bool {
         let has_asked = matches!(self.state, State::Working { .. } | State::Checking { .. } | State::Confirming { .. });
-        has_asked || !self.has_no_settlements()
+        let is_probing = matches!(&self.state, State::Calling(_, calling) if calling.probe().is_some());
+        has_asked || is_probing || !self.has_no_settlements()
     }
 
     /// A shard is given time to answer, or a slow one never could.
@@ -146,7 +147,11 @@ impl Workflow {
                 // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
                 waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };
-            let notes = Notes { owes: !self.has_no_settlements(), has_lost_a_hold: self.has_lost_a_hold };
+            let notes = Notes {
+                owes: !self.has_no_settlements(),
+                has_lost_a_hold: self.has_lost_a_hold,
+                has_rival: self.has_rival == Some(true),
+            };
             shared.suspended.put(cx, reminder, &self.name, StoredJournal { bytes: journal.into(), notes }, claims);
             if !self.is_answered() {
                 let withheld = self.untold_answer().map(|reply| Answer::Withheld(self.id, reply));
