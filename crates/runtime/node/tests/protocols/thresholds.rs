@@ -4,11 +4,11 @@ use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
 
 use crate::cluster::{Cluster, FLOWS};
 use crate::edits::run;
-use crate::program::{pay, role, ship};
+use crate::program::{buy, pay, role, ship};
 use crate::suspension::{begin, suspended};
 
 /// Its `ship` does some work before it waits.
-static LABORIOUS: Program = role(1, &[(10, 1, laborious_ship), (20, 1, pay)]);
+static LABORIOUS: Program = role(1, &[(0, 1, buy::<1>), (10, 1, laborious_ship), (20, 1, pay)]);
 
 fn laborious_ship(cx: Cx, event: &[u8]) -> Flow {
     let shipped = ship(cx.clone(), event);
@@ -94,4 +94,32 @@ fn they_are_woken_however_many_keys_they_wait_at() {
     (0..3000).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
     cluster.wait(3 * SECOND);
     assert_eq!(suspended(&cluster), 0, "workflows go on late");
+}
+
+#[test]
+fn a_new_leaders_survey_does_not_put_off_the_retries_of_calls() {
+    let mut cluster = waiting(1200);
+    (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+    cluster.stuck = Some("stuck");
+    (0..200).for_each(|n| _ = cluster.send(&format!("buy stuck{n} 1")));
+    cluster.wait(35 * SECOND);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.calls.clear();
+    cluster.wait(50 * SECOND);
+    assert!(cluster.calls.len() >= 3 * 200, "only {} retries", cluster.calls.len());
+}
+
+#[test]
+fn a_new_leaders_survey_makes_way_for_clients_that_ask() {
+    let mut cluster = waiting(1200);
+    (0..8).for_each(|n| _ = cluster.send(&format!("ship j{n} 1")));
+    cluster.wait(100 * SECOND);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(3 * SECOND);
+    let answers = Vec::from_iter((0..8).map(|n| {
+        assert_eq!(cluster.ask(&format!("pay j{n}")), "Done");
+        cluster.ask(&format!("ship j{n} 1"))
+    }));
+    // The first may have to wait for the reminders, with or without a survey.
+    assert!(answers[1..].iter().all(|it| it == "open paid"), "{answers:?}");
 }
