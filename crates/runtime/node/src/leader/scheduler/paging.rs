@@ -120,6 +120,7 @@ impl Scheduler {
         self.deliver_waiting_responses(cx);
         self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
+        self.survey.tick(cx.env.now);
         self.look(cx);
         if !self.has_looks_due() {
             self.paging.refunded = 0;
@@ -167,16 +168,16 @@ impl Scheduler {
     }
 
     fn has_looks_due(&self) -> bool {
-        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty() || !self.survey.is_over()
+        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty() || self.survey.is_due()
     }
 
-    /// Those that their keys have woken, and after them those of the survey, take turns with those whose reminders are due.
+    /// Those that their keys have woken take turns with those whose reminders are due. The survey has the turns that are left.
     fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
         self.paging.is_calendars_turn = !self.paging.is_calendars_turn;
         let is_calendars_turn = self.paging.is_calendars_turn && self.shared.suspended.calendar.is_behind();
         match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
             Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
-            None if !is_calendars_turn && !self.survey.is_over() => {
+            None if !self.shared.suspended.calendar.is_behind() && self.survey.is_due() => {
                 self.survey.next(cx, &self.shared.suspended).filter(|(id, _)| !self.watches.has(*id))
             }
             None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
@@ -217,6 +218,9 @@ impl Scheduler {
         correlation_id: CorrelationId,
     ) {
         let is_too_expensive = self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id);
+        if is_too_expensive {
+            self.survey.pause(cx.env.now);
+        }
         if is_too_expensive || !self.responses.is_empty() {
             cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {

@@ -1,11 +1,12 @@
 //! A new leader's one round of looks at the suspended workflows that it has inherited, by which it learns what to watch.
 //!
-//! It only brings looks forward. It takes the turns that woken workflows leave, and so never more than half of them.
+//! It only brings looks forward. It takes the turns that woken workflows and reminders leave, and makes way for clients.
 
-use crate::WorkflowId;
+use crate::caller::WAIT_LEASE;
 use crate::leader::Context;
 use crate::leader::suspended::{StoredJournal, SuspendedSet, ends_at_a_call};
 use crate::sim_hooks::covered;
+use crate::{Time, WorkflowId};
 
 /// How much of the directory is read at a time.
 const PAGE_BYTES: usize = 4 << 10;
@@ -14,15 +15,26 @@ pub struct Survey {
     page: Vec<WorkflowId>,
     /// Where in the directory the next page begins.
     next_page: Option<u64>,
+    paused_until: Option<Time>,
 }
 
 impl Survey {
     pub fn new(suspended: &SuspendedSet) -> Survey {
-        Survey { page: Vec::new(), next_page: (!suspended.is_empty()).then_some(0) }
+        Survey { page: Vec::new(), next_page: (!suspended.is_empty()).then_some(0), paused_until: None }
     }
 
-    pub fn is_over(&self) -> bool {
-        self.page.is_empty() && self.next_page.is_none()
+    pub fn is_due(&self) -> bool {
+        self.paused_until.is_none() && (!self.page.is_empty() || self.next_page.is_some())
+    }
+
+    /// Leaves the time that looks have to spare to a client that was turned away for lack of it, and will ask again.
+    pub fn pause(&mut self, now: Time) {
+        self.paused_until = Some(now + 2 * WAIT_LEASE);
+    }
+
+    /// A pause needs no timer, because the calendar ticks while any workflow is suspended.
+    pub fn tick(&mut self, now: Time) {
+        self.paused_until.take_if(|until| now >= *until);
     }
 
     /// Takes one small step, which may give a workflow to look at. One that waits at a call has no key to watch, and a
@@ -30,7 +42,7 @@ impl Survey {
     pub fn next(&mut self, cx: &mut Context, suspended: &SuspendedSet) -> Option<(WorkflowId, StoredJournal)> {
         let Some(id) = self.page.pop() else {
             let (found, next_page) = suspended.list(cx, self.next_page?, PAGE_BYTES);
-            *self = Survey { page: found.into_iter().map(|(_, id)| id).collect(), next_page };
+            (self.page, self.next_page) = (found.into_iter().map(|(_, id)| id).collect(), next_page);
             cx.run_queue.charge(cx.env, PAGE_BYTES);
             return None;
         };
