@@ -14,9 +14,9 @@ A leader keeps one watch for each key at which suspended workflows wait, however
 That table is in memory, and so is bounded, and lost at an election. Reminders make up for it, and now no pause is longer than 30 s. A fixed ceiling would let many large workflows take all the time that looks may have, and delay the retries of calls. So the group keeps the total *weight* of its suspended workflows, which is what a look at each would cost,
 and the ceiling rises only as far as keeps a round of them all to half of that time.
 
-A new leader fills the table by a *survey*: one look at each suspended workflow that does not wait at a call, in the turns that the woken leave (`scheduler/survey.rs`). At first it waited for their reminders.
+A new leader fills the table by a *survey*: one look at each suspended workflow that does not wait at a call, in the turns that reminders, clients and the woken leave (`scheduler/survey.rs`). At first it waited for their reminders.
 
-**What is left.** The survey takes as long as a round of looks: about a second for every 1,000 to 2,000 of weight. And a node watches at most 2,000 keys. The others are polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that.
+**What is left.** The survey takes a second for every 2,000 of weight, and longer while it makes way for others. And a node watches at most 2,000 keys. The others are polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that.
 Very many workflows at one key that keeps changing, and still falls short, also use up the turns of the woken, and so leave others to their reminders.
 To wake any number, each would have to leave a subscription on the disks of its key's replicas, which must outlast lost disks and be reclaimed. That is possible, and has not been built.
 
@@ -25,8 +25,11 @@ In `protocols/thresholds.rs`, `suspended_workflows_go_on_within_a_minute_of_thei
 `a_new_leader_wakes_them_too` and one more failed before the survey. `they_are_woken_however_many_keys_they_wait_at` shows what is left, and is expected to fail.
 
 ## Cost
-Each watched key takes a message a second to each of its replicas. Workflows that wait for long are looked at more often: up to about 1,300 ordinary looks a second, where it was about 100. After an election, the survey takes up to half of the turns of looks, and so can slow the retries of calls until it is over. The format changes. These are reasoned, and not measured.
+Each watched key takes a message a second to each of its replicas. Workflows that wait for long are looked at more often: up to about 1,300 ordinary looks a second, where it was about 100. After an election, the survey reads the group's first partition, within the time that looks may have. The format changes. These are reasoned, and not measured.
 
 ## Review
 Someone who had not written the watches read them, and ran 1,200 of the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) on them. No leader panicked, and every workflow went on. How soon was not checked.
 A second reader followed the table's counts through firing, cancelling, a full table and the end of a term, and found no flaw.
+
+A third attacked the survey with 1,200 large workflows, and found two faults in it. It took turns with the reminders, so 200 stuck calls were retried 200 times in 50 s, and not 1,650. And it used up the spare time in which clients of expensive
+workflows are served, so four of eight got 504, and not one. It now makes way for both. The reviewer wrote that repair and the two tests named `a_new_leaders_survey_…`, which failed before it.
