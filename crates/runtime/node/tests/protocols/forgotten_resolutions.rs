@@ -111,3 +111,101 @@ fn a_call_can_be_resolved_while_its_keys_replicas_are_away() {
     assert_eq!((cluster.ask("buy k 1"), charges(&cluster)), ("Unavailable".into(), 0));
     cluster.quiesce();
 }
+
+#[test]
+fn a_call_that_an_operator_has_declined_does_not_pay_for_a_key_that_is_open_again() {
+    let mut cluster = with_a_call_declined_by_hand();
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    let listed = cluster.workflows(leader).remove(0);
+    match listed.stuck_call {
+        Some(call) => decline_by_hand(&mut cluster, call),
+        None => cluster.input(leader, Input::Cancel { workflow: listed.workflow }),
+    }
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("buy k 2"), "sealed a");
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
+
+static NOTIFYING: Program = role(1, &[(0, 1, pay_or_notify)]);
+
+/// Seals the set and pays. If the payment is declined, it releases the set and then tells another service.
+fn pay_or_notify(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    let call = |body| {
+        let call = Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body };
+        Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status < 500 }
+    };
+    Box::pin(async move {
+        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
+        if let Outcome::Response { status: 402, .. } = cx.perform(2, call(key)).await {
+            cx.perform(3, Op::Settle { holds: vec![(1, Verdict::Release)] }).await;
+            cx.perform(4, call(b"notice"[..].into())).await;
+            return show(Outcome::Unavailable);
+        }
+        cx.perform(5, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
+        show(sealed_value)
+    })
+}
+
+#[test]
+fn a_rival_does_not_stop_a_call_that_follows_the_release() {
+    let mut cluster = running(&NOTIFYING);
+    let decline = |cluster: &mut Cluster| {
+        let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
+        decline_by_hand(cluster, call);
+    };
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.wait(70 * SECOND);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.wait(5 * SECOND);
+    decline(&mut cluster);
+    cluster.stuck = None;
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["Unavailable", "sealed a"]);
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    decline(&mut cluster);
+    cluster.wait(200 * SECOND);
+    assert_eq!(cluster.ask("buy k 1"), "Unavailable");
+}
+
+#[test]
+fn a_rival_is_still_found_after_a_second_recovery_and_a_long_wait_for_the_key() {
+    let mut cluster = with_a_call_declined_by_hand();
+    assert_eq!(cluster.ask("buy k 2"), "sealed a");
+    cluster.cut_off.extend(SETS);
+    recover(&mut cluster);
+    cluster.wait(200 * SECOND);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).stuck_calls.len(), 1);
+    cluster.cut_off.insert(FLOWS[2]);
+    recover(&mut cluster);
+    cluster.wait(100 * SECOND);
+    cluster.cut_off = [SETS[0]].into();
+    cluster.wait(200 * SECOND);
+    assert_eq!(charges(&cluster), 1);
+    let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
+    assert!(call.expired);
+    decline_by_hand(&mut cluster, call);
+    assert_eq!(cluster.ask("buy k 1"), "Unavailable");
+    cluster.cut_off.clear();
+    cluster.quiesce();
+}
+
+#[test]
+fn a_call_is_retried_once_its_key_can_be_reached_and_its_key_is_locked_meanwhile() {
+    let mut cluster = running(&DECLINABLE);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.wait(70 * SECOND);
+    cluster.cut_off.extend([FLOWS[2], SETS[0], SETS[1]]);
+    recover(&mut cluster);
+    (cluster.stuck, cluster.calls) = (None, Vec::new());
+    cluster.wait(200 * SECOND);
+    assert_eq!((cluster.ask("buy k 2"), charges(&cluster)), ("Busy".into(), 0));
+    cluster.cut_off.clear();
+    cluster.wait(200 * SECOND);
+    assert_eq!((charges(&cluster), cluster.ask("read k")), (1, "sealed a".into()));
+    cluster.quiesce();
+}
