@@ -88,7 +88,7 @@ impl Quorum {
             (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
             (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
             (Purpose::FindRival, _) => {
-                let has_rival = self.probed.freezing_token().is_some_and(|frozen| frozen > token);
+                let has_rival = self.probed > Phase::frozen(token);
                 return SubRequestStatus::Done(if has_rival { Outcome::HoldLost } else { Outcome::Done });
             }
             (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
