@@ -618,3 +618,9 @@ By a reviewer who wrote none of the changes. The verdicts are from reading them,
 When `closes.calm` was added, `latency.rs` counted one sync too many for a workflow's read of another shard, at seeds 76 and 84. The packets showed why. That read was the first packet from its leader to that shard,
 whose replicas then logged the leader's term, as they have always done once in a term. The count already left out requests that met a node's other housekeeping, and now leaves out those that meet this.
 Every request's main line must still be counted, and every count must still equal the plan's.
+
+## After the fix of a forgotten `resolve`
+- `a_paid_workflow_does_not_need_a_key_that_it_only_releases` expected a call to be made again after a forced recovery had forgotten its key's release. That is [what charged twice](bugs/131-forced-recovery-forgets-a-resolve.md).
+  It now requires that the call is listed and not made, resolves it, and then requires all that it did before.
+- The audit's `force_recover` now also resolves the calls that are listed as no longer retried, from the provider's books, as the manual has always asked.
+- `a_new_leaders_survey_makes_way_for_clients_that_ask` allowed the first of eight clients a 504, since one gets that from the reminders even with no survey. After an unrelated change it was the second. It now allows any one.

@@ -8,17 +8,22 @@ Then two disks of the checkout's shard were lost, and it was recovered from a re
 A call that a recovered shard inherited was retried without a look at its workflow's keys. The argument was that a service gives its answer again. An operator's answer is not given again.
 
 ## Fix
-Before an attempt at a call, a workflow with a seal from before the recovery asks a majority of the key's replicas for a *rival*: a later hold that has the key frozen or sealed (`leader/workflow/forced_recovery.rs`).
-If there is one, the call is listed as no longer retried. A majority can tell, since nothing pays before a majority is frozen. No rival can come later, since the workflow has the key's lock.
+Before an attempt at a call, a workflow with a seal from before the recovery asks a majority of the key's replicas whether its hold has been released (`leader/workflow/forced_recovery.rs`). If so, the call is listed as no longer retried.
+A majority can tell, since no other workflow gets the key before a majority has the release. A release that reached fewer is found when the commit is confirmed, and the key stays locked until an operator has seen that.
 
 The probe is part of the attempt, and not a state before it. Otherwise a response or a `resolve` that resumed a suspended workflow would find it probing, and be dropped.
 
-If the key is merely open, the call is retried. Nobody can tell that from a decline by the service itself, and to stop there would leave every such checkout to an operator. So the `resolve` is forgotten, like any other write that the survivor lacks.
-Should the service now charge, the workflow is listed for an operator, and nobody else can buy the cart until it is cancelled.
-
 ## Test
-`protocols/forgotten_resolutions.rs`. Two of its tests charged twice before the fix: one with a rival that had sealed the key, and one with a rival that had left it frozen. No run on real processes has this fault.
+`protocols/forgotten_resolutions.rs`. Its first two tests charged twice before the fix: one after another request had sealed the key, and one after another had left it frozen. No run on real processes has this fault.
 
 ## Cost
 The format changes, by a byte for each suspended workflow. After a forced recovery, the retry of an inherited call takes two more hops, and waits while its key's shard has no majority.
-A checkout that its provider declined in what was forgotten needs an operator, if its cart has been bought since. These are reasoned, and not measured.
+A checkout that its provider declined in what was forgotten now needs an operator too, since nobody can tell that from a `resolve`. These are reasoned, and not measured.
+
+## Review
+Someone who had not written the fix attacked it with scripts, and found two flaws. Each has a test that failed before the reviewer's repair.
+
+- **The first rule stopped a call only if another request had had the key.** If the key was merely open, the call charged although it could never commit, and once it had been cancelled the cart could be bought again.
+- **A lost hold also stopped later calls,** which followed the release and did not rely on the key.
+
+They did not try several groups.

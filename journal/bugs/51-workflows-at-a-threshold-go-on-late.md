@@ -18,6 +18,7 @@ A new leader fills the table by a *survey*: one look at each suspended workflow 
 
 **What is left.** The survey takes a second for every 2,000 of weight, and longer while it makes way for others. And a node watches at most 2,000 keys. The others are polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that.
 Very many workflows at one key that keeps changing, and still falls short, also use up the turns of the woken, and so leave others to their reminders.
+Until it is looked at, the client of an expensive one may get 504.
 To wake any number, each would have to leave a subscription on the disks of its key's replicas, which must outlast lost disks and be reclaimed. That is possible, and has not been built.
 
 ## Test

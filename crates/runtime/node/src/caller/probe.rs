@@ -30,14 +30,14 @@ pub enum Purpose {
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
     /// The outcome is `Sealed` if this very hold has been committed, and `HoldLost` if it is lost.
     Confirm,
-    /// To find whether a later hold has frozen or sealed the key, and so may have paid for it. The outcome is then `HoldLost`.
-    /// Nothing pays before a majority is frozen, so a majority can tell.
-    FindRival,
+    /// To make an attempt at a call, unless the token's hold has been released. The outcome is then `HoldLost`. A majority
+    /// will do, since no other workflow has had the key before a majority had the release.
+    Call,
 }
 
 impl Probe {
     pub fn asks_whose_seal(self) -> bool {
-        matches!(self.purpose, Purpose::Confirm | Purpose::FindRival)
+        matches!(self.purpose, Purpose::Confirm | Purpose::Call)
     }
 
     /// The token of the freeze that is in doubt, if the `greatest` phase that the probe has found is one, and the probe's

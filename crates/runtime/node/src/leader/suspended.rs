@@ -77,8 +77,8 @@ pub struct Notes {
     pub owes: bool,
     /// Whether it had found a hold lost in a forced recovery, and so waits for an operator.
     pub has_lost_a_hold: bool,
-    /// Whether another workflow had held its key in what a forced recovery forgot, so that its call waits for an operator.
-    pub has_rival: bool,
+    /// Whether its key was released in what a forced recovery forgot, so that its call waits for an operator.
+    pub was_released: bool,
 }
 
 /// A workflow's entry in the directory.

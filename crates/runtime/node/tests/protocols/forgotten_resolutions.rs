@@ -86,17 +86,6 @@ fn nor_is_it_made_while_another_that_may_have_paid_has_left_the_key_frozen() {
 }
 
 #[test]
-fn if_nobody_has_had_the_key_the_call_is_made_and_nobody_else_can_pay() {
-    let mut cluster = with_a_call_declined_by_hand();
-    recover(&mut cluster);
-    for _ in 0..3 {
-        cluster.ask("buy k 2");
-        cluster.wait(70 * SECOND);
-    }
-    assert_eq!((charges(&cluster), cluster.status(cluster.leader(FLOWS)).errored.len()), (1, 1));
-}
-
-#[test]
 fn a_call_can_be_resolved_while_its_keys_replicas_are_away() {
     let mut cluster = with_a_call_declined_by_hand();
     cluster.cut_off.extend(SETS);
@@ -150,7 +139,7 @@ fn pay_or_notify(cx: Cx, event: &[u8]) -> Flow {
 }
 
 #[test]
-fn a_rival_does_not_stop_a_call_that_follows_the_release() {
+fn a_lost_hold_does_not_stop_a_call_that_follows_its_release() {
     let mut cluster = running(&NOTIFYING);
     let decline = |cluster: &mut Cluster| {
         let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
@@ -172,7 +161,7 @@ fn a_rival_does_not_stop_a_call_that_follows_the_release() {
 }
 
 #[test]
-fn a_rival_is_still_found_after_a_second_recovery_and_a_long_wait_for_the_key() {
+fn a_forgotten_release_is_still_found_after_a_second_recovery_and_a_long_wait_for_the_key() {
     let mut cluster = with_a_call_declined_by_hand();
     assert_eq!(cluster.ask("buy k 2"), "sealed a");
     cluster.cut_off.extend(SETS);

@@ -158,7 +158,13 @@ fn a_paid_workflow_does_not_need_a_key_that_it_only_releases() {
     cluster.stuck = None;
     cluster.wait(60 * SECOND);
     assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["sealed a", "Done"]);
+    let calls = cluster.calls.len();
     recover(&mut cluster);
+    // Nobody knows whether the service or an operator had answered the call, so it is not made again.
+    let leader = cluster.leader(FLOWS);
+    let call = cluster.status(leader).stuck_calls.remove(0);
+    assert!(call.expired && cluster.calls.len() == calls);
+    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
     assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a", "open ab"]);
     cluster.quiesce();
 }

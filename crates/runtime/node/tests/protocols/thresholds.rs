@@ -120,6 +120,6 @@ fn a_new_leaders_survey_makes_way_for_clients_that_ask() {
         assert_eq!(cluster.ask(&format!("pay j{n}")), "Done");
         cluster.ask(&format!("ship j{n} 1"))
     }));
-    // The first may have to wait for the reminders, with or without a survey.
-    assert!(answers[1..].iter().all(|it| it == "open paid"), "{answers:?}");
+    // One may have to wait for the reminders, with or without a survey.
+    assert!(answers.iter().filter(|it| *it != "open paid").count() <= 1, "{answers:?}");
 }

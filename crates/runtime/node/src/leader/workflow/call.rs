@@ -50,7 +50,7 @@ pub enum Attempt {
     First {
         timer_restarted: bool,
     },
-    /// The attempt waits to hear that no rival has had the workflow's keys in what a forced recovery forgot.
+    /// The attempt waits to hear that the workflow's keys were not released in what a forced recovery forgot.
     Probing {
         rpc: RpcId,
     },
@@ -96,7 +96,7 @@ impl Workflow {
             asked: since,
             retry_for,
             is_withheld,
-            has_lost_a_hold: self.has_forced_intent || self.has_rival == Some(true),
+            has_lost_a_hold: self.has_forced_intent || self.was_released == Some(true),
             attempt,
             is_unsent: matches!(attempt, Attempt::First { .. }),
         })
@@ -135,7 +135,7 @@ impl Workflow {
 
     /// Begins an attempt at a call that is in the committed journal. An expired or withheld call only backs off.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
-        let must_look_for_rivals = self.must_look_for_rivals(shared);
+        let must_probe_before_call = self.must_probe_before_call(shared);
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
         let has_holds = self.obligations.holds().next().is_some();
@@ -165,8 +165,8 @@ impl Workflow {
         } else if !needs_no_round && calling.is_expired(env, env.now) {
             covered("call expired");
             self.back_off(env, shared);
-        } else if must_look_for_rivals {
-            self.look_for_rivals(cx, shared);
+        } else if must_probe_before_call {
+            self.probe_before_call(cx, shared);
         } else if !env.services.request(env.now, ticket) {
             calling.attempt = Attempt::Queued;
         } else if needs_no_round {

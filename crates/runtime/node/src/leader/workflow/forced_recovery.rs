@@ -4,8 +4,8 @@
 //! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
 //! before a call too, unless only services' answers have led it on since its first, for those are given again.
 //!
-//! An operator's answer is not given again, and may have released the key to a *rival*: another workflow, which may have paid
-//! for it. So no attempt at a call is made before a probe has found none. None can come later, since the key stays locked.
+//! An operator's answer is not given again, and may have released the key. So every attempt at a call waits until a majority
+//! has said that it has not been released. If it has, the call is left for an operator to resolve.
 //!
 //! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -94,24 +94,25 @@ impl Workflow {
         self.state = State::Confirming { step, rpc: self.probe_holds(cx, shared, Purpose::Confirm), op: Box::new(op) };
     }
 
-    pub(super) fn must_look_for_rivals(&self, shared: &SchedulerState) -> bool {
-        self.has_rival.is_none() && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
+    pub(super) fn must_probe_before_call(&self, shared: &SchedulerState) -> bool {
+        self.was_released.is_none() && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
     }
 
     /// This is part of an attempt, so that a response or an operator can resolve the call meanwhile.
-    pub(super) fn look_for_rivals(&mut self, cx: &mut Context, shared: &SchedulerState) {
-        let rpc = self.probe_holds(cx, shared, Purpose::FindRival);
+    pub(super) fn probe_before_call(&mut self, cx: &mut Context, shared: &SchedulerState) {
+        let rpc = self.probe_holds(cx, shared, Purpose::Call);
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
         calling.attempt = Attempt::Probing { rpc };
     }
 
     /// Goes on with the attempt, or else leaves the call for an operator to resolve.
-    pub(super) fn looked_for_rivals(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
-        let has_rival = outcome == Outcome::HoldLost;
+    pub(super) fn probed_before_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
+        let was_released = outcome == Outcome::HoldLost;
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
-        (self.has_rival, calling.has_lost_a_hold, calling.attempt) = (Some(has_rival), has_rival, Attempt::Inherited);
-        if has_rival {
-            covered("call not retried, for a rival");
+        (self.was_released, calling.has_lost_a_hold, calling.attempt) =
+            (Some(was_released), was_released, Attempt::Inherited);
+        if was_released {
+            covered("call not retried, since its key was released");
             // Its next suspension notes this.
             self.unsuspend(cx, shared);
         }

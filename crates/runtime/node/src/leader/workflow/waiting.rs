@@ -150,7 +150,7 @@ impl Workflow {
             let notes = Notes {
                 owes: !self.has_no_settlements(),
                 has_lost_a_hold: self.has_lost_a_hold,
-                has_rival: self.has_rival == Some(true),
+                was_released: self.was_released == Some(true),
             };
             shared.suspended.put(cx, reminder, &self.name, StoredJournal { bytes: journal.into(), notes }, claims);
             if !self.is_answered() {
