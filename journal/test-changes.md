@@ -622,5 +622,7 @@ Every request's main line must still be counted, and every count must still equa
 ## After the fix of a forgotten `resolve`
 - `a_paid_workflow_does_not_need_a_key_that_it_only_releases` expected a call to be made again after a forced recovery had forgotten its key's release. That is [what charged twice](bugs/131-forced-recovery-forgets-a-resolve.md).
   It now requires that the call is listed and not made, resolves it, and then requires all that it did before.
-- The audit's `force_recover` now also resolves the calls that are listed as no longer retried, from the provider's books, as the manual has always asked.
+- Two more tests in `steps_after_a_call.rs` have a paid workflow wait at its commit for a replica that is away. Its call is no longer retried meanwhile, so they now resolve it as paid to get there. Their times and assertions are the same.
 - `a_new_leaders_survey_makes_way_for_clients_that_ask` allowed the first of eight clients a 504, since one gets that from the reminders even with no survey. After an unrelated change it was the second. It now allows any one.
+
+Someone who had not made the changes accepted the first by reading. For the last, they found that the same client gets 504 with no survey, and that the test still fails if the survey does not make way.

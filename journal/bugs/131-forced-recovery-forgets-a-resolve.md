@@ -8,8 +8,7 @@ Then two disks of the checkout's shard were lost, and it was recovered from a re
 A call that a recovered shard inherited was retried without a look at its workflow's keys. The argument was that a service gives its answer again. An operator's answer is not given again.
 
 ## Fix
-Before an attempt at a call, a workflow with a seal from before the recovery asks a majority of the key's replicas whether its hold has been released (`leader/workflow/forced_recovery.rs`). If so, the call is listed as no longer retried.
-A majority can tell, since no other workflow gets the key before a majority has the release. A release that reached fewer is found when the commit is confirmed, and the key stays locked until an operator has seen that.
+Before an attempt at a call, a workflow with a seal from before the recovery confirms its hold with all of the key's replicas, as it does before a commit (`leader/workflow/forced_recovery.rs`). If the hold is lost, the call is listed as no longer retried.
 
 The probe is part of the attempt, and not a state before it. Otherwise a response or a `resolve` that resumed a suspended workflow would find it probing, and be dropped.
 
@@ -17,13 +16,14 @@ The probe is part of the attempt, and not a state before it. Otherwise a respons
 `protocols/forgotten_resolutions.rs`. Its first two tests charged twice before the fix: one after another request had sealed the key, and one after another had left it frozen. No run on real processes has this fault.
 
 ## Cost
-The format changes, by a byte for each suspended workflow. After a forced recovery, the retry of an inherited call takes two more hops, and waits while its key's shard has no majority.
-A checkout that its provider declined in what was forgotten now needs an operator too, since nobody can tell that from a `resolve`. These are reasoned, and not measured.
+The format changes, by a byte for each suspended workflow. After a forced recovery, the retry of an inherited call takes two more hops, and waits while any replica of its key is away. If that outlasts `retry for`, the call needs an operator.
+A workflow whose key was released in what was forgotten now needs an operator even if its service had answered, as after a declined payment, since nobody can tell that from a `resolve`. These are reasoned, and not measured.
 
 ## Review
-Someone who had not written the fix attacked it with scripts, and found two flaws. Each has a test that failed before the reviewer's repair.
+Two people who had not written the fix attacked it with scripts, and found three flaws. Each has a test that failed before its repair.
 
 - **The first rule stopped a call only if another request had had the key.** If the key was merely open, the call charged although it could never commit, and once it had been cancelled the cart could be bought again.
+- **The second rule asked only a majority,** and so missed a release that had reached one replica. The reviewer's script charged twice in four cases of six.
 - **A lost hold also stopped later calls,** which followed the release and did not rely on the key.
 
 They did not try several groups.

@@ -5,13 +5,11 @@ any two columns are still a majority."""
 
 import contextlib
 import itertools
-import json
 import random
 import shutil
 import socket
 import time
 from pathlib import Path
-from urllib.request import ProxyHandler, build_opener
 
 from cluster import ROLES
 
@@ -394,16 +392,8 @@ class Faults:
                 c.revive(lost + [name for name in c.of(*ROLES) if c.nodes[name].role != role])
                 self.check_founders(survivors, lost)
                 self.found_from(survivors)
-            self.reopen_keys_in_doubt(self.resolve_if_expired)
+            self.reopen_keys_in_doubt()
             self.heal(2.2)
-
-    def resolve_if_expired(self, workflow):
-        if (call := workflow["stuck_call"]) and call["expired"]:
-            key = call["idempotency_key"]
-            with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
-                status, body = json.load(page)
-            if not self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body)):
-                self.cluster.troubles.append(f"the call {key} could not be settled")
 
     def reopen_keys_in_doubt(self, meanwhile=lambda row: None, keeps_at_it=False):
         """Carts that were frozen at a forced recovery wait for an operator, who has 15 s. After a recovery that forgets payments, one may

@@ -1,6 +1,7 @@
 """Faults that an operator has a hand in. Each is dealt only when named, and shows that it took effect."""
 
 import contextlib
+import json
 import re
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ import time
 from datetime import datetime
 from math import inf
 from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
 
 from clocks import Clock, compile_preload
 from cluster import ROLES
@@ -346,6 +348,14 @@ class Operations(Faults):
         set_clocks("fixed", 0, wall=0)
         self.provider.withhold(0)
         self.settle_what_is_stuck()
+
+    def resolve_if_expired(self, workflow):
+        if (call := workflow["stuck_call"]) and call["expired"]:
+            key = call["idempotency_key"]
+            with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
+                status, body = json.load(page)
+            if not self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body)):
+                self.cluster.troubles.append(f"the call {key} could not be settled")
 
     def settle_what_is_stuck(self):
         """A minute on, only calls that are no longer retried are left. Each must be listed, and can be settled."""

@@ -30,16 +30,9 @@ pub enum Purpose {
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
     /// The outcome is `Sealed` if this very hold has been committed, and `HoldLost` if it is lost.
     Confirm,
-    /// To make an attempt at a call, unless the token's hold has been released. The outcome is then `HoldLost`. A majority
-    /// will do, since no other workflow has had the key before a majority had the release.
-    Call,
 }
 
 impl Probe {
-    pub fn asks_whose_seal(self) -> bool {
-        matches!(self.purpose, Purpose::Confirm | Purpose::Call)
-    }
-
     /// The token of the freeze that is in doubt, if the `greatest` phase that the probe has found is one, and the probe's
     /// own token would end it.
     pub fn doubt(self, greatest: Phase) -> Option<FencingToken> {

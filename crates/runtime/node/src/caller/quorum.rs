@@ -311,12 +311,12 @@ impl Quorum {
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
             // A key is sealed only once, so one replica can tell whose seal it is.
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.asks_whose_seal() => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
                 return SubRequestStatus::Waiting;
             }
-            (FromReplica::Final(_, payload), Stage::Probe(probe)) if probe.asks_whose_seal() => {
-                let is_own = SealPayload::decode(payload).token == probe.token;
+            (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
+                let is_own = SealPayload::decode(payload).token == token;
                 return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)

@@ -198,3 +198,29 @@ fn a_call_is_retried_once_its_key_can_be_reached_and_its_key_is_locked_meanwhile
     assert_eq!((charges(&cluster), cluster.ask("read k")), (1, "sealed a".into()));
     cluster.quiesce();
 }
+
+#[test]
+fn a_release_that_reached_one_replica_stops_the_call_even_if_that_is_away() {
+    for (reached, is_away) in SETS.into_iter().flat_map(|node| [(node, false), (node, true)]) {
+        let mut cluster = running(&DECLINABLE);
+        cluster.stuck = Some("k");
+        assert_eq!(cluster.ask("buy k 1"), "504");
+        cluster.wait(70 * SECOND);
+        cluster.cut_off.extend(SETS.into_iter().filter(|&node| node != reached).chain([FLOWS[2]]));
+        cluster.wait(5 * SECOND);
+        let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
+        decline_by_hand(&mut cluster, call);
+        cluster.wait(2 * SECOND);
+        FLOWS[..2].iter().for_each(|&node| cluster.kill(node));
+        cluster.wait(2 * SECOND);
+        cluster.cut_off = is_away.then_some(reached).into_iter().collect();
+        (cluster.stuck, cluster.calls) = (None, Vec::new());
+        recover(&mut cluster);
+        cluster.wait(70 * SECOND);
+        cluster.cut_off.clear();
+        cluster.wait(70 * SECOND);
+        assert_eq!(charges(&cluster), 0, "a key that is open again is paid for");
+        let call = cluster.workflows(cluster.leader(FLOWS)).remove(0).stuck_call.unwrap();
+        assert!(call.expired);
+    }
+}

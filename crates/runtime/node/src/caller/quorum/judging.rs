@@ -87,10 +87,6 @@ impl Quorum {
             }
             (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
             (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
-            (Purpose::Call, _) if self.probed > Phase::frozen(token) => {
-                return SubRequestStatus::Done(Outcome::HoldLost);
-            }
-            (Purpose::Call, _) => return SubRequestStatus::Done(Outcome::Done),
             (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
             (Purpose::Fence | Purpose::Reopen, Some(FencingToken(token))) => {
                 covered("key in doubt");

@@ -4,8 +4,8 @@
 //! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
 //! before a call too, unless only services' answers have led it on since its first, for those are given again.
 //!
-//! An operator's answer is not given again, and may have released the key. So every attempt at a call waits until a majority
-//! has said that it has not been released. If it has, the call is left for an operator to resolve.
+//! An operator's answer is not given again, and may have released the key. So an attempt at a call that has begun confirms
+//! too, and if a hold is lost, the call is left for an operator to resolve.
 //!
 //! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -81,9 +81,9 @@ impl Workflow {
         relies_on_holds && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
     }
 
-    fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState, purpose: Purpose) -> RpcId {
+    fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState) -> RpcId {
         let probe = |fence: &Fence| {
-            let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below };
+            let probe = Probe { purpose: Purpose::Confirm, token: fence.token, doubted_below: shared.doubted_below };
             (fence.table, fence.key.clone(), probe)
         };
         let work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
@@ -91,7 +91,7 @@ impl Workflow {
     }
 
     pub(super) fn confirm_holds(&mut self, cx: &mut Context, shared: &SchedulerState, step: StepId, op: Op) {
-        self.state = State::Confirming { step, rpc: self.probe_holds(cx, shared, Purpose::Confirm), op: Box::new(op) };
+        self.state = State::Confirming { step, rpc: self.probe_holds(cx, shared), op: Box::new(op) };
     }
 
     pub(super) fn must_probe_before_call(&self, shared: &SchedulerState) -> bool {
@@ -100,7 +100,7 @@ impl Workflow {
 
     /// This is part of an attempt, so that a response or an operator can resolve the call meanwhile.
     pub(super) fn probe_before_call(&mut self, cx: &mut Context, shared: &SchedulerState) {
-        let rpc = self.probe_holds(cx, shared, Purpose::Call);
+        let rpc = self.probe_holds(cx, shared);
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
         calling.attempt = Attempt::Probing { rpc };
     }
