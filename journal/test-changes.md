@@ -618,3 +618,6 @@ By a reviewer who wrote none of the changes. The verdicts are from reading them,
 When `closes.calm` was added, `latency.rs` counted one sync too many for a workflow's read of another shard, at seeds 76 and 84. The packets showed why. That read was the first packet from its leader to that shard,
 whose replicas then logged the leader's term, as they have always done once in a term. The count already left out requests that met a node's other housekeeping, and now leaves out those that meet this.
 Every request's main line must still be counted, and every count must still equal the plan's.
+
+Someone who had not made the change ran the test with and without it. The old test was wrong: it failed on two paths of `closes.calm` alone, by a sync that a node makes only when it hears of a higher term than any before, and which is no part of a request's path.
+The new one is as strict. It leaves out 44 more of 124,690 timed requests, still counts the same 320 of 382 paths, and changes the count of no other path. A node that saved a term for every request would leave a main line uncounted, which fails; that was only read.

@@ -53,3 +53,6 @@ one with idle time refills its bucket in some 40 ms, and the admin port has a bu
 
 Some of the new tests depended on the machine's speed: if the process was stopped for a second, the kernel reported that wait, and a request was late. In `surges.rs` the clock now starts at zero, where nothing can have waited.
 The test of refunds then passed without them, so it now requires every hundred newcomers to be accepted in one iteration, and fails without refunds again. Those tests pass in a process that is stopped for 1.2 s after every 0.3 s or so.
+
+Someone who had not written the writing off of the debt read it, and found no flaw: whatever runs up a debt also stops the listening, so a gateway that listens has none. Its price is that a flood which overdraws the bucket
+can get a whole backlog in after every 0.9 s of refusing, which may be more than 2,000 connections a second. They ran the tests in `http/tests/surges.rs`, and no surge on real processes.

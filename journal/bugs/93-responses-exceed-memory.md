@@ -14,7 +14,7 @@ One response a second is delivered in any case. Looks go on, but pass over the w
 Dropping every such response was tried first. That delays a payment which has been made, and near the end of `retry for` would leave it to an operator.
 
 ## Test
-`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `protocols/after_a_burst.rs`, failed before. Both seeds now pass, at 1.3 times the budget. The tests after it cover clients that keep asking, an election, and large responses. None reaches the delivery of one a second.
+`workflows_whose_calls_are_answered_together_stay_within_the_budget`, in `protocols/after_a_burst.rs`, failed before. Both seeds now pass, at 1.3 times the budget. The tests after it cover clients that keep asking, an election, and large responses.
 
 ## Cost
 If the next step needs a dead shard, the group is full for about 3 s for each budget's worth of answered workflows, where it was 3 s for any number. A backlog of calls that are being retried can prolong that until all have been answered.
@@ -23,3 +23,7 @@ An election or a handover in that time loses the responses, as it does those in 
 ## Review
 Review of the rule on paper found that `resolve` could overrule a response that was waiting, so that a shopper who had been charged was told otherwise. Whatever now brings a workflow into memory delivers its response first.
 `an_operator_does_not_overrule_a_response_that_waits_for_room` failed before that. The same review asked for the bound on large responses.
+
+A review of the code found that a response which waited was delivered only in an iteration that had time left over. While expensive folds kept the same group's run queue full, none was, even with memory empty, and the group admitted no workflow.
+Now the first of each iteration needs no time, so an iteration can be one replay longer. `responses_that_wait_for_room_take_turns_with_folds`, in `protocols/busy_leaders.rs`, failed before. Looks had [the same flaw](140-folds-starve-looks.md).
+Two new tests passed at once: a response outlasts `retry for` and is delivered at one a second when no room comes, and `cancel` does not overtake it. The patience of looks, the repeat of a forgotten request and the seal behind a key in doubt were only read, and no flaw was found.

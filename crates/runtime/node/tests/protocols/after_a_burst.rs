@@ -109,21 +109,19 @@ fn large_responses_for_which_there_is_no_room_even_to_wait_are_asked_for_again()
     assert_eq!((BTreeSet::from_iter(&cluster.calls).len(), suspended(&cluster)), (100, 0));
 }
 
+fn bank_call(body: &[u8]) -> Box<Call> {
+    let (service, method, body) = ("bank", "POST", body.into());
+    Box::new(Call { service, method, url: String::new(), bearer: None, content_type: "", body })
+}
+
 static TELLING: Program = role(1, &[(30, 1, tell_the_response)]);
 
 /// Calls out, reads the set, and answers with the body of the response.
 fn tell_the_response(cx: Cx, event: &[u8]) -> Flow {
-    let call = Call {
-        service: "bank",
-        method: "POST",
-        url: String::new(),
-        bearer: None,
-        content_type: "",
-        body: event.into(),
-    };
+    let call = bank_call(event);
     let read = Op::Read { table: 0, keys: vec![event.into()], may_give_up: false };
     Box::pin(async move {
-        let call = Op::Call { call: Box::new(call), retry_seconds: 100, resolves: |_, _| true };
+        let call = Op::Call { call, retry_seconds: 100, resolves: |_, _| true };
         let Outcome::Response { body, .. } = cx.perform(31, call).await else { unreachable!() };
         cx.perform(32, read).await;
         Ok(Reply { status: 200, body })
@@ -144,4 +142,50 @@ fn an_operator_does_not_overrule_a_response_that_waits_for_room() {
     }
     cluster.cut_links.clear();
     (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("order k{n} {}", "x".repeat(50_000))), ""));
+}
+
+static INSISTING: Program = role(1, &[(30, 1, insist_on_a_read)]);
+
+/// Calls out with little time for retries, and then reads the set by steps that may give up, and so stay in memory.
+fn insist_on_a_read(cx: Cx, event: &[u8]) -> Flow {
+    let call = bank_call(event);
+    let read = Op::Read { table: 0, keys: vec![event.into()], may_give_up: true };
+    Box::pin(async move {
+        let call = Op::Call { call, retry_seconds: 10, resolves: |_, _| true };
+        let Outcome::Response { body, .. } = cx.perform(31, call).await else { unreachable!() };
+        while cx.perform(32, read.clone()).await == Outcome::Unavailable {}
+        Ok(Reply { status: 200, body })
+    })
+}
+
+fn with_memory_full_for_good() -> Cluster {
+    let mut cluster = small_cluster();
+    run(&mut cluster, Some(&INSISTING));
+    answer_large_workflows(cluster, b"paid")
+}
+
+fn assert_each_paid_once(mut cluster: Cluster) {
+    cluster.cut_links.clear();
+    (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("order k{n} {}", "x".repeat(50_000))), "paid"));
+    assert_eq!(cluster.calls.len(), 100, "a call that had been answered was made again");
+}
+
+#[test]
+fn one_response_a_second_is_delivered_if_no_room_comes_although_the_time_for_retries_is_over() {
+    let mut cluster = with_memory_full_for_good();
+    cluster.wait(SECOND / 2);
+    let before = suspended(&cluster);
+    cluster.wait(30 * SECOND);
+    assert_eq!(before - suspended(&cluster), 30);
+    assert_each_paid_once(cluster);
+}
+
+#[test]
+fn an_operator_cannot_cancel_a_workflow_whose_response_waits_for_room() {
+    let mut cluster = with_memory_full_for_good();
+    cluster.wait(15 * SECOND);
+    assert!(suspended(&cluster) > 30);
+    let leader = cluster.leader(FLOWS);
+    cluster.workflows(leader).iter().for_each(|it| cluster.input(leader, Input::Cancel { workflow: it.workflow }));
+    assert_each_paid_once(cluster);
 }

@@ -427,7 +427,7 @@ impl Cluster {
         }
     }
 
-    fn flush(&mut self, node: NodeId) {
+    pub fn flush(&mut self, node: NodeId) {
         let now = self.clock(node);
         let ((), work) = metered(|| self.nodes.get_mut(&node).unwrap().flush(now));
         self.most_work = self.most_work.max(std::mem::take(&mut self.work_so_far) + work);

@@ -180,14 +180,17 @@ impl Scheduler {
         }
     }
 
+    /// The first look needs no time to be left in the iteration, since the run queue may take all of every one.
     fn look(&mut self, cx: &mut Context) {
+        let mut is_first = true;
         // Looks are made in bursts, so that their writes share an entry.
         while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
             let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
             self.paging.is_held_up = is_out_of_memory || self.responses.are_too_many(cx.env) || !cx.proposer.has_room();
-            if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
+            if self.paging.is_held_up || !is_first && !cx.run_queue.has_time(cx.env) {
                 return;
             }
+            is_first = false;
             let due = self.next_due(cx);
             match due.filter(|(id, _)| !self.running.contains_key(id) && !self.responses.has_one_for(*id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),

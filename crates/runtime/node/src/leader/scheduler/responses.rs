@@ -96,12 +96,15 @@ impl Scheduler {
         }
     }
 
+    /// The first needs no time to be left in the iteration, since the run queue may take all of every one.
     pub(super) fn deliver_waiting_responses(&mut self, cx: &mut Context) {
+        let mut is_first = true;
         while !self.responses.is_empty() {
             self.responses.is_ready = cx.env.now >= self.responses.due_at || !self.is_over_its_limit(cx.env);
-            if !self.responses.is_ready || !cx.run_queue.has_time(cx.env) {
+            if !self.responses.is_ready || !is_first && !cx.run_queue.has_time(cx.env) {
                 return;
             }
+            is_first = false;
             self.responses.due_at = cx.env.now + AT_LEAST_EVERY;
             let response = self.responses.take(0);
             self.deliver(cx, response);
