@@ -618,3 +618,14 @@ By a reviewer who wrote none of the changes. The verdicts are from reading them,
 When `closes.calm` was added, `latency.rs` counted one sync too many for a workflow's read of another shard, at seeds 76 and 84. The packets showed why. That read was the first packet from its leader to that shard,
 whose replicas then logged the leader's term, as they have always done once in a term. The count already left out requests that met a node's other housekeeping, and now leaves out those that meet this.
 Every request's main line must still be counted, and every count must still equal the plan's.
+
+Someone who had not made the change ran the test with and without it. The old test was wrong: it failed on two paths of `closes.calm` alone, by a sync that a node makes only when it hears of a higher term than any before, and which is no part of a request's path.
+The new one is as strict. It leaves out 44 more of 124,690 timed requests, still counts the same 320 of 382 paths, and changes the count of no other path. A node that saved a term for every request would leave a main line uncounted, which fails; that was only read.
+
+## After the fix of a forgotten `resolve`
+- `a_paid_workflow_does_not_need_a_key_that_it_only_releases` expected a call to be made again after a forced recovery had forgotten its key's release. That is [what charged twice](bugs/131-forced-recovery-forgets-a-resolve.md).
+  It now requires that the call is listed and not made, resolves it, and then requires all that it did before.
+- Two more tests in `steps_after_a_call.rs` have a paid workflow wait at its commit for a replica that is away. Its call is no longer retried meanwhile, so they now resolve it as paid to get there. Their times and assertions are the same.
+- `a_new_leaders_survey_makes_way_for_clients_that_ask` allowed the first of eight clients a 504, since one gets that from the reminders even with no survey. After an unrelated change it was the second. It now allows any one.
+
+Someone who had not made the changes accepted the first by reading. For the last, they found that the same client gets 504 with no survey, and that the test still fails if the survey does not make way.

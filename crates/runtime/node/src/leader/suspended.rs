@@ -77,6 +77,8 @@ pub struct Notes {
     pub owes: bool,
     /// Whether it had found a hold lost in a forced recovery, and so waits for an operator.
     pub has_lost_a_hold: bool,
+    /// Whether its key was released in what a forced recovery forgot, so that its call waits for an operator.
+    pub was_released: bool,
 }
 
 /// A workflow's entry in the directory.
@@ -266,7 +268,7 @@ impl SuspendedSet {
         self.may_be_miscounted && self.journal(cx, id).is_none()
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.len == 0 && !self.may_be_miscounted
     }
 
@@ -275,7 +277,7 @@ impl SuspendedSet {
     }
 }
 
-fn ends_at_a_call(journal: &[u8]) -> bool {
+pub fn ends_at_a_call(journal: &[u8]) -> bool {
     let last = decode_each(journal).last();
     matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
 }

@@ -41,7 +41,7 @@ fn buy<const PAYS: bool>(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-fn running(program: &'static Program) -> Cluster {
+pub fn running(program: &'static Program) -> Cluster {
     let mut cluster = stocked(2);
     cluster.edited = Some(program);
     FLOWS.into_iter().for_each(|node| cluster.start(node));
@@ -61,12 +61,19 @@ fn with_a_journal_that_ends_at_the_take(program: &'static Program) -> Cluster {
     cluster
 }
 
-fn recover(cluster: &mut Cluster) {
+pub fn recover(cluster: &mut Cluster) {
     FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
     cluster.cut_off.remove(&SURVIVOR);
     cluster.cut_links.clear();
     cluster.found(SURVIVOR);
     cluster.wait(10 * SECOND);
+}
+
+/// A call is not retried while a replica of its key is away, so this is how its workflow gets as far as its commit.
+fn resolve_as_paid(cluster: &mut Cluster) {
+    let leader = cluster.leader(FLOWS);
+    let call = cluster.workflows(leader).remove(0).stuck_call.expect("the call is listed");
+    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
 }
 
 #[test]
@@ -158,7 +165,13 @@ fn a_paid_workflow_does_not_need_a_key_that_it_only_releases() {
     cluster.stuck = None;
     cluster.wait(60 * SECOND);
     assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["sealed a", "Done"]);
+    let calls = cluster.calls.len();
     recover(&mut cluster);
+    // Nobody knows whether the service or an operator had answered the call, so it is not made again.
+    let leader = cluster.leader(FLOWS);
+    let call = cluster.status(leader).stuck_calls.remove(0);
+    assert!(call.expired && cluster.calls.len() == calls);
+    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
     assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a", "open ab"]);
     cluster.quiesce();
 }
@@ -174,6 +187,7 @@ fn a_forgotten_commit_that_reached_one_replica_is_confirmed_by_a_later_leader_on
     FLOWS[..2].iter().for_each(|&node| cluster.kill(node));
     cluster.cut_off = [SURVIVOR, SETS[0]].into();
     recover(&mut cluster);
+    resolve_as_paid(&mut cluster);
     assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["504"; 2]);
     cluster.start(cluster.leader(FLOWS));
     cluster.wait(120 * SECOND);
@@ -191,6 +205,7 @@ fn a_paid_workflow_waits_for_a_replica_that_is_catching_up_and_is_not_cancelled_
     cluster.cut_off.extend([SURVIVOR, SETS[0]]);
     recover(&mut cluster);
     cluster.stuck = None;
+    resolve_as_paid(&mut cluster);
     assert_eq!(cluster.ask("buy k 1"), "504");
     cluster.wait(60 * SECOND);
     let leader = cluster.leader(FLOWS);

@@ -120,6 +120,7 @@ impl Scheduler {
         self.deliver_waiting_responses(cx);
         self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
+        self.survey.tick(cx.env.now);
         self.look(cx);
         if !self.has_looks_due() {
             self.paging.refunded = 0;
@@ -167,27 +168,33 @@ impl Scheduler {
     }
 
     fn has_looks_due(&self) -> bool {
-        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty()
+        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty() || self.survey.is_due()
     }
 
-    /// Those that their keys have woken take turns with those whose reminders are due.
+    /// Those that their keys have woken take turns with those whose reminders are due. The survey has the turns that are left.
     fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
         self.paging.is_calendars_turn = !self.paging.is_calendars_turn;
         let is_calendars_turn = self.paging.is_calendars_turn && self.shared.suspended.calendar.is_behind();
         match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
             Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
+            None if !self.shared.suspended.calendar.is_behind() && self.survey.is_due() => {
+                self.survey.next(cx, &self.shared.suspended).filter(|(id, _)| !self.watches.has(*id))
+            }
             None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
         }
     }
 
+    /// The first look needs no time to be left in the iteration, since the run queue may take all of every one.
     fn look(&mut self, cx: &mut Context) {
+        let mut is_first = true;
         // Looks are made in bursts, so that their writes share an entry.
         while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
             let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
             self.paging.is_held_up = is_out_of_memory || self.responses.are_too_many(cx.env) || !cx.proposer.has_room();
-            if self.paging.is_held_up || !cx.run_queue.has_time(cx.env) {
+            if self.paging.is_held_up || !is_first && !cx.run_queue.has_time(cx.env) {
                 return;
             }
+            is_first = false;
             let due = self.next_due(cx);
             match due.filter(|(id, _)| !self.running.contains_key(id) && !self.responses.has_one_for(*id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
@@ -214,6 +221,9 @@ impl Scheduler {
         correlation_id: CorrelationId,
     ) {
         let is_too_expensive = self.paging.paid_at > cx.env.now && self.shared.suspended.is_expensive(cx, id);
+        if is_too_expensive {
+            self.survey.pause(cx.env.now);
+        }
         if is_too_expensive || !self.responses.is_empty() {
             cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
