@@ -628,4 +628,4 @@ The new one is as strict. It leaves out 44 more of 124,690 timed requests, still
 - Two more tests in `steps_after_a_call.rs` have a paid workflow wait at its commit for a replica that is away. Its call is no longer retried meanwhile, so they now resolve it as paid to get there. Their times and assertions are the same.
 - `a_new_leaders_survey_makes_way_for_clients_that_ask` allowed the first of eight clients a 504, since one gets that from the reminders even with no survey. After an unrelated change it was the second. It now allows any one.
 
-Someone who had not made the changes accepted the first by reading. For the last, they found that the same client gets 504 with no survey, and that the test still fails if the survey does not make way.
+Someone who had not made the changes accepted the first by reading. Another saw the next two fail without the confirmation before a commit, and when a majority was enough for it. For the last, they found that the same client gets 504 with no survey, and that the test still fails if the survey does not make way.

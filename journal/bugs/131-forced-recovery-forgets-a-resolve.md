@@ -1,5 +1,7 @@
 # 131. A forced recovery forgot a `resolve`, and the cart was charged twice
 
+**Part of this is still open.**
+
 ## How it showed
 It was found by reading the fix of [bug 22](22-forced-recovery-reopens-a-paid-cart.md), and then scripted. A payment was stuck, and its provider had never received it. An operator resolved it as declined, and another checkout bought the cart.
 Then two disks of the checkout's shard were lost, and it was recovered from a replica that had missed the `resolve`. The first payment was retried, and charged.
@@ -12,8 +14,13 @@ Before an attempt at a call, a workflow with a seal from before the recovery con
 
 The probe is part of the attempt, and not a state before it. Otherwise a response or a `resolve` that resumed a suspended workflow would find it probing, and be dropped.
 
+**What is left.** A `resolve` that led to no release leaves no evidence. If the workflow went on to pay another way, or had sealed nothing, the declined call is sent again. Quillmart releases its cart after every decline, and so is not affected.
+Stopping at the workflow's own seal was tried. It misses a second payment that is not yet committed, and leaves every forgotten commit to an operator. What has not been tried is to have the operator vouch that nothing was resolved,
+or to store each `resolve` outside its shard.
+
 ## Test
 `protocols/forgotten_resolutions.rs`. Its first two tests charged twice before the fix: one after another request had sealed the key, and one after another had left it frozen. No run on real processes has this fault.
+Its last test shows what is left, and is expected to fail.
 
 ## Cost
 The format changes, by a byte for each suspended workflow. After a forced recovery, the retry of an inherited call takes two more hops, and waits while any replica of its key is away. If that outlasts `retry for`, the call needs an operator.
@@ -26,4 +33,4 @@ Two people who had not written the fix attacked it with scripts, and found three
 - **The second rule asked only a majority,** and so missed a release that had reached one replica. The reviewer's script charged twice in four cases of six.
 - **A lost hold also stopped later calls,** which followed the release and did not rely on the key.
 
-They did not try several groups.
+A third found what is left. None tried several groups.

@@ -17,4 +17,4 @@ The first look of an iteration needs no time to be left (`scheduler/paging.rs`).
 A busy iteration can be one replay longer. That is reasoned, and not measured.
 
 ## Review
-Nobody but its author has tried to break this fix.
+Someone else read the fix for a busy loop or unbounded work, and found neither. They ran nothing against it.

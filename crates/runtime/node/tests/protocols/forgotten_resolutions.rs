@@ -224,3 +224,45 @@ fn a_release_that_reached_one_replica_stops_the_call_even_if_that_is_away() {
         assert!(call.expired);
     }
 }
+
+static FALLS_BACK: Program = role(1, &[(0, 1, pay_or_fall_back)]);
+
+/// Seals the set and pays. If that is declined, it pays another way. It then commits.
+fn pay_or_fall_back(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    let call = |body| {
+        let call = Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body };
+        Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status < 500 }
+    };
+    Box::pin(async move {
+        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
+        if let Outcome::Response { status: 402, .. } = cx.perform(2, call(key)).await {
+            cx.perform(3, call(b"other card"[..].into())).await;
+        }
+        cx.perform(4, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
+        show(sealed_value)
+    })
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the key is paid for twice")]
+fn a_call_that_an_operator_has_declined_is_not_made_after_its_own_workflow_has_paid_another_way() {
+    let mut cluster = running(&FALLS_BACK);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.wait(70 * SECOND);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.wait(5 * SECOND);
+    let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
+    let declined = call.idempotency_key.clone();
+    decline_by_hand(&mut cluster, call);
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
+    // The service has received no attempt at the first call.
+    cluster.calls.retain(|it| *it != declined);
+    cluster.stuck = None;
+    assert_eq!(charges(&cluster), 1);
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
