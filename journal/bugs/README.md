@@ -115,3 +115,4 @@ The fixes changed what nodes store and send, from format 12 to 14. Each format [
 | 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
 | 130 | [One client can keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | **Open** |
 | 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | **Partly open** |
+| 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
