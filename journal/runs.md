@@ -8,6 +8,69 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### 0f36b05
+The whole check, `verify/check 26000 27`, ran once on 32 cores beside a run of `cargo test`, and made 4,501,864 attempts in 8 minutes.
+
+41 of the 52 runs held, and none found a wrong answer. Nine had timed findings and two had troubles. None was run again.
+The machine was starved, with a load average of up to 337. Around every timed finding, the recording process was itself behind for over 2.5 s in all, and for over half as long as the request took.
+So want of CPU is the likely cause, but these runs do not show that their timed promises hold. `rush` has now missed its time twice.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 26000 | 181,347 | Held |  |
+| `clocks-followers` | 26001 | 167,521 | Held |  |
+| `clocks-groups` | 26002 | 186,099 | Held |  |
+| `hubs` | 26003 | 181,691 | Held |  |
+| `stuck-payments` | 26004 | 200,882 | Held |  |
+| `deck` | 26005 | 120,765 | **Timed**: 18 *adds-go-on* | The recorder stalled for up to 2.6 s |
+| `four-shards` | 26006 | 168,256 | Held |  |
+| `five-replicas` | 26007 | 122,265 | Held |  |
+| `fronts` | 26008 | 127,834 | **Timed**: 26 *adds-go-on* | The recorder stalled for up to 4.7 s |
+| `tls` | 26009 | 115,642 | **Timed**: 94 *adds-go-on* | The recorder stalled for up to 5.2 s |
+| `courtesy` | 26010 | 180,811 | Held |  |
+| `courtesy-fronts` | 26011 | 101,217 | **Timed**: 42 *adds-go-on*, 48 *drain* | Requests in a rolling restart got no answer. The recorder stalled for up to 1.8 s |
+| `outages` | 26012 | 186,248 | Held |  |
+| `dead-shards` | 26013 | 296,547 | **Timed**: 1 *adds-go-on* | The recorder stalled for up to 6.4 s |
+| `rush` | 26014 | 217,927 | **Broken**: 2 troubles | The rush did not reach 300,000 waiting checkouts in 150 s, and its payments did not finish within 70 s. They did in the further 150 s that the run waits. The recorder stalled for up to 3.9 s |
+| `sick-disks` | 26015 | 79,386 | **Timed**: 1 *adds-go-on* | The recorder stalled for up to 2.7 s |
+| `idle-disks` | 26016 | 66,826 | Held |  |
+| `upgrades` | 26017 | 122,186 | Held |  |
+| `volumes` | 26018 | 48,528 | Held |  |
+| `hostile` | 26019 | 76,121 | **Timed**: 369 *adds-go-on*, 1,153 *cut-off* | Honest requests lost their connections beside an attack. The recorder stalled for up to 1.3 s |
+| `overload` | 26020 | 161,136 | Held |  |
+| `busy-gateway` | 26021 | 38,360 | Held |  |
+| `passes` | 26022 | 73,090 | **Broken**: 1 trouble | `orphans` froze none of its 60 carts, so it did not show that such carts are freed. It gives its checkouts 0.2 s to arrive, and the recorder stalled for up to 1.2 s |
+| `full-disks` | 26023 | 58,877 | Held |  |
+| `large-carts` | 26024 | 160,276 | **Timed**: 5,644 *adds-go-on* | The recorder stalled for up to 11.5 s |
+| `large-carts-five` | 26025 | 113,217 | **Timed**: 19,503 *adds-go-on* | The recorder stalled for up to 13.2 s |
+| `recovery` | 26026 | 62,440 | Held |  |
+| `recovery-groups` | 26027 | 44,183 | Held |  |
+| `recovery-five` | 26028 | 42,381 | Held |  |
+| `stale-checkouts` | 26029 | 53,643 | Held |  |
+| `stale-checkouts-groups` | 26030 | 59,838 | Held |  |
+| `stale-survivors` | 26031 | 58,268 | Held |  |
+| `checkpoints` | 26032 | 61,296 | Held |  |
+| `aftermath` | 26033 | 33,053 | Held |  |
+| `new-provider` | 26034 | 43,218 | Held |  |
+| `backups` | 26035 | 56,031 | Held |  |
+| `bare-mounts` | 26036 | 10,503 | Held |  |
+| `throng` | 26037 | 35,001 | Held |  |
+| `strangers` | 26038 | 21,132 | Held |  |
+| `strangers-tls` | 26039 | 18,362 | Held |  |
+| `pages` | 26040 | 27,663 | Held |  |
+| `sluices` | 26041 | 32,108 | Held |  |
+| `auction` | 26042 | 22,584 | Held |  |
+| `chat` | 26043 | 30,822 | Held |  |
+| `ledger` | 26044 | 32,697 | Held |  |
+| `poll` | 26045 | 44,686 | Held |  |
+| `reach` | 26046 | 42,529 | Held |  |
+| `seats` | 26047 | 41,317 | Held |  |
+| `basket` | 26048 | 27,644 | Held |  |
+| `roads` | 26049 | 31,065 | Held |  |
+| `language` | 26050 | 64 | Held |  |
+| `cut-link` | 26051 | 16,281 | Held |  |
+| `language` | 25950 | 64 | Held | Run alone beforehand, to build the runtime, and not in the total |
+
 ### f1da80b
 The runs that bear most on the last fixes, four at a time on six cores, like those of the next three commits.
 
