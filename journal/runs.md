@@ -11,7 +11,7 @@ The tables for 6f9c025 and the one after it were made with the checker's script 
 ### 0f36b05
 The whole check, `verify/check 26000 27`, ran once on 32 cores beside a run of `cargo test`, and made 4,501,864 attempts in 8 minutes.
 
-41 of the 52 runs held, and none found a wrong answer. Nine had timed findings and two had troubles. None was run again.
+41 of the 52 runs held, and none found a wrong answer. Nine had timed findings and two had troubles.
 The machine was starved, with a load average of up to 337. Around every timed finding, the recording process was itself behind for over 2.5 s in all, and for over half as long as the request took.
 So want of CPU is the likely cause, but these runs do not show that their timed promises hold. `rush` has now missed its time twice.
 
@@ -70,6 +70,25 @@ So want of CPU is the likely cause, but these runs do not show that their timed 
 | `language` | 26050 | 64 | Held |  |
 | `cut-link` | 26051 | 16,281 | Held |  |
 | `language` | 25950 | 64 | Held | Run alone beforehand, to build the runtime, and not in the total |
+
+To test that explanation, an author of the fixes made those eleven runs again, with the same seeds and limits, on 18 cores that nothing else used. Ten held. `rush` did not, and was then run alone on eight cores.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `deck` | 26005 | 121,925 | Held |  |
+| `fronts` | 26008 | 131,602 | Held |  |
+| `tls` | 26009 | 135,271 | Held |  |
+| `courtesy-fronts` | 26011 | 108,825 | Held |  |
+| `dead-shards` | 26013 | 230,240 | Held |  |
+| `rush` | 26014 | 172,492 | **Broken**: 1 trouble | The rush did not reach 300,000 waiting checkouts in 150 s. The recorder stalled for up to 1.4 s |
+| `sick-disks` | 26015 | 87,015 | Held |  |
+| `hostile` | 26019 | 74,418 | Held |  |
+| `passes` | 26022 | 70,856 | Held |  |
+| `large-carts` | 26024 | 122,614 | Held |  |
+| `large-carts-five` | 26025 | 149,479 | Held |  |
+| `rush`, alone | 26014 | 95,046 | Held | The recorder stalled for up to 0.06 s |
+
+So `rush` holds only with cores to spare, and the whole check has not passed in one go on this commit.
 
 ### f1da80b
 The runs that bear most on the last fixes, four at a time on six cores, like those of the next three commits.
