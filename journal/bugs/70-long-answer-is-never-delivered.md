@@ -19,7 +19,7 @@ Three of the four were cut short before the fix, and none after.
 
 ## Cost
 A gateway can pass its budget by one answer, and by its copies while it is encoded: that one peaked at 35 MB. Like every response, a long one must be read within 10 s.
-A client that keeps asking for long answers and does not read them makes others' answers that are over the limit get 504.
+A client that kept asking for long answers, and did not read them, made others' get 504, until [bug 130](130-one-client-keeps-the-place-for-long-answers.md) changed the rule.
 
 ## Review
 An independent review found no way to have two answers spared at once, by reading. It showed that the last of these costs can go on for ever, which is [bug 130](130-one-client-keeps-the-place-for-long-answers.md).

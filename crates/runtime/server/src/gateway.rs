@@ -67,7 +67,7 @@ impl Gateway {
         requests
     }
 
-    pub fn respond(&mut self, now: Time, id: RequestId, reply: &Reply) {
-        self.server.respond(now, id, &Response::json(reply.status, reply.body.as_slice()));
+    pub fn respond(&mut self, now: Time, id: RequestId, reply: Reply) {
+        self.server.respond(now, id, Response::json(reply.status, reply.body.0));
     }
 }

@@ -8,6 +8,7 @@ use super::eviction::blame;
 use super::http2::{self, Http2, PREFACE_START, StreamId};
 use super::ids::ConnectionKey;
 use super::parse::{Parsed, Parser, ResponseMode};
+use super::response::UnsentBody;
 use super::transport::Transport;
 use super::{Caller, Handler, Response};
 
@@ -16,12 +17,14 @@ const IDLE_LIMIT: Micros = 300 * SECOND;
 /// is about to send.
 const IDLE_AFTER: Micros = 100 * MILLISECOND;
 /// The time limit for a whole request to arrive, or for the client to take a whole response.
-const TRANSFER_LIMIT: Micros = 10 * SECOND;
+pub const TRANSFER_LIMIT: Micros = 10 * SECOND;
 
 /// The most that is read from a connection in one iteration. Nearly every request fits in `SHORT_READ`. One that does
 /// not is a long upload, and is then read by `LONG_READ`.
 pub const SHORT_READ: usize = 4 << 10;
 pub const LONG_READ: usize = 64 << 10;
+/// A spared body is given to the socket this much at a time, since what the system does not take is copied.
+const PIECE: usize = 64 << 10;
 
 /// Shared by all connections, which keep memory of their own only for what is unfinished.
 pub struct Buffers {
@@ -77,8 +80,9 @@ pub struct Connection {
     pub over_limit: bool,
     /// Whether the server is draining, so that the next response is the last.
     pub is_closing: bool,
-    /// Whether the response that is being sent over HTTP/1.1 is the one that `long_answer` spares.
-    pub is_spared: bool,
+    /// The body of the response that is being sent over HTTP/1.1, if `long_answer` spares it. The socket has at most a
+    /// piece of it.
+    spared: Option<UnsentBody>,
     /// The last result of [`Connection::measure`].
     pub held: usize,
     /// What the server has counted of [`Connection::session_bytes`].
@@ -106,7 +110,7 @@ impl Connection {
             queued: false,
             over_limit,
             is_closing: false,
-            is_spared: false,
+            spared: None,
             held: 0,
             charged_for_session: 0,
             buffered: 0,
@@ -142,11 +146,12 @@ impl Connection {
         outcome
     }
 
-    pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: &Response) -> io::Result<()> {
+    pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: Response, is_spared: bool) -> io::Result<()> {
         let State::Handling(mode) = self.state else { return Ok(()) };
         let mode = ResponseMode { close: mode.close || self.is_closing, ..mode };
         self.answered = true;
-        response.write(mode, output);
+        response.write(ResponseMode { head_only: mode.head_only || is_spared, ..mode }, output);
+        self.spared = (is_spared && response.has_body() && !mode.head_only).then(|| UnsentBody::new(response.body));
         // The request has its answer even if the write fails, and must not then count as abandoned.
         self.enter(now, State::Sending(mode));
         let outcome = self.socket.write(output);
@@ -277,12 +282,11 @@ impl Connection {
         now > self.since + limit
     }
 
-    /// The memory that a spared answer takes on this connection, or on one of its streams.
-    pub fn spared_bytes(&self, stream: Option<StreamId>) -> usize {
-        match (&self.http2, stream) {
-            (Some(http2), Some(stream)) => http2.streams().table.spared_bytes(stream),
-            (None, None) if self.is_spared => self.socket.unsent_bytes(),
-            _ => 0,
+    /// The body of the spared answer that is being sent on this connection, or on one of its streams.
+    pub fn spared_body(&self, stream: Option<StreamId>) -> Option<&UnsentBody> {
+        match stream {
+            Some(stream) => self.http2.as_ref()?.streams().table.spared_body(stream),
+            None => self.spared.as_ref(),
         }
     }
 
@@ -290,8 +294,8 @@ impl Connection {
     pub fn measure(&mut self, now: Time) -> usize {
         self.buffered_since = if self.buffered > 0 { self.buffered_since } else { now };
         let (frames, streams) = self.http2.as_ref().map_or((0, 0), |it| (it.held(), it.streams().table.held()));
-        self.buffered =
-            self.input.capacity() + self.parser.held() + self.socket.held() - self.spared_bytes(None) + frames;
+        let spared_piece = if self.spared.is_some() { self.socket.unsent_bytes() } else { 0 };
+        self.buffered = self.input.capacity() + self.parser.held() + self.socket.held() - spared_piece + frames;
         self.held = self.buffered + streams;
         self.held
     }
@@ -334,14 +338,21 @@ impl Connection {
             }
         };
         self.enter(now, State::Handling(mode));
-        response.map_or(Ok(()), |response| self.respond(now, &mut buffers.output, &response))
+        response.map_or(Ok(()), |response| self.respond(now, &mut buffers.output, response, false))
     }
 
     fn send(&mut self, now: Time, mode: ResponseMode) -> io::Result<()> {
-        if !self.socket.flush()? {
+        while self.socket.flush()?
+            && let Some(body) = self.spared.as_mut().filter(|body| !body.rest().is_empty())
+        {
+            let length = body.rest().len().min(PIECE);
+            self.socket.write(&body.rest()[..length])?;
+            body.advance(length);
+        }
+        if self.socket.has_unsent() {
             return Ok(());
         }
-        self.is_spared = false;
+        self.spared = None;
         if mode.close {
             self.input = Vec::new();
             self.socket.finish()?;

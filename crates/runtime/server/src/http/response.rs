@@ -15,6 +15,36 @@ pub struct Response<'a> {
     pub header: Option<(&'static str, String)>,
 }
 
+/// A body that its client has not made room for. It is kept whole, and sent in pieces.
+pub struct UnsentBody {
+    bytes: Box<[u8]>,
+    sent: usize,
+}
+
+impl UnsentBody {
+    pub fn new(body: Cow<[u8]>) -> UnsentBody {
+        UnsentBody { bytes: body.into_owned().into(), sent: 0 }
+    }
+
+    pub fn rest(&self) -> &[u8] {
+        &self.bytes[self.sent..]
+    }
+
+    pub fn advance(&mut self, sent: usize) {
+        self.sent += sent;
+    }
+
+    /// How much has reached the client, from 0 to 1, if so many of the bytes that were sent are `on_their_way`.
+    pub fn part_taken(&self, on_their_way: usize) -> f64 {
+        self.sent.saturating_sub(on_their_way) as f64 / self.bytes.len() as f64
+    }
+
+    /// The memory that the body takes.
+    pub fn held(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
 impl<'a> Response<'a> {
     /// Unless the status is 2xx, `body` is a problem document.
     pub fn json(status: u16, body: impl Into<Cow<'a, [u8]>>) -> Response<'a> {

@@ -193,7 +193,7 @@ fn a_pipeline_is_answered_in_order() {
     let client =
         rig.client("GET /later HTTP/1.1\r\n\r\nHEAD /b HTTP/1.1\r\nConnection: close\r\n\r\nGET /c HTTP/1.1\r\n\r\n");
     rig.run_until(|rig| !rig.later.is_empty());
-    rig.server.respond(Time::MIN, rig.later[0], &Response::json(503, &b"{}"[..]));
+    rig.server.respond(Time::MIN, rig.later[0], Response::json(503, &b"{}"[..]));
     let expected = "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\
         Content-Length: 2\r\nRetry-After: 1\r\n\r\n{}\
         HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 8\r\nConnection: close\r\n\r\n";
@@ -319,7 +319,7 @@ fn a_response_that_can_never_fit_costs_nobody_else_a_connection() {
     rig.run_until(|rig| rig.server.buffered_bytes > 0 && !rig.later.is_empty());
     rig.now += 9 * SECOND;
     rig.iterate();
-    rig.server.respond(rig.now, rig.later[0], &Response::json(200, vec![b' '; 64 << 20]));
+    rig.server.respond(rig.now, rig.later[0], Response::json(200, vec![b' '; 64 << 20]));
     honest.write_all(b"!").unwrap();
     assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
     rig.now += 11 * SECOND;
@@ -339,8 +339,8 @@ fn a_response_reaches_only_the_client_that_asked() {
     let ids = Vec::from_iter(rig.server.connections.iter().map(|(id, _)| id));
     assert_eq!(ids, [0], "the two have had the same connection id");
 
-    rig.server.respond(Time::MIN, rig.later[0], &Response::json(200, &b"[1]"[..]));
-    rig.server.respond(Time::MIN, rig.later[1], &Response::json(200, &b"[2]"[..]));
+    rig.server.respond(Time::MIN, rig.later[0], Response::json(200, &b"[1]"[..]));
+    rig.server.respond(Time::MIN, rig.later[1], Response::json(200, &b"[2]"[..]));
     let received = rig.read(&next, "]");
     assert!(received.ends_with("[2]") && !received.contains("[1]"), "{received}");
 }

@@ -1,5 +1,5 @@
-//! What Linux can tell about connections that have not been read yet.
-//! Other systems report no wait and an empty backlog.
+//! What Linux can tell about connections that have not been read yet, and about bytes that have not arrived yet.
+//! Other systems report no wait, an empty backlog and no such bytes.
 
 use becalm_node::Micros;
 use mio::net::{TcpListener, TcpStream};
@@ -32,6 +32,15 @@ pub fn backlog(listener: &TcpListener) -> (usize, usize) {
     info(listener).map_or((0, 0), |info| (info.tcpi_unacked as usize, info.tcpi_sacked as usize))
 }
 
+/// How many of the bytes that were written the other end has yet to acknowledge. That can be megabytes.
+#[cfg(target_os = "linux")]
+pub fn unacknowledged(stream: &TcpStream) -> usize {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the socket is open, and this request writes one `int`. If it fails, it writes nothing.
+    unsafe { libc::ioctl(std::os::fd::AsRawFd::as_raw_fd(stream), libc::TIOCOUTQ, &mut bytes) };
+    bytes as usize
+}
+
 #[cfg(target_os = "linux")]
 fn info(socket: &impl std::os::fd::AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: the socket is open, zeros are a valid `tcp_info`, and the call is told its size.
@@ -50,4 +59,9 @@ pub fn state(_: &TcpStream) -> State {
 #[cfg(not(target_os = "linux"))]
 pub fn backlog(_: &TcpListener) -> (usize, usize) {
     (0, 0)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn unacknowledged(_: &TcpStream) -> usize {
+    0
 }

@@ -9,6 +9,7 @@ use super::frame::{DATA, DEFAULT_WINDOW, END_STREAM, ErrorCode, MAX_31_BITS, MAX
 use super::request::{Fields, Incoming};
 use super::table::{Stage, Stream, Table};
 use crate::http::eviction::blame;
+use crate::http::response::UnsentBody;
 use crate::http::{Caller, Handler, Response};
 
 /// The most open streams. A balancer has only a few connections, and workflows can keep thousands of requests waiting.
@@ -71,7 +72,7 @@ impl Streams {
     pub fn complete(&mut self, arrived: Time, id: StreamId, news: &mut News) {
         let Some(Stream { stage: Stage::Receiving(request), credit, .. }) = self.table.take(id) else { return };
         if let Some(refusal) = request.refusal {
-            self.send(arrived, id, credit, &refusal.response(), request.wants_head_only(), false);
+            self.send(arrived, id, credit, refusal.response(), request.wants_head_only(), false);
         } else if !request.has_right_length() {
             self.output.reset(id, ErrorCode::Protocol);
         } else {
@@ -98,7 +99,7 @@ impl Streams {
         let Some(Stream { stage: Stage::Queued(request), credit, .. }) = queued else { return false };
         let head_only = request.wants_head_only();
         match handler(caller, request.as_request()) {
-            Some(response) => self.send(now, id, credit, &response, head_only, false),
+            Some(response) => self.send(now, id, credit, response, head_only, false),
             None => {
                 self.table.put(id, Stream { since: now, stage: Stage::Handling { id: caller.id, head_only }, credit })
             }
@@ -106,12 +107,19 @@ impl Streams {
         true
     }
 
-    /// Answers a request, if this stream is waiting for that one's answer.
-    pub fn respond(&mut self, now: Time, id: StreamId, request: RequestId, response: &Response, is_spared: bool) {
+    /// Answers a request, if this stream is waiting for that one's answer. Returns whether it was.
+    pub fn respond(
+        &mut self,
+        now: Time,
+        id: StreamId,
+        request: RequestId,
+        response: Response,
+        is_spared: bool,
+    ) -> bool {
         let waiting = self.table.take_if(id, |stage| matches!(*stage, Stage::Handling { id, .. } if id == request));
-        if let Some(Stream { stage: Stage::Handling { head_only, .. }, credit, .. }) = waiting {
-            self.send(now, id, credit, response, head_only, is_spared);
-        }
+        let Some(Stream { stage: Stage::Handling { head_only, .. }, credit, .. }) = waiting else { return false };
+        self.send(now, id, credit, response, head_only, is_spared);
+        true
     }
 
     /// Whether [`Streams::send_bodies`] would write anything.
@@ -123,12 +131,12 @@ impl Streams {
     pub fn send_bodies(&mut self) {
         while self.can_send()
             && let Some(id) = self.table.first_sendable()
-            && let Some(Stream { since, stage: Stage::Sending { body, sent, is_spared }, mut credit }) =
+            && let Some(Stream { since, stage: Stage::Sending { mut body, is_spared }, mut credit }) =
                 self.table.take(id)
         {
-            let sent = sent + self.write_frame(id, &mut credit, &body[sent..]);
-            if sent < body.len() {
-                self.table.put(id, Stream { since, stage: Stage::Sending { body, sent, is_spared }, credit });
+            body.advance(self.write_frame(id, &mut credit, body.rest()));
+            if !body.rest().is_empty() {
+                self.table.put(id, Stream { since, stage: Stage::Sending { body, is_spared }, credit });
             }
         }
     }
@@ -143,11 +151,14 @@ impl Streams {
         let doomed =
             self.table.iter().filter(|(_, stream)| stream.held() > 0 && is_doomed(stream.since, stream.held()));
         let ids = Vec::from_iter(doomed.map(|(id, _)| id));
-        for &id in &ids {
-            let was_served = matches!(self.table.take(id), Some(Stream { stage: Stage::Sending { .. }, .. }));
-            self.output.reset(id, if was_served { ErrorCode::Cancel } else { ErrorCode::RefusedStream });
-        }
+        ids.iter().for_each(|&id| self.reset_transfer(id));
         !ids.is_empty()
+    }
+
+    /// Resets a stream whose request the handler does not have yet, or has answered.
+    pub fn reset_transfer(&mut self, id: StreamId) {
+        let was_served = matches!(self.table.take(id), Some(Stream { stage: Stage::Sending { .. }, .. }));
+        self.output.reset(id, if was_served { ErrorCode::Cancel } else { ErrorCode::RefusedStream });
     }
 
     /// Resets the transfers that have held the most memory for the longest, by the rule that `eviction` applies to
@@ -169,25 +180,18 @@ impl Streams {
         news.note_reset(&stream);
     }
 
-    /// Writes a response, and keeps whatever of its body there is no room for.
-    fn send(
-        &mut self,
-        now: Time,
-        id: StreamId,
-        mut credit: i64,
-        response: &Response,
-        head_only: bool,
-        is_spared: bool,
-    ) {
+    /// Writes a response, and keeps its body if there is no room for all of it.
+    fn send(&mut self, now: Time, id: StreamId, mut credit: i64, response: Response, head_only: bool, is_spared: bool) {
         let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
         let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
         self.output.headers(id, flags, response.fields(&mut digits));
         // Nearly always nothing is waiting and the body is one frame, so it is never kept.
         let has_turn = self.table.first_sendable().is_none();
-        let rest = &body[if has_turn { self.write_frame(id, &mut credit, body) } else { 0 }..];
-        if !rest.is_empty() {
-            let stage = Stage::Sending { body: rest.into(), sent: 0, is_spared };
-            self.table.put(id, Stream { since: now, stage, credit });
+        let sent = if has_turn { self.write_frame(id, &mut credit, body) } else { 0 };
+        if sent < body.len() {
+            let mut body = UnsentBody::new(response.body);
+            body.advance(sent);
+            self.table.put(id, Stream { since: now, stage: Stage::Sending { body, is_spared }, credit });
         }
     }
 

@@ -6,6 +6,7 @@ use becalm_node::{RequestId, Time};
 
 use super::frame::StreamId;
 use super::request::Incoming;
+use crate::http::response::UnsentBody;
 
 /// What a stream takes in the two maps, whose nodes may be half empty.
 const BYTES_PER_STREAM: usize = 3 * size_of::<(u64, Stream)>() + 64;
@@ -27,11 +28,10 @@ pub enum Stage {
         id: RequestId,
         head_only: bool,
     },
-    /// The response's body waits for the client to make room for it, from `sent` on.
+    /// The response's body waits for the client to make room for it.
     Sending {
-        body: Box<[u8]>,
-        sent: usize,
-        /// The body is the one that `long_answer` spares, and is not counted here.
+        body: UnsentBody,
+        /// The body is one that `long_answer` spares, and is not counted here.
         is_spared: bool,
     },
 }
@@ -60,7 +60,7 @@ impl Stream {
             Stage::Receiving(request) | Stage::Queued(request) => BYTES_PER_STREAM + request.held(),
             Stage::Handling { .. } => 0,
             Stage::Sending { is_spared: true, .. } => BYTES_PER_STREAM,
-            Stage::Sending { body, .. } => BYTES_PER_STREAM + body.len(),
+            Stage::Sending { body, .. } => BYTES_PER_STREAM + body.held(),
         }
     }
 
@@ -133,11 +133,11 @@ impl Table {
         self.held
     }
 
-    /// The memory that this stream's body takes, if it is spared.
-    pub fn spared_bytes(&self, id: StreamId) -> usize {
-        match self.open.get(&id) {
-            Some((_, Stream { stage: Stage::Sending { body, is_spared: true, .. }, .. })) => body.len(),
-            _ => 0,
+    /// The body that this stream is sending, if it is spared.
+    pub fn spared_body(&self, id: StreamId) -> Option<&UnsentBody> {
+        match &self.open.get(&id)?.1.stage {
+            Stage::Sending { body, is_spared: true } => Some(body),
+            _ => None,
         }
     }
 

@@ -29,7 +29,7 @@ pub fn waiting(rig: &mut Rig, client: &mut Client, count: usize) -> Vec<u32> {
 }
 
 pub fn respond(rig: &mut Rig, id: RequestId, body: &str) {
-    rig.server.respond(rig.now, id, &Response::json(200, body.as_bytes()));
+    rig.server.respond(rig.now, id, Response::json(200, body.as_bytes()));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use rustls::version::TLS13;
 
 use super::client::*;
-use super::http2::{connected, respond, waiting};
+use super::http2::{respond, waiting};
 use super::*;
 
 const LIMIT: usize = 1 << 20;
@@ -23,6 +23,38 @@ fn answered(rig: &mut Rig, body: &str) -> TcpStream {
     let id = rig.later.remove(0);
     respond(rig, id, body);
     client
+}
+
+/// Reads the answer that [`long`] made, and returns whether all of it came.
+fn is_served(rig: &mut Rig, mut client: &TcpStream) -> bool {
+    let mut bytes = Vec::new();
+    rig.run_until(|_| {
+        let is_open = client.read_to_end(&mut bytes).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+        !is_open || bytes.ends_with(b"the end") || bytes.ends_with(b"}")
+    });
+    bytes.starts_with(b"HTTP/1.1 200") && bytes.ends_with(long().as_bytes())
+}
+
+/// A client of HTTP/2 that is sent no body until it opens that stream's window.
+fn stalling(rig: &mut Rig) -> Client {
+    let mut client = Client::silent(rig).greeting(0);
+    client.catch_up(rig);
+    client
+}
+
+fn answered_stream(rig: &mut Rig, client: &mut Client, body: &str) -> u32 {
+    let stream = waiting(rig, client, 1)[0];
+    let id = rig.later.remove(0);
+    respond(rig, id, body);
+    stream
+}
+
+/// Reads so much more of a stream's body, and returns once the server's system knows that it has arrived.
+fn take(rig: &mut Rig, client: &mut Client, stream: u32, bytes: usize) {
+    client.frame(WINDOW_UPDATE, 0, stream, &(bytes as u32).to_be_bytes());
+    client.catch_up(rig);
+    client.until(rig, |_, rig| rig.server.buffered_bytes < 1000 && rig.server.next_iteration() > rig.now);
+    (0..2).for_each(|_| client.catch_up(rig));
 }
 
 #[test]
@@ -49,23 +81,24 @@ fn a_long_answer_arrives_over_tls_and_http2_and_cuts_off_no_upload() {
 }
 
 #[test]
-fn a_second_long_answer_is_504_until_the_first_is_sent_or_its_time_is_up() {
+fn only_two_long_answers_are_kept_and_only_until_they_are_sent_or_their_time_is_up() {
     let (mut rig, long) = (Rig::new(8, LIMIT), long());
-    let _never_reads = answered(&mut rig, &long);
-    let second = answered(&mut rig, &long);
-    assert!(rig.read(&second, "}").starts_with("HTTP/1.1 504"));
-    let mut balancer = connected(&mut rig);
-    let stream = waiting(&mut rig, &mut balancer, 1)[0];
-    let id = rig.later.remove(0);
-    respond(&mut rig, id, &long);
-    assert!(balancer.answer(&mut rig, stream).contains("504"));
-    assert!(rig.server.buffered_bytes() <= long.len() + LIMIT);
-
+    let mut balancer = stalling(&mut rig);
+    let mut never_read = Vec::new();
+    for _ in 0..3 {
+        never_read.push(answered(&mut rig, &long));
+        answered_stream(&mut rig, &mut balancer, &long);
+        assert!(rig.server.buffered_bytes() <= 2 * long.len() + LIMIT);
+    }
+    assert!(rig.server.buffered_bytes() >= 2 * long.len(), "the node's account of memory lacks one");
     rig.now += 11 * SECOND;
     rig.iterate();
-    for _ in 0..2 {
+    assert_eq!(rig.server.buffered_bytes(), 0);
+    assert!(never_read.iter().all(|client| !is_served(&mut rig, client)));
+    for _ in 0..3 {
         let client = answered(&mut rig, &long);
-        assert!(rig.read(&client, "the end").ends_with("the end"));
+        assert!(is_served(&mut rig, &client));
+        assert_eq!(rig.server.buffered_bytes(), 0);
     }
 }
 
@@ -79,26 +112,122 @@ fn an_answer_that_is_not_spared_and_cannot_fit_costs_only_its_own_connection() {
     rig.now += 9 * SECOND;
     rig.iterate();
     let origin = rig.server.requests.take_origin(rig.later[0]).unwrap();
-    rig.server.deliver(rig.now, rig.later[0], origin, &Response::json(200, vec![b' '; 64 << 20]), false);
+    rig.server.deliver(rig.now, rig.later[0], origin, Response::json(200, vec![b' '; 64 << 20]), false);
     assert_eq!(rig.server.connections.len(), 1);
     honest.write_all(b"!").unwrap();
     assert!(rig.read(&honest, "x!").starts_with("HTTP/1.1 200"));
 }
 
 /// The stalling client has one connection at a time, and asks again as soon as that is closed.
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "every attempt got 504")]
 fn a_client_that_reads_none_of_its_long_answers_does_not_keep_others_from_theirs() {
     let (mut rig, long) = (Rig::new(8, LIMIT), long());
-    let is_served = (0..3).any(|_| {
+    for _ in 0..3 {
         let _never_reads = answered(&mut rig, &long);
         rig.now += 5 * SECOND;
         let honest = answered(&mut rig, &long);
-        let is_served = rig.read(&honest, "}").starts_with("HTTP/1.1 200");
+        assert!(is_served(&mut rig, &honest));
         rig.now += 6 * SECOND;
         rig.iterate();
-        is_served
+    }
+}
+
+/// The clock stands still, so none of the greedy client's answers has fallen behind.
+#[test]
+fn a_quick_reader_is_served_however_many_long_answers_another_client_has_asked_for() {
+    let (mut rig, long) = (Rig::new(8, LIMIT), long());
+    let mut greedy = stalling(&mut rig);
+    for _ in 0..3 {
+        (0..3).for_each(|_| _ = answered_stream(&mut rig, &mut greedy, &"x".repeat(2 * LIMIT)));
+        let honest = answered(&mut rig, &long);
+        assert!(is_served(&mut rig, &honest));
+    }
+}
+
+#[test]
+fn a_slow_reader_that_keeps_pace_outlasts_those_that_fall_behind() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(2 * LIMIT));
+    let [mut honest, mut greedy] = [(); 2].map(|()| stalling(&mut rig));
+    for _ in 0..5 {
+        answered_stream(&mut rig, &mut greedy, &body);
+        let stream = answered_stream(&mut rig, &mut honest, &body);
+        for _ in 0..4 {
+            take(&mut rig, &mut honest, stream, body.len() / 4);
+            rig.now += 2 * SECOND;
+            rig.iterate();
+            answered_stream(&mut rig, &mut greedy, &body);
+        }
+        honest.catch_up(&mut rig);
+        assert!(honest.answers.get(&stream) == Some(&body), "the stream was reset");
+    }
+}
+
+/// The system takes megabytes that a client has not read, which is much of these answers.
+#[test]
+#[cfg(target_os = "linux")]
+fn what_waits_in_the_systems_buffers_does_not_count_as_read() {
+    let (mut rig, body) = (Rig::new(100, LIMIT), "x".repeat(8 * LIMIT));
+    let mut honest = stalling(&mut rig);
+    for _ in 0..10 {
+        let _never_reads = answered(&mut rig, &body);
+        let stream = answered_stream(&mut rig, &mut honest, &body);
+        take(&mut rig, &mut honest, stream, body.len() / 2);
+        rig.now += 2 * SECOND;
+        let _third = answered(&mut rig, &body);
+        honest.frame(WINDOW_UPDATE, 0, stream, &(body.len() as u32 / 2).to_be_bytes());
+        honest.until(&mut rig, |it, _| it.answers.contains_key(&stream) || !it.resets.is_empty());
+        assert!(honest.answers.remove(&stream).is_some(), "the stream was reset");
+    }
+}
+
+/// The greedy client asks just before and just after each honest attempt, and never falls behind. Each attempt then has
+/// a chance of a quarter, so this fails by bad luck once in 10^24 runs.
+#[test]
+fn a_slow_reader_has_its_chance_however_another_client_times_its_requests() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(2 * LIMIT));
+    let [mut honest, mut greedy] = [(); 2].map(|()| stalling(&mut rig));
+    let is_served = (0..200).any(|_| {
+        let first = answered_stream(&mut rig, &mut greedy, &body);
+        let stream = answered_stream(&mut rig, &mut honest, &body);
+        let later = [(); 3].map(|()| answered_stream(&mut rig, &mut greedy, &body));
+        honest.frame(WINDOW_UPDATE, 0, stream, &(body.len() as u32).to_be_bytes());
+        honest.until(&mut rig, |it, _| it.answers.contains_key(&stream) || it.resets.contains_key(&stream));
+        later.into_iter().chain([first]).for_each(|stream| greedy.reset(stream));
+        honest.answers.get(&stream) == Some(&body)
     });
-    assert!(is_served, "every attempt got 504");
+    assert!(is_served, "every attempt was cut off");
+}
+
+#[test]
+fn a_long_answer_that_need_not_be_kept_cuts_off_no_other() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(2 * LIMIT));
+    let mut balancer = stalling(&mut rig);
+    let kept = [(); 2].map(|()| answered_stream(&mut rig, &mut balancer, &body));
+    let hung_up = waiting(&mut rig, &mut balancer, 1)[0];
+    balancer.reset(hung_up);
+    balancer.open("HEAD", "/later", &[], END_HEADERS | END);
+    balancer.catch_up(&mut rig);
+    let mut head_only = super::admission::pool(&mut rig, 1).remove(0);
+    head_only.write_all(b"HEAD /later HTTP/1.1\r\n\r\n").unwrap();
+    rig.run_until(|rig| rig.later.len() == 3);
+    std::mem::take(&mut rig.later).into_iter().for_each(|id| respond(&mut rig, id, &body));
+    assert!(rig.read(&head_only, "\r\n\r\n").starts_with("HTTP/1.1 200"));
+    for stream in kept {
+        balancer.frame(WINDOW_UPDATE, 0, stream, &(body.len() as u32).to_be_bytes());
+        balancer.until(&mut rig, |it, _| it.answers.contains_key(&stream) || !it.resets.is_empty());
+        assert!(balancer.answers.get(&stream) == Some(&body), "the stream was reset");
+    }
+}
+
+#[test]
+fn a_pipeline_goes_on_after_a_long_answer_over_tls() {
+    let (mut rig, roots) = with_certificate(Rig::new(8, LIMIT));
+    let (mut client, body) = (Client::silent(&rig).over_tls(&roots, &TLS13, "http/1.1"), long());
+    client.output.extend(format!("{LATER}GET /next HTTP/1.1\r\n\r\n").bytes());
+    client.until(&mut rig, |_, rig| !rig.later.is_empty());
+    let id = rig.later[0];
+    respond(&mut rig, id, &body);
+    client.until(&mut rig, |client, _| client.input.ends_with(b"GET /next ") || client.is_closed);
+    let received = String::from_utf8(client.input).unwrap();
+    assert!(received.split_once("\r\n\r\n").unwrap().1.starts_with(&format!("{body}HTTP/1.1 200")));
 }
