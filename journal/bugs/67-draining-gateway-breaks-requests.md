@@ -1,5 +1,7 @@
 # 67. A draining gateway closes idle connections unread
 
+**Part of this is still open, and [no fix is possible](#what-is-left).**
+
 ## How it showed
 A client with 8,000 kept-alive connections sent 1,000 requests a second to a draining gateway. In two drains of three, 8 and 20 requests were reset, all sent just after 5 s.
 
@@ -18,11 +20,22 @@ To find why, we ran 14 more drains on a busy machine, with a client that tells t
 One request of 91,000 broke, and it met the end of the stream. So it was sent after the close, in the moment since its client had last looked at the socket, and none was closed unread.
 That race remains, and the reproduction, which counts both kinds, still reports a request in about one drain of ten.
 
-We considered writing `100 Continue` to idle connections half a second before closing them. A client that looks would drop the connection, and a request that crossed would be served.
-It was turned down untried, because a client that does not expect it would fail where it now sees a clean close, as three of our own would.
+## What is left
+A request that crosses the close is never run, but its client sees a broken connection. It had not begun, so the drain keeps its promise to finish those that have. But the manual also says that in a rolling restart clients see only a delay,
+which is true of this one only if it, or its balancer, sends the request again. `a_request_that_crosses_the_closing_of_an_idle_connection_is_only_delayed` is expected to fail. HTTP/2 is not affected, since `GOAWAY` says which requests were read.
+
+No server can close this race. The process must end within 15 s, and its connections with it. A client of HTTP/1.1 may send on an idle connection at any moment, and only the answer to a request can tell it not to.
+So whenever the close is, a request can be on its way. These ways to narrow it were turned down on paper:
+
+| Idea | Against it |
+| --- | --- |
+| Close only the sending side, and linger | The request could be read, but not answered. |
+| Write a 503 just before the close, which a crossing request would take for its answer | That is a refusal, and not a delay. A client that now repeats a request by itself when a reused connection closes would report the 503. |
+| Write `100 Continue` half a second before | A client that does not expect it would fail where it now sees a clean close, as three of our own would. |
+| Keep busy pools open for longer than 5 s | A workflow may take 10 s, so one that began later could be cut off by the exit. That would break the other promise, and the race would only move. |
 
 ## Cost
 One more system call for each idle connection, once in a drain.
 
 ## Review
-An independent review read the change and found no flaw. It tried no new attack.
+An independent review read the change and found no flaw. It tried no new attack. A later one found two kinds of connection that only seemed idle, which is [bug 160](160-drain-cuts-off-what-is-under-way.md).

@@ -11,6 +11,7 @@ use super::parse::{Parsed, Parser, ResponseMode};
 use super::response::UnsentBody;
 use super::transport::Transport;
 use super::{Caller, Handler, Response};
+use crate::os::tcp;
 
 const IDLE_LIMIT: Micros = 300 * SECOND;
 /// A connection counts as idle only after this long, because a client that has just connected, or just been answered,
@@ -25,6 +26,8 @@ pub const SHORT_READ: usize = 4 << 10;
 pub const LONG_READ: usize = 64 << 10;
 /// A spared body is given to the socket this much at a time, since what the system does not take is copied.
 const PIECE: usize = 64 << 10;
+/// No more than this is written to tell a client of HTTP/2 to go away. One that has vanished never acknowledges it.
+const FAREWELL_BYTES: usize = 64;
 
 /// Shared by all connections, which keep memory of their own only for what is unfinished.
 pub struct Buffers {
@@ -190,6 +193,14 @@ impl Connection {
             State::Sending(_) => self.socket.can_flush(),
             State::Lingering => self.socket.is_readable(),
         }
+    }
+
+    /// Whether closing the connection would cut off no request and no answer that is under way.
+    pub fn is_at_rest(&self) -> bool {
+        // If a client writes to a closed socket, the system resets it, and drops what it had yet to deliver.
+        let is_delivered = || tcp::unacknowledged(self.socket.stream()) <= FAREWELL_BYTES;
+        let is_idle = !self.queued && matches!(self.activity(), Activity::Silent | Activity::KeepingAlive);
+        is_idle && !self.socket.is_within_record() && is_delivered()
     }
 
     /// Whether the client has sent anything that is still unserved, even if the system has yet to report it.

@@ -196,8 +196,9 @@ fn only_once<'a>(header: &mut Option<&'a [u8]>, value: &'a [u8]) -> Result<(), M
 
 /// Drops the scheme and host that a client puts first when it takes us for a proxy.
 fn origin_form(target: &str) -> Result<&str, Malformed> {
-    let path = match target.strip_prefix("http://") {
-        Some(rest) => rest.find(['/', '?', '#']).map_or("/", |end| &rest[end..]),
+    let after = |scheme: &str| target.split_at_checked(scheme.len()).filter(|it| it.0.eq_ignore_ascii_case(scheme));
+    let path = match after("http://").or_else(|| after("https://")) {
+        Some((_, rest)) => rest.find(['/', '?', '#']).map_or("/", |end| &rest[end..]),
         None => target,
     };
     let ambiguous = path.starts_with('?') || path.contains('#');

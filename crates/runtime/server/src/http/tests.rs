@@ -2,6 +2,7 @@
 
 mod admission;
 mod client;
+mod draining;
 mod fairness;
 mod http2;
 mod idle;
@@ -67,6 +68,13 @@ fn bodies_end_where_they_should() {
     check(&post("Host: x", ""), &["POST /p ", "GET /next "]);
     check(&post(CHUNKED, "1;x=y\r\na\r\n02\r\nbc\r\n0\r\nTrailer: 1\r\n\r\n"), &["POST /p abc", "GET /next "]);
     check("GET http://host:1/a?b HTTP/1.1\r\n\r\n", &["GET /a?b "]);
+}
+
+#[test]
+fn a_target_may_name_either_scheme() {
+    for scheme in ["https", "HTTP", "HttpS"] {
+        check(&format!("GET {scheme}://host:1/a?b HTTP/1.1\r\n\r\n"), &["GET /a?b "]);
+    }
 }
 
 #[test]

@@ -144,6 +144,11 @@ impl Transport {
         self.offer.is_some() || self.tls.as_ref().is_some_and(|tls| tls.session.is_handshaking())
     }
 
+    /// Whether only the start of a record of TLS has come, none of which can be read yet.
+    pub fn is_within_record(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.record.received > 0)
+    }
+
     pub fn has_hung_up(&self) -> bool {
         self.socket.has_hung_up()
     }

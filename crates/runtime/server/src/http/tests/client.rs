@@ -25,7 +25,7 @@ pub const CANCEL: u32 = 8;
 const MAX_FRAME: usize = 16 << 10;
 
 pub struct Client {
-    socket: TcpStream,
+    pub socket: TcpStream,
     pub tls: Option<ClientConnection>,
     /// What is still to be sent, and what has been received but is not yet a whole frame.
     pub output: Vec<u8>,

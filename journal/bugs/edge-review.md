@@ -1,0 +1,1 @@
+# A second examination of the server
