@@ -24,9 +24,9 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
-use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpListener;
+use mio::{Interest, Registry};
 use slab::Slab;
 
 use crate::net::{self, LISTENER, Socket, Source};
@@ -45,6 +45,8 @@ const DIAL_GAP: Micros = 3 * MILLISECOND;
 /// The gap is shorter if it would take longer than this to dial all the peers that are not reached through a hub. A
 /// replica that has restarted must hear from them before it serves.
 const ALL_DIALED_WITHIN: Micros = 500 * MILLISECOND;
+/// Anyone can keep the listener's backlog full, and must not have all of the node's time for that.
+const ACCEPTS_PER_ITERATION: usize = 64;
 /// A leaf that has been quiet writes to its hub this many times without waiting for company.
 const HUB_BURST: u64 = 4;
 /// A link between two leaves of different shards is closed when it has carried nothing for one whole such period.
@@ -296,7 +298,10 @@ impl Peers {
     }
 
     fn accept(&mut self, now: Time, registry: &Registry) {
-        while self.may_accept {
+        if !self.may_accept {
+            return;
+        }
+        for _ in 0..ACCEPTS_PER_ITERATION {
             let (stream, remote) = match self.listener.accept() {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -318,6 +323,8 @@ impl Peers {
                 self.opening.push(self.links.insert(link));
             }
         }
+        // This has the system report the listener again if more are waiting.
+        _ = registry.reregister(&mut self.listener, Source::Peers.token(LISTENER), Interest::READABLE);
     }
 
     fn advance(&mut self, now: Time, link_id: usize, deliver: &mut Deliver) -> io::Result<()> {

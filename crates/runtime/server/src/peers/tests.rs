@@ -201,6 +201,16 @@ fn silent_strangers_keep_to_their_share_of_a_low_limit_of_files_and_displace_no_
     assert_eq!(a.peers.counts().dials, 1);
 }
 
+/// If the node went on until the backlog was empty, strangers who kept it full would have all of its time.
+#[test]
+fn an_iteration_accepts_only_some_of_a_crowd_of_strangers_and_later_ones_the_rest() {
+    let [mut a, mut b] = [0, 1].map(|id| Host::new(id, None, ClusterIdentity::default(), None));
+    let strangers = Vec::from_iter((0..100).map(|_| TcpStream::connect(b.address()).unwrap()));
+    b.iteration(Time::MIN);
+    assert!(b.peers.links.len() < strangers.len(), "it accepted them all");
+    run_until(Time::MIN, &mut a, &mut b, |_, b| b.peers.links.len() == strangers.len());
+}
+
 #[test]
 fn a_stranger_who_repeats_what_it_is_told_is_refused() {
     let mut b = Host::new(1, None, ClusterIdentity::default(), None);
