@@ -3,6 +3,9 @@
 
 mod certificates;
 mod connection;
+mod connector;
+#[cfg(test)]
+mod pool_tests;
 mod responses;
 
 use std::collections::HashMap;
@@ -16,23 +19,26 @@ use becalm_node::{Call, CallId, Time};
 use http_body_util::Full;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::mailbox::{Mailbox, Report};
 use crate::os;
 use certificates::Verifier;
-use connection::{Abrupt, Upload};
+use connection::{Connections, Lease};
+use connector::{Abrupt, CALL, TiedToCall};
 use responses::Responses;
 
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
+/// A connection keeps the buffer that its longest response has needed, up to this size. A response's head must fit in it.
+const READ_BUFFER: usize = 32 << 10;
 
-type Client = hyper_util::client::legacy::Client<HttpsConnector<Abrupt>, Full<Bytes>>;
+type Client = hyper_util::client::legacy::Client<TiedToCall, Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Calls {
@@ -59,9 +65,10 @@ impl Calls {
     }
 
     fn with_verifier(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox, verifier: Arc<Verifier>) -> Calls {
+        let connections = Connections::new(max_calls);
         let shared = CallsState {
-            local: client(own_ip.is_loopback().then_some(own_ip), &verifier),
-            remote: client(None, &verifier),
+            local: client(own_ip.is_loopback().then_some(own_ip), &verifier, connections.clone()),
+            remote: client(None, &verifier, connections),
             in_flight: Mutex::default(),
             responses: Responses::new(max_calls),
             mailbox,
@@ -118,9 +125,10 @@ impl CallsState {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
         let mut request = request.body(Full::from(call.body.0))?;
-        let _upload = Upload::of(&mut request);
+        let (_lease, (_in_progress, progress)) = (Lease::of(&mut request), watch::channel(()));
         let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
-        let response = if is_local { &self.local } else { &self.remote }.request(request).await?;
+        let client = if is_local { &self.local } else { &self.remote };
+        let response = CALL.scope(progress, client.request(request)).await?;
         Ok((response.status().as_u16(), self.responses.receive(call.service, response.into_body()).await?))
     }
 
@@ -152,7 +160,7 @@ fn start_runtime() -> io::Result<Handle> {
     Ok(handle)
 }
 
-fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>) -> Client {
+fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>, connections: Arc<Connections>) -> Client {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
@@ -162,9 +170,10 @@ fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>) -> Client {
         .with_tls_config(verifier.client_config())
         .https_or_http()
         .enable_http1()
-        .wrap_connector(Abrupt(tcp));
+        .wrap_connector(Abrupt(tcp, connections));
     let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
-    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_LIMIT).build(connector)
+    builder.http1_max_buf_size(READ_BUFFER);
+    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_LIMIT).build(TiedToCall(connector))
 }
 
 #[cfg(test)]
@@ -291,7 +300,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
         // An address of its own, since other connections may share a port of the usual one.
-        let client = client(Some([127, 255, 254, 1].into()), &Verifier::for_public_services());
+        let client = client(Some([127, 255, 254, 1].into()), &Verifier::for_public_services(), Connections::new(1));
         let call = start_runtime().unwrap().spawn(client.get(uri));
         let (mut service, port) = listener.accept().unwrap();
         service.read_exact(&mut [0; 3]).unwrap();

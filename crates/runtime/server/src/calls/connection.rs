@@ -2,100 +2,129 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
-use hyper::Uri;
 use hyper::rt::{Read, ReadBufCursor, Write};
-use hyper_util::client::legacy::connect::{
-    CaptureConnection, Connected, Connection, HttpConnector, capture_connection,
-};
+use hyper_util::client::legacy::connect::{CaptureConnection, Connected, Connection, capture_connection};
 use hyper_util::rt::TokioIo;
-use socket2::SockRef;
 use tokio::net::TcpStream;
-use tower_service::Service;
-
-use super::Failure;
-
-/// Makes connections that end with a reset. Otherwise each call that timed out would keep its port for another minute,
-/// and once half of the ports are taken, Linux needs milliseconds to find the next.
-#[derive(Clone)]
-pub struct Abrupt(pub HttpConnector);
 
 pub struct Stream {
-    socket: TokioIo<TcpStream>,
-    writer: SharedWriter,
+    pub socket: TokioIo<TcpStream>,
+    pub switch: Switch,
 }
 
+/// A way to cut a connection, which the library owns and offers no way to close.
 #[derive(Clone, Default)]
-struct SharedWriter(Arc<Mutex<Writer>>);
+pub struct Switch(Arc<Mutex<State>>);
 
 #[derive(Default)]
-enum Writer {
+struct State {
+    activity: Activity,
+    /// Wakes the library's task for this connection.
+    waker: Option<Waker>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Activity {
     #[default]
-    Free,
+    Busy,
     /// The service has not made room for the last write.
-    Blocked(Waker),
+    Blocked,
+    /// The connection waits in the pool for another call.
+    Idle,
     Cut,
 }
 
-/// Fails a request's connection when it is dropped, if that is still waiting to write. The library would go on waiting,
-/// with the whole body and a socket, for as long as the service does not read.
-pub struct Upload(CaptureConnection);
+/// A call's use of its connection, which ends when this is dropped.
+pub struct Lease(CaptureConnection);
 
-impl Service<Uri> for Abrupt {
-    type Response = Stream;
-    type Error = Failure;
-    type Future = Pin<Box<dyn Future<Output = Result<Stream, Failure>> + Send>>;
+/// All the connections that are open or being made. The node limits its calls to the files that it can spare, but idle
+/// connections have files too, and those to one service are of no use to another.
+pub struct Connections {
+    most: usize,
+    all: Mutex<Vec<Weak<Mutex<State>>>>,
+}
 
-    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Failure>> {
-        self.0.poll_ready(context).map_err(Failure::from)
-    }
-
-    fn call(&mut self, uri: Uri) -> Self::Future {
-        let connecting = self.0.call(uri);
-        Box::pin(async move {
-            let socket = connecting.await?;
-            SockRef::from(socket.inner()).set_linger(Some(Duration::ZERO))?;
-            Ok(Stream { socket, writer: SharedWriter::default() })
-        })
+impl Lease {
+    pub fn of<B>(request: &mut hyper::Request<B>) -> Lease {
+        Lease(capture_connection(request))
     }
 }
 
-impl Upload {
-    pub fn of<B>(request: &mut hyper::Request<B>) -> Upload {
-        Upload(capture_connection(request))
-    }
-}
-
-impl Drop for Upload {
+impl Drop for Lease {
     fn drop(&mut self) {
-        let mut extras = http::Extensions::new();
-        self.0.connection_metadata().iter().for_each(|connected| connected.get_extras(&mut extras));
-        if let Some(mut writer) = extras.get().map(SharedWriter::lock)
-            && let Writer::Blocked(waker) = &*writer
-        {
-            waker.wake_by_ref();
-            *writer = Writer::Cut;
+        self.0.connection_metadata().iter().for_each(release);
+    }
+}
+
+/// Notes that no call is using a connection. If that is still waiting to write, it is cut. The library would go on
+/// waiting, with the whole body and a socket, for as long as the service does not read.
+pub fn release(connected: &Connected) {
+    let mut extras = http::Extensions::new();
+    connected.get_extras(&mut extras);
+    if let Some(mut state) = extras.get().map(Switch::lock) {
+        state.cut_if(Activity::Blocked);
+        if state.activity == Activity::Busy {
+            state.activity = Activity::Idle;
         }
     }
 }
 
-impl SharedWriter {
-    fn lock(&self) -> MutexGuard<'_, Writer> {
+impl Connections {
+    pub fn new(most: usize) -> Arc<Connections> {
+        Arc::new(Connections { most, all: Mutex::default() })
+    }
+
+    /// Counts a new connection. If it is one too many, those that are idle are cut.
+    pub fn add(&self) -> Switch {
+        let (switch, mut all) = (Switch::default(), self.all.lock().expect("no holder panics"));
+        if all.len() >= self.most {
+            all.retain(|state| state.strong_count() > 0);
+        }
+        if all.len() >= self.most {
+            all.retain(|state| state.upgrade().is_some_and(|state| !Switch(state).lock().cut_if(Activity::Idle)));
+        }
+        all.push(Arc::downgrade(&switch.0));
+        switch
+    }
+}
+
+impl Switch {
+    fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("no holder panics")
+    }
+
+    /// The state, unless the connection has been cut. If that happens later, this `context` is woken.
+    fn check(&self, context: &Context) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.lock();
+        state.waker = Some(context.waker().clone());
+        if state.activity == Activity::Cut { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(state) }
+    }
+}
+
+impl State {
+    /// Cuts the connection if this is what it is doing, and returns whether it was.
+    fn cut_if(&mut self, activity: Activity) -> bool {
+        let is_cut = self.activity == activity;
+        if is_cut {
+            self.activity = Activity::Cut;
+            self.waker.iter().for_each(Waker::wake_by_ref);
+        }
+        is_cut
     }
 }
 
 impl Connection for Stream {
     fn connected(&self) -> Connected {
-        self.socket.connected().extra(self.writer.clone())
+        self.socket.connected().extra(self.switch.clone())
     }
 }
 
 impl Read for Stream {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: ReadBufCursor) -> Poll<io::Result<()>> {
+        drop(self.switch.check(context)?);
         Pin::new(&mut self.socket).poll_read(context, buffer)
     }
 }
@@ -106,13 +135,10 @@ impl Write for Stream {
     }
 
     fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let Stream { socket, writer } = self.get_mut();
-        let mut writer = writer.lock();
-        if let Writer::Cut = *writer {
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
-        }
+        let Stream { socket, switch } = self.get_mut();
+        let mut state = switch.check(context)?;
         let written = Pin::new(socket).poll_write_vectored(context, parts);
-        *writer = if written.is_pending() { Writer::Blocked(context.waker().clone()) } else { Writer::Free };
+        state.activity = if written.is_pending() { Activity::Blocked } else { Activity::Busy };
         written
     }
 

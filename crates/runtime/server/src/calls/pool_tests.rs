@@ -1,0 +1,114 @@
+//! What the pool of connections keeps after its calls have ended.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc::Receiver;
+
+use rcgen::{CertificateParams, KeyPair};
+use rustls::{RootCertStore, ServerConfig, ServerConnection, StreamOwned};
+
+use super::responses::MAX_RESPONSE;
+use super::tests::call_to;
+use super::*;
+
+const ANSWER: &[u8] = b"HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n";
+
+fn calls(max_calls: usize, verifier: Arc<Verifier>) -> (Calls, Receiver<Report>) {
+    let (mailbox, reports) = Mailbox::new(mio::Poll::new().unwrap().registry()).unwrap();
+    (Calls::with_verifier([127, 0, 0, 1].into(), max_calls, mailbox, verifier), reports)
+}
+
+fn read_request(stream: &mut impl Read) {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        let mut byte = [0];
+        stream.read_exact(&mut byte).unwrap();
+        head.extend(byte);
+    }
+}
+
+fn is_closed(mut stream: &TcpStream) -> bool {
+    stream.set_nonblocking(true).unwrap();
+    !stream.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+/// Whether something comes true well before an idle connection's time is up.
+fn is_soon(mut is_true: impl FnMut() -> bool) -> bool {
+    (0..1000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_true())
+}
+
+/// A call takes whichever connection is ready first, so it may not need the one that it began to make.
+#[test]
+fn a_handshake_that_hangs_ends_with_the_call_that_began_it() {
+    let (key, mut roots) = (KeyPair::generate().unwrap(), RootCertStore::empty());
+    let certificate = CertificateParams::new(["127.0.0.1".into()]).unwrap().self_signed(&key).unwrap().der().clone();
+    roots.add(certificate.clone()).unwrap();
+    let config = ServerConfig::builder_with_provider(crate::net::cryptography()).with_safe_default_protocol_versions();
+    let config = config.unwrap().with_no_client_auth().with_single_cert(vec![certificate], key.into()).unwrap();
+    let (listener, (mut calls, reports)) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), calls(100, Verifier::new(roots)));
+    let url = format!("https://{}/", listener.local_addr().unwrap());
+
+    calls.start(1, "key".into(), call_to(url.clone())).unwrap();
+    let mut working = StreamOwned::new(ServerConnection::new(config.into()).unwrap(), listener.accept().unwrap().0);
+    read_request(&mut working);
+    calls.start(2, "key".into(), call_to(url)).unwrap();
+    let (hanging, _) = listener.accept().unwrap();
+    working.write_all(ANSWER).unwrap();
+    read_request(&mut working);
+    working.write_all(ANSWER).unwrap();
+    assert!(reports.iter().take(2).all(|report| matches!(report, Report::Called(_, Some((200, _))))));
+    assert!(is_soon(|| is_closed(&hanging)), "the socket is kept");
+}
+
+#[test]
+fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let uri: hyper::Uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+    let service = std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let head = format!("HTTP/1.1 200 \r\nContent-Length: {MAX_RESPONSE}\r\n\r\n");
+        for _ in 0..3 {
+            read_request(&mut stream);
+            stream.write_all(&[head.as_bytes(), &[0; MAX_RESPONSE]].concat()).unwrap();
+        }
+        stream
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let client = client(None, &Verifier::for_public_services(), Connections::new(1));
+    for _ in 0..3 {
+        runtime.block_on(async {
+            let body = client.get(uri.clone()).await.unwrap().into_body();
+            Responses::new(100).receive("test", body).await.unwrap();
+            // The connection goes back to the pool in a task of its own.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        });
+    }
+    let _open = service.join().unwrap();
+    let idle_runtime = crate::allocator::weigh(tokio::runtime::Builder::new_current_thread().enable_all().build());
+    let kept = crate::allocator::weigh(runtime) - idle_runtime;
+    assert!(kept < MAX_RESPONSE / 3, "the connection has {kept} bytes");
+}
+
+#[test]
+fn idle_connections_to_one_service_give_their_files_to_calls_to_another() {
+    let [first, second] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut calls, reports) = calls(8, Verifier::for_public_services());
+    let mut begin = |id, service: &TcpListener| {
+        calls.start(id, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap()))).unwrap();
+        let (mut stream, _) = service.accept().unwrap();
+        read_request(&mut stream);
+        stream
+    };
+    let finish = |streams: &[TcpStream]| {
+        streams.iter().for_each(|mut stream| stream.write_all(ANSWER).unwrap());
+        assert!(reports.iter().take(streams.len()).all(|report| matches!(report, Report::Called(_, Some((200, _))))));
+    };
+    let mut idle = Vec::from_iter((0..8).map(|id| begin(id, &first)));
+    let mut busy = idle.split_off(6);
+    finish(&idle);
+    assert!(!idle.iter().any(is_closed), "they are kept while there is room");
+    busy.extend((8..14).map(|id| begin(id, &second)));
+    assert!(is_soon(|| idle.iter().all(is_closed)), "there are more connections than calls may be");
+    finish(&busy);
+}
