@@ -14,7 +14,8 @@ The twelve machines are gone, so we infer that this was the cause there too.
 The manual's configuration and the benchmark's set `tune.pool-low-fd-ratio` and `tune.pool-high-fd-ratio` to 100.
 
 ## Test
-There is no test in the repository, since it would need HAProxy. By hand, the 200 requests then needed no new connection. These are single runs of `surge` at a rate of 60,000 on 4 cores, over HTTP/1.1.
+`each_configuration_of_haproxy_keeps_its_idle_connections_however_many_files_are_in_use`, in `cli/tests/documents.rs`, fails if either configuration lacks either setting. It does not run HAProxy.
+By hand, the 200 requests then needed no new connection. These are single runs of `surge` at a rate of 60,000 on 4 cores, over HTTP/1.1.
 
 | Pool for each gateway | | Worst second | p99 from 3 s after | Gateways' CPU long after |
 | --- | --- | --- | --- | --- |

@@ -62,3 +62,17 @@ fn programs_in_the_documents_check_or_fail_as_they_say() {
     assert!(programs > 0, "the documents were not found");
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
 }
+
+/// Without these, HAProxy opens a connection to a gateway for every request once it has many clients.
+#[test]
+fn each_configuration_of_haproxy_keeps_its_idle_connections_however_many_files_are_in_use() {
+    let read = |path| std::fs::read_to_string(format!("{}/../../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    for path in ["docs/operations/clients.md", "bench/machines/balancer"] {
+        let text = read(path);
+        let global = text.lines().skip_while(|&line| line != "global").skip(1).take_while(|line| line.starts_with(' '));
+        let settings = Vec::from_iter(global.filter_map(|line| line.split('#').next()).map(str::trim));
+        for setting in ["tune.pool-low-fd-ratio 100", "tune.pool-high-fd-ratio 100"] {
+            assert!(settings.contains(&setting), "{path} lacks `{setting}`");
+        }
+    }
+}
