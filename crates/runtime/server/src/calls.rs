@@ -6,6 +6,7 @@ mod connection;
 mod connector;
 #[cfg(test)]
 mod pool_tests;
+mod resolver;
 mod responses;
 
 use std::collections::HashMap;
@@ -30,6 +31,7 @@ use crate::os;
 use certificates::Verifier;
 use connection::{Connections, Lease};
 use connector::{Abrupt, CALL, TiedToCall};
+use resolver::Resolver;
 use responses::Responses;
 
 const TIME_LIMIT: Duration = Duration::from_secs(30);
@@ -154,14 +156,14 @@ pub fn most_calls() -> usize {
 }
 
 fn start_runtime() -> io::Result<Handle> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(8).build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     os::spawn("calls", move || runtime.block_on(std::future::pending()))?;
     Ok(handle)
 }
 
 fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>, connections: Arc<Connections>) -> Client {
-    let mut tcp = HttpConnector::new();
+    let mut tcp = HttpConnector::new_with_resolver(Resolver::new());
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_LIMIT));

@@ -14,8 +14,9 @@ use tower_service::Service;
 
 use super::Failure;
 use super::connection::{Connections, Stream, release};
+use super::resolver::Resolver;
 
-type Connecting<T> = Pin<Box<dyn Future<Output = Result<T, Failure>> + Send>>;
+pub type Connecting<T> = Pin<Box<dyn Future<Output = Result<T, Failure>> + Send>>;
 
 tokio::task_local! {
     /// This channel closes when the call that this task is making has ended.
@@ -25,7 +26,7 @@ tokio::task_local! {
 /// Makes connections that end with a reset. Otherwise each call that timed out would keep its port for another minute,
 /// and once half of the ports are taken, Linux needs milliseconds to find the next.
 #[derive(Clone)]
-pub struct Abrupt(pub HttpConnector, pub Arc<Connections>);
+pub struct Abrupt(pub HttpConnector<Resolver>, pub Arc<Connections>);
 
 /// Gives up making a connection when the call that began it ends. If that call has had another connection meanwhile, the
 /// library would go on by itself, for as long as a handshake hangs, and every later call could leave one more.
