@@ -63,16 +63,39 @@ fn programs_in_the_documents_check_or_fail_as_they_say() {
     assert!(complaints.is_empty(), "{}", complaints.join("\n"));
 }
 
+/// The manual's configuration of HAProxy and the benchmark's, each as its lines without their comments.
+fn configurations_of_haproxy() -> [(&'static str, Vec<String>); 2] {
+    ["docs/operations/clients.md", "bench/machines/balancer"].map(|path| {
+        let text = std::fs::read_to_string(format!("{}/../../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        let lines = text.lines().skip_while(|&line| line != "global").take_while(|&line| line != "```");
+        (path, lines.filter_map(|line| Some(line.split('#').next()?.trim().to_owned())).collect())
+    })
+}
+
 /// Without these, HAProxy opens a connection to a gateway for every request once it has many clients.
 #[test]
 fn each_configuration_of_haproxy_keeps_its_idle_connections_however_many_files_are_in_use() {
-    let read = |path| std::fs::read_to_string(format!("{}/../../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
-    for path in ["docs/operations/clients.md", "bench/machines/balancer"] {
-        let text = read(path);
-        let global = text.lines().skip_while(|&line| line != "global").skip(1).take_while(|line| line.starts_with(' '));
-        let settings = Vec::from_iter(global.filter_map(|line| line.split('#').next()).map(str::trim));
+    for (path, lines) in configurations_of_haproxy() {
         for setting in ["tune.pool-low-fd-ratio 100", "tune.pool-high-fd-ratio 100"] {
-            assert!(settings.contains(&setting), "{path} lacks `{setting}`");
+            assert!(lines.iter().any(|line| line == setting), "{path} lacks `{setting}`");
         }
+    }
+}
+
+/// HAProxy stops reading such a connection while any one of its clients does not read.
+#[test]
+fn no_configuration_of_haproxy_shares_a_connection_of_http2_among_clients() {
+    for (path, lines) in configurations_of_haproxy() {
+        let servers = Vec::from_iter(lines.iter().filter(|line| line.contains("server gateway")));
+        assert!(!servers.is_empty(), "{path} names no gateway");
+        assert!(!servers.iter().any(|line| line.contains(" h2")), "{path} speaks HTTP/2 to the gateways");
+    }
+}
+
+/// A rolling restart is only a delay for clients that do this.
+#[test]
+fn each_configuration_of_haproxy_takes_a_refused_connection_to_another_gateway() {
+    for (path, lines) in configurations_of_haproxy() {
+        assert!(lines.iter().any(|line| line == "option redispatch 1"), "{path} does not");
     }
 }
