@@ -301,6 +301,14 @@ impl Connection {
         }
     }
 
+    /// From now on, the body of this spared answer counts among the buffers.
+    pub fn end_sparing(&mut self, stream: Option<StreamId>) -> io::Result<()> {
+        if let Some((http2, stream)) = self.http2.as_mut().zip(stream) {
+            http2.streams_mut().table.end_sparing(stream);
+        }
+        self.spared.take().map_or(Ok(()), |body| self.socket.write(body.rest()))
+    }
+
     /// The memory that this connection's buffers take, apart from a spared answer.
     pub fn measure(&mut self, now: Time) -> usize {
         self.buffered_since = if self.buffered > 0 { self.buffered_since } else { now };

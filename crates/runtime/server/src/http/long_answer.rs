@@ -4,10 +4,11 @@
 //! were judged like other transfers it would be cut off at every attempt. So it is *spared*: the limit on buffers does not
 //! count it, though the node's account of memory does.
 //!
-//! A long answer always begins at once, so nobody can keep a quick reader out. If it is a third, one of the other two is
-//! cut off: one whose client has fallen behind, or else the one that drew the lower lot. The highest lot is never cut off,
-//! so clients cannot do that to each other for ever. Any order of arrival would do as much, but a client could then time
-//! its requests so as to be first every time.
+//! A long answer always begins at once. If it is a third, one of the other two loses its place: that of the lower
+//! [`Standing`], or else the loser of a draw that is weighted by what each client has read. So a client that reads little
+//! can take little from others. Each answer keeps its luck, so one that wins goes on winning, and clients cannot cut each
+//! other off for ever. Any order of arrival would do that too, but a client could then time its requests so as to be first
+//! every time.
 
 use becalm_node::{Micros, RequestId, SECOND, Time};
 
@@ -28,7 +29,19 @@ pub struct LongAnswer {
     connection: ConnectionKey,
     stream: Option<StreamId>,
     since: Time,
-    lot: u64,
+    luck: f64,
+}
+
+/// How strong an answer's claim to its place is, from the weakest to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    /// The answer is no longer than the buffers may be, so it can go on as an ordinary transfer.
+    Fits,
+    /// The client is reading too slowly to finish within the time limit.
+    Behind,
+    /// The client is behind by no more than its head start.
+    Starting,
+    Ahead,
 }
 
 impl Server {
@@ -39,7 +52,7 @@ impl Server {
         if length <= limit / 8 || length <= limit && self.spared().count() == MOST_SPARED {
             _ = self.deliver(now, id, origin, response, false);
         } else if let Some(connection) = self.deliver(now, id, origin, response, true) {
-            self.spare(now, LongAnswer { connection, stream: origin.stream, since: now, lot: os::random() });
+            self.spare(now, LongAnswer { connection, stream: origin.stream, since: now, luck: draw() });
         }
     }
 
@@ -55,19 +68,35 @@ impl Server {
         if self.unsent_body(&newcomer).is_none() {
             return;
         }
-        let mut others = Vec::from_iter(self.spared().map(|(it, body)| (self.keeps_pace(now, &it, body), it)));
-        others.sort_by_key(|&(keeps_pace, it)| (keeps_pace, it.lot));
-        if others.len() == MOST_SPARED {
-            self.cut_off(others.remove(0).1);
+        let mut others = Vec::from_iter(self.spared().map(|(it, body)| (self.claim(now, &it, body), it)));
+        others.sort_by_key(|&(claim, _)| claim);
+        match (others.len() == MOST_SPARED).then(|| others.remove(0)) {
+            Some(((Standing::Fits, _), fitting)) => self.count_again(now, fitting),
+            Some((_, loser)) => self.cut_off(loser),
+            None => {}
         }
         self.long_answers = others.into_iter().map(|(_, it)| it).chain([newcomer]).collect();
     }
 
-    /// Whether the client has read enough of this `body` to finish within the time limit, if it goes on in the same way.
-    fn keeps_pace(&self, now: Time, answer: &LongAnswer, body: &UnsentBody) -> bool {
+    /// An answer's standing, and its score in a draw where each byte that its client has read is one more ticket.
+    fn claim(&self, now: Time, answer: &LongAnswer, body: &UnsentBody) -> (Standing, u64) {
         let on_their_way = tcp::unacknowledged(self.connections[answer.connection.id].socket.stream());
-        let earned = (TRANSFER_LIMIT - HEAD_START) as f64 * body.part_taken(on_their_way);
-        now <= answer.since + HEAD_START + earned as Micros
+        let read = body.sent().saturating_sub(on_their_way) as f64;
+        let due = answer.since + ((TRANSFER_LIMIT - HEAD_START) as f64 * read / body.held() as f64) as Micros;
+        let standing = match () {
+            () if body.held() <= self.limits.buffered_bytes => Standing::Fits,
+            () if now < due => Standing::Ahead,
+            () if now <= due + HEAD_START => Standing::Starting,
+            () => Standing::Behind,
+        };
+        // Positive numbers have the same order as their bits.
+        (standing, ((1.0 + read) * answer.luck).to_bits())
+    }
+
+    fn count_again(&mut self, now: Time, LongAnswer { connection, stream, .. }: LongAnswer) {
+        let outcome = self.connections[connection.id].end_sparing(stream);
+        self.review(now, connection.id, outcome);
+        self.enqueue(now, connection.id);
     }
 
     fn spared(&self) -> impl Iterator<Item = (LongAnswer, &UnsentBody)> {
@@ -85,4 +114,10 @@ impl Server {
         http2.streams_mut().reset_transfer(stream);
         self.flush_later(connection.id);
     }
+}
+
+/// One over an exponential variate. If each weight is multiplied by its own, it comes out highest in proportion to its size.
+fn draw() -> f64 {
+    let uniform = (f64::from(os::random() as u32) + 0.5) / 2f64.powi(32);
+    -1.0 / uniform.ln()
 }

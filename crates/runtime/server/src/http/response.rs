@@ -34,9 +34,8 @@ impl UnsentBody {
         self.sent += sent;
     }
 
-    /// How much has reached the client, from 0 to 1, if so many of the bytes that were sent are `on_their_way`.
-    pub fn part_taken(&self, on_their_way: usize) -> f64 {
-        self.sent.saturating_sub(on_their_way) as f64 / self.bytes.len() as f64
+    pub fn sent(&self) -> usize {
+        self.sent
     }
 
     /// The memory that the body takes.

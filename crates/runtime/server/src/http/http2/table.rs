@@ -133,6 +133,12 @@ impl Table {
         self.held
     }
 
+    pub fn end_sparing(&mut self, id: StreamId) {
+        if let Some(Stream { since, stage: Stage::Sending { body, .. }, credit }) = self.take(id) {
+            self.put(id, Stream { since, stage: Stage::Sending { body, is_spared: false }, credit });
+        }
+    }
+
     /// The body that this stream is sending, if it is spared.
     pub fn spared_body(&self, id: StreamId) -> Option<&UnsentBody> {
         match &self.open.get(&id)?.1.stage {

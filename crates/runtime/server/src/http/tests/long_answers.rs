@@ -180,6 +180,21 @@ fn what_waits_in_the_systems_buffers_does_not_count_as_read() {
     }
 }
 
+/// None of the greedy client's answers lives long enough to fall behind. This fails by bad luck once in 10^12 runs.
+#[test]
+fn a_slow_reader_outlasts_any_number_of_answers_of_which_nothing_is_read() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(2 * LIMIT));
+    let [mut honest, mut greedy] = [(); 2].map(|()| stalling(&mut rig));
+    let is_served = (0..3).any(|_| {
+        let stream = answered_stream(&mut rig, &mut honest, &body);
+        take(&mut rig, &mut honest, stream, body.len() / 2);
+        (0..100).for_each(|_| _ = answered_stream(&mut rig, &mut greedy, &body));
+        take(&mut rig, &mut honest, stream, body.len() / 2);
+        honest.answers.get(&stream) == Some(&body)
+    });
+    assert!(is_served, "every attempt was cut off");
+}
+
 /// The greedy client asks just before and just after each honest attempt, and never falls behind. Each attempt then has
 /// a chance of a quarter, so this fails by bad luck once in 10^24 runs.
 #[test]
@@ -196,6 +211,26 @@ fn a_slow_reader_has_its_chance_however_another_client_times_its_requests() {
         honest.answers.get(&stream) == Some(&body)
     });
     assert!(is_served, "every attempt was cut off");
+}
+
+/// The greedy client takes as much of each of its answers as the honest one has had time to read.
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "an attempt was cut off")]
+fn a_client_that_begins_many_long_answers_does_not_keep_a_slow_reader_from_its_own() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(2 * LIMIT));
+    let [mut honest, mut greedy] = [(); 2].map(|()| stalling(&mut rig));
+    let begin = |rig: &mut Rig, client: &mut Client| {
+        let stream = answered_stream(rig, client, &body);
+        take(rig, client, stream, body.len() / 16);
+        stream
+    };
+    for _ in 0..10 {
+        let stream = begin(&mut rig, &mut honest);
+        (0..30).for_each(|_| _ = begin(&mut rig, &mut greedy));
+        take(&mut rig, &mut honest, stream, body.len());
+        assert!(honest.answers.contains_key(&stream), "an attempt was cut off");
+    }
 }
 
 #[test]
@@ -230,4 +265,47 @@ fn a_pipeline_goes_on_after_a_long_answer_over_tls() {
     client.until(&mut rig, |client, _| client.input.ends_with(b"GET /next ") || client.is_closed);
     let received = String::from_utf8(client.input).unwrap();
     assert!(received.split_once("\r\n\r\n").unwrap().1.starts_with(&format!("{body}HTTP/1.1 200")));
+}
+
+/// Both would fit in the buffers together.
+#[test]
+fn an_answer_that_fits_in_the_buffers_is_not_cut_off_for_one_that_does_not() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(LIMIT / 4));
+    let [mut honest, mut greedy] = [(); 2].map(|()| stalling(&mut rig));
+    let streams = [(); 2].map(|()| answered_stream(&mut rig, &mut honest, &body));
+    (0..3).for_each(|_| _ = answered_stream(&mut rig, &mut greedy, &"x".repeat(2 * LIMIT)));
+    for stream in streams {
+        honest.frame(WINDOW_UPDATE, 0, stream, &(body.len() as u32).to_be_bytes());
+        honest.until(&mut rig, |it, _| it.answers.contains_key(&stream) || !it.resets.is_empty());
+        assert!(honest.answers.get(&stream) == Some(&body), "the stream was reset");
+    }
+}
+
+/// The greedy client takes only the start of each answer, as its system would for it.
+#[test]
+fn a_slow_reader_outlasts_a_client_that_reads_nothing_and_asks_twice_a_second() {
+    let (mut rig, body) = (Rig::new(8, LIMIT), "x".repeat(2 * LIMIT));
+    let [mut honest, mut greedy] = [(); 2].map(|()| stalling(&mut rig));
+    let served = (0..40).filter(|_| {
+        let stream = answered_stream(&mut rig, &mut honest, &body);
+        for _ in 0..16 {
+            take(&mut rig, &mut honest, stream, body.len() / 16);
+            rig.now += SECOND / 2;
+            rig.iterate();
+            let unread = answered_stream(&mut rig, &mut greedy, &body);
+            take(&mut rig, &mut greedy, unread, body.len() / 32);
+        }
+        honest.answers.remove(&stream).is_some()
+    });
+    assert_eq!(served.count(), 40);
+}
+
+#[test]
+fn an_answer_that_gives_up_its_place_over_http1_arrives_whole() {
+    let (mut rig, long) = (Rig::new(8, 2 * long().len()), long());
+    let honest = answered(&mut rig, &long);
+    let mut greedy = stalling(&mut rig);
+    (0..2).for_each(|_| _ = answered_stream(&mut rig, &mut greedy, &long.repeat(3)));
+    assert!(rig.server.buffered_bytes > long.len() / 2, "it is not counted");
+    assert!(is_served(&mut rig, &honest));
 }
