@@ -30,3 +30,6 @@ These programs are not run with `--overload` by `cargo test`, and the scenarios 
 - **Two events under one workflow number** would have passed for one. The second now fails the run.
 - **The fuzz targets** are now compiled by `.ci/run`. Each was run for two to four minutes, from 5,108 inputs for `packets` to 6 million for `http`, and found only the two faults above.
 - Request ids that are used again, and counters near their end, have had options and planted bugs since [1](01-answer-goes-to-another-client.md) and [2](02-numbers-run-into-the-next-term.md) were fixed.
+- **The simulator's messages are too short to travel in pieces.** So `e0987a75` was built once with pieces of 24 and 40 bytes, with eleven other sizes shrunk in the same way, and in a third of the seeds with workflows suspended as soon as they wait.
+  Of 10,300 seeds over fourteen programs, none was found to give a wrong answer. In 29, work did not finish in time, so their answers were not judged. The likely cause is the experiment itself: a lane carries one long message for each round trip, here nearly every message was long, and the seven seeds that were examined had a latency of 9 to 40 ms.
+  That build is not kept. It also showed that printing a seed whose last read had failed made the simulator panic. That is mended, but has no test, since no other build is known to fail so.

@@ -34,8 +34,16 @@ impl World<'_> {
         node
     }
 
-    /// The outcome of a read of each key. The reads are left out of the history.
+    /// The outcome of a read of each key. The reads are no steps of the program, and so are left out of the history,
+    /// even if one fails.
     pub fn inspect(&mut self, keys: &[(TableId, Bytes)]) -> Result<Vec<Outcome>, Violation> {
+        let before = self.history.len();
+        let outcomes = self.read_each(keys);
+        self.history.truncate(before);
+        outcomes
+    }
+
+    fn read_each(&mut self, keys: &[(TableId, Bytes)]) -> Result<Vec<Outcome>, Violation> {
         let gateway = self.scenario.gateways().next().unwrap_or_else(|| self.add_machine());
         let inspector = self.scenario.variant.inspector;
         let declared = |table: &TableId| inspector.schema.table(*table).expect("a table is a state");
@@ -72,7 +80,6 @@ impl World<'_> {
                 outcomes.push(outcome.ok_or_else(stuck)?);
             }
         }
-        self.history.truncate(before);
         Ok(outcomes)
     }
 }
