@@ -227,7 +227,9 @@ class Cluster:
 
     def command(self, verb, *arguments):
         command = [self.becalm, verb, self.folder / "cluster.toml", *map(str, arguments)]
-        return subprocess.run(command, capture_output=True).returncode == 0
+        if (done := subprocess.run(command, capture_output=True, text=True)).returncode and verb in ("resolve", "cancel"):
+            self.notes.append(f"{verb} failed: {done.stderr[-300:]}")
+        return done.returncode == 0
 
     def mount(self, folder):
         os.mkdir(folder)

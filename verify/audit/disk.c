@@ -1,6 +1,7 @@
 // Preloaded into one process, to give it a sick disk. AUDIT_DISK names a file with two numbers: the milliseconds that
-// are added to each sync of the log, and whether the syncs of the store do not finish.
+// are added to each sync of the log, or -1 if each fails, and whether the syncs of the store do not finish.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -26,6 +27,10 @@ static int is_in_store(int fd) {
 
 int fdatasync(int fd) {
     int milliseconds = sickness().milliseconds;
+    if (milliseconds < 0) {
+        errno = EIO;
+        return -1;
+    }
     if (milliseconds) usleep(1000 * milliseconds);
     return syscall(SYS_fdatasync, fd);
 }

@@ -9,6 +9,7 @@ from math import inf
 from client import NEVER_SENT, NOT_FINAL
 
 STORED_NOTHING = (NEVER_SENT, 400, 401, 404, 413, 503)
+APART = "apart"  # It begins the names of carts that a fault judges by itself, since they are in no shopper's record.
 RECOVERY = 5  # Seconds after a fault's end in which the cluster is not yet held to "while nothing is failing".
 
 Finding = namedtuple("Finding", "rule key why evidence timed", defaults=[False])

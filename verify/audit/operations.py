@@ -349,11 +349,13 @@ class Operations(Faults):
         self.provider.withhold(0)
         self.settle_what_is_stuck()
 
+    def look_up(self, key):
+        with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
+            return json.load(page)
+
     def resolve_if_expired(self, workflow):
         if (call := workflow["stuck_call"]) and call["expired"]:
-            key = call["idempotency_key"]
-            with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
-                status, body = json.load(page)
+            status, body = self.look_up(key := call["idempotency_key"])
             if not self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body)):
                 self.cluster.troubles.append(f"the call {key} could not be settled")
 

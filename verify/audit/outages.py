@@ -173,6 +173,23 @@ class Outages(Overload):
         self.soon(lambda: len(self.leaders("checkout")) == c.groups * len(c.shards["checkout"]), "slow disks elect leaders", 30)
         self.expect_purchases("after an election on very slow disks")
 
+    def leaders_silenced(self):
+        """The leaders of checkouts, and then those of the stock, fail in each way that leaves their connections open."""
+        c = self.cluster
+        self.fit_sick_disks()
+        for role in "checkout", "stock":
+            for how, harm in (("paused", c.pause), ("cut off", lambda side: c.cut((side, self.others(side)))),
+                              ("on slow disks", lambda side: self.sicken(side, 200)), ("on failed disks", lambda side: self.sicken(side, -1))):
+                self.heal(6)
+                victims, name = self.one_leader_each(role), f"the {role} leaders {how}"
+                c.wanted.append(f"requests with {name}")
+                with c.change(name, 4, silent_leader=True):
+                    harm(victims)
+                self.sicken(victims)
+                if how == "on failed disks":
+                    self.expect(self.raised("becalm_disk_failed", victims) == victims, f"{name} say so")
+                    self.restart("disks that had failed", victims, lambda node: None)
+
     def idle_slow_disks(self):
         """Elections on very slow disks, with no load. Nothing then varies the time that a vote takes, so none is won by luck."""
         c = self.cluster
@@ -200,4 +217,4 @@ class Outages(Overload):
         self.expect_purchases("with one stuck store in each shard")
 
     ALL = [*Overload.ALL, shard_down_for_long, stock_down_for_long, provider_down_for_long, provider_down_in_a_rush, slow_disks,
-           idle_slow_disks, stuck_disks]
+           leaders_silenced, idle_slow_disks, stuck_disks]

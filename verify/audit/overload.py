@@ -8,6 +8,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import surge
 from attacks import header_bomb
 from client import encode
 from hostile import Hostile, address
@@ -97,6 +98,26 @@ class Overload(Hostile):
         c.wanted.append("requests refused in an overload")
         self.expect_within_budget(c.nodes, "after the floods")
 
+    def surges(self):
+        """Every gateway gets 100,000 requests at once, and a new one for each that it refuses. Most of what the cluster serves when it is
+        merely busy must still be served. Any request may be refused meanwhile, but in time, and every rule holds again when it is over."""
+        c = self.cluster
+        doors = [address(c.nodes[name]) for name in c.gateways + c.fronts]
+        c.wanted.append("requests refused in an overload")
+        for op in surge.REQUESTS:
+            with c.change(f"many {op}s"):
+                c.unsure.update(c.nodes)
+            capacity, _ = surge.rates(doors, op, 4, 5)
+            with c.change(f"an overload of {op}s"):
+                pass
+            served, refused = surge.rates(doors, op, 400, 10)
+            self.expect(refused > capacity / 2, f"the surge of {op}s is an overload: {refused} a second are refused")
+            self.expect(served > capacity / 2, f"of the {capacity} {op}s a second that can be served, a surge leaves most: {served}")
+            time.sleep(2)
+            if not self.heal(10):
+                return
+        self.expect_within_budget(c.nodes, "after the surges")
+
     def newcomers_in_a_flood(self):
         """Thousands connect at once to a gateway that has no time to spare. Each may be refused, but none may be left waiting."""
         c = self.cluster
@@ -155,4 +176,4 @@ class Overload(Hostile):
         self.visit(work)
         self.expect_within_budget(c.nodes, "after a slow provider")
 
-    ALL = [*Hostile.ALL, floods, newcomers_in_a_flood, busy_beside_a_bomb, slow_provider]
+    ALL = [*Hostile.ALL, floods, surges, newcomers_in_a_flood, busy_beside_a_bomb, slow_provider]

@@ -13,6 +13,17 @@ SECOND_EDITION = {
     'reason: Text } = { status: "rejected", id, reason }':
         'reason: Text, edition: Int } = { status: "rejected", id, reason, edition: 2 }',
 }
+# It pays in a second way when an operator says that the first has lapsed, and it waits for prices for as long as it takes.
+MORE_FOR_OPERATORS = {
+    "  answer 402 declined:": '  answer 410 lapsed: { error: { type: Text } } if it.error.type == "lapsed"\n  answer 402 declined:',
+    "  |> let order = ": """       else lapsed => call charge(total_cents, "pm_wallet", "{cart}/{id}") as second
+         else declined, unfinished, lapsed => release stock, items |> reply rejected(id, "payment_declined")
+         |> let paid = { status: "confirmed", id, lines, total_cents, charge_id: second.id }
+         |> commit stock, items with paid
+         |> reply paid
+  |> let order = """,
+    'may not apply"\n       else unavailable => release items |> reply rejected(id, "unavailable")': 'may not apply"',
+}
 
 
 def with_five_replicas(source, folder):

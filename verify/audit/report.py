@@ -12,7 +12,7 @@ import crowds
 import timing
 import unnoticed
 from seeded_violations import VIOLATIONS
-from history import History, read_lines
+from history import APART, History, read_lines
 
 
 def load(folder, name):
@@ -21,7 +21,7 @@ def load(folder, name):
 
     def owner(call):
         prefix = call["form"].get("description", "").split("-")[0]
-        return prefix if prefix in names else "w0"
+        return prefix if prefix in (*names, APART) else "w0"
 
     ledger = [call for call in read_lines(folder / "ledger.jsonl") if owner(call) == name]
     timeline = json.loads((folder / "timeline.json").read_text())

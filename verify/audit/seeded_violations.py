@@ -6,7 +6,7 @@ from client import NOT_FINAL
 from conduct import called, should_be_well
 from history import fact_of
 from timing import quiet_reads
-from unnoticed import after_a_death, due_at_once, in_drains, payment, shown_while_held, views_during_payments
+from unnoticed import SILENCE, after_a_death, after_a_silence, due_at_once, in_drains, payment, shown_while_held, views_during_payments
 
 VIOLATIONS = []
 
@@ -350,6 +350,13 @@ def refused_in_a_drain(history, ledger):
 @violation("election")
 def slow_election(history, ledger):
     next(a for a, _ in after_a_death(history) if a["op"] == "item")["status"] = 504
+    return True
+
+
+@violation("resumption")
+def slow_resumption(history, ledger):
+    late = (a for a, _ in after_a_silence(history) if a["t0"] > history.world.at(a["t0"])["from"] + SILENCE)
+    next(a for a in late if a["op"] == "item")["status"] = 504
     return True
 
 

@@ -13,8 +13,8 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from client import ADMIN_TOKEN
+from commands import Commands
 from provider import KEY
-from recoveries import Recoveries
 
 PRIVATE = [("GET", "/status"), ("GET", "/workflows?from=0"), ("POST", "/cancel"), ("POST", "/resolve"), ("POST", "/found")]
 
@@ -34,7 +34,7 @@ def signed(key, node, method, target):
     return {"Authorization": f"Bearer {hmac.new(key.encode(), message, hashlib.sha256).hexdigest()}"}
 
 
-class Strangers(Recoveries):
+class Strangers(Commands):
     def secrets(self):
         return tomllib.loads((self.cluster.folder / "cluster.secrets").read_text())
 
@@ -108,4 +108,4 @@ class Strangers(Recoveries):
         shared = [str(path) for path in private if path.stat().st_mode & 0o077]
         self.expect(not shared, f"data, logs and secrets are for their owner alone: {shared[:5]}")
 
-    ALL = [*Recoveries.ALL, forged_commands, impostors, secrets_kept]
+    ALL = [*Commands.ALL, forged_commands, impostors, secrets_kept]

@@ -9,6 +9,7 @@ from timing import gateway_ran, hung_up, may_hold, timed
 
 AT_ONCE = 0.5  # Seconds. It is also how far from the seal a write must be, not to have raced with it.
 ELECTION = 0.3
+SILENCE = 1.5  # Seconds in which checkouts resume, if their leader has failed without dying.
 
 
 def payment(checkout):
@@ -76,10 +77,18 @@ def failed_in_a_drain(history, a):
 
 
 def after_a_death(history):
+    return in_need_of_a_leader(history, "quick_election", ELECTION)
+
+
+def after_a_silence(history):
+    return in_need_of_a_leader(history, "silent_leader", 0)
+
+
+def in_need_of_a_leader(history, mark, seconds_into):
     """Reads of stock, and checkouts that wait for no rival, each with the time at which it was seen to have a leader."""
     for a in history.attempts:
-        state = history.world.steady(a["t0"] - ELECTION, a["t0"] + ELECTION)
-        if not (state and state.get("quick_election")) or "expect" in a or a["impatient"] or not gateway_ran(history, a):
+        state = history.world.steady(a["t0"] - seconds_into, a["t0"] + ELECTION)
+        if not (state and state.get(mark)) or "expect" in a or a["impatient"] or not gateway_ran(history, a):
             continue
         if a["op"] == "item":
             yield a, inf if a["status"] in NOT_FINAL else a["t1"]
@@ -103,6 +112,11 @@ def check(history):
     for a, served in after_a_death(history):
         if served - a["t0"] > ELECTION + history.own_delay(a["t0"], a["t1"]):
             yield timed(history, "election", a, f"{a['op']} still waited for a leader")
+    for a, served in after_a_silence(history):
+        # Until then, a request may also be turned away.
+        resumes = history.world.at(a["t0"])["from"] + SILENCE
+        if min(served, a["t1"]) > max(resumes, a["t0"] + ELECTION) + history.own_delay(a["t0"], a["t1"]) or (served == inf and a["t0"] > resumes):
+            yield timed(history, "resumption", a, f"{a['op']} still waited for a leader after {SILENCE} s")
 
 
 def effects(history):
@@ -118,5 +132,6 @@ def effects(history):
         seen["requests finished by a draining gateway"] += a["status"] == 200 and a["gateway"] in world.at(a["t1"])["down"]
         seen["requests that crossed a draining gateway's close"] += a["status"] == NO_ANSWER
     seen["requests just after a leader's death"] = sum(1 for _ in after_a_death(history))
+    seen.update(f"requests with {world.at(a['t0'])['name']}" for a, _ in after_a_silence(history))
     seen["attempts over HTTP/2"] = sum("http2" in a for a in history.attempts)
     return +seen
