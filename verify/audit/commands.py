@@ -5,6 +5,7 @@ recovery may change: a cart has one charge if it has an order, and none otherwis
 
 import asyncio
 import json
+import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,7 @@ from history import APART, read_lines
 from recoveries import Recoveries
 
 CARTS = 24
+DECLINED = 402, {"error": {"type": "card_error"}}
 LAPSED = 410, {"error": {"type": "lapsed"}}  # Only an operator gives this answer. The edited program then pays another way.
 
 
@@ -32,6 +34,8 @@ def spaced(items):
 
 
 class Commands(Recoveries):
+    refusal = DECLINED
+
     def ask(self, op, keys, body, seconds=30, **options):
         """The last attempt about each key. Each goes to the spare gateway until it is answered, or the time is up."""
         c, deadline = self.cluster, time.monotonic() + seconds
@@ -67,20 +71,39 @@ class Commands(Recoveries):
         self.ask("add", carts, {"id": "a0", "sku": sku, "qty": 1})
         return carts
 
-    def forget(self, carts, command, then=lambda: None):
-        """One checkout column is down while the operator gives a command, and while rivals then try to buy half of the carts.
-        The shard is recovered from that column. A command may refuse to act without it, but must then have no part in a second charge."""
+    def back_up(self, names):
+        """Copies the data of these nodes, which are down, and starts them again. Gives the function that restores it."""
+        c = self.cluster
+        folders = [c.nodes[name].data for name in names]
+
+        def restore():
+            c.kill(names)
+            for folder in folders:
+                shutil.rmtree(folder)
+                shutil.move(folder + ".backup", folder)
+
+        for folder in folders:
+            shutil.copytree(folder, folder + ".backup")
+        with c.change("the gateways killed", 5):
+            c.revive(names)
+        return restore
+
+    def forget(self, carts, command, then=lambda: None, from_a_backup=False):
+        """The operator gives a command, and rivals then try to buy half of the carts. The shard is recovered from a column that was down
+        meanwhile, or from its backup. A command may refuse to act while a column is down, but must then have no part in a second charge."""
         c, (survivors, *lost) = self.cluster, self.columns(["checkout"])
         lost = sum(lost, [])
         with c.change("the gateways killed, and a checkout column", 3):
             c.kill(survivors)
+        restore = self.back_up(survivors) if from_a_backup else lambda: None
         with ThreadPoolExecutor(CARTS) as pool:
             obeyed = sum(pool.map(command, spaced(c.workflows(tries=3))))
         then()
         said = self.check_out(carts, "first", 15), self.check_out(carts[::2], "rival", 15)
-        c.notes.append(f"{obeyed} of {CARTS} commands succeeded without a column. The checkouts and their rivals were told {said}")
+        self.expect(obeyed == CARTS or not from_a_backup, f"{obeyed} of {CARTS} commands succeed, and checkouts and rivals are told {said}")
         with c.change("two checkout columns lost, and a stale one recovered"):
             c.kill(lost)
+            restore()
             self.provider.release()
             for name in lost:
                 wipe(c.nodes[name])
@@ -97,7 +120,8 @@ class Commands(Recoveries):
         def none_is_left():
             self.check_out(carts, "first", 0, patience=2)
             for row in (rows := c.workflows(tries=3)):
-                self.resolve_if_expired(row)
+                if row["stuck_call"] and row["stuck_call"]["expired"]:
+                    self.resolve(row)
                 if row["waits_for"] == "operator":
                     c.command("cancel", row["node"], row["workflow"])
             return not rows
@@ -112,28 +136,30 @@ class Commands(Recoveries):
         self.expect(not wrong, f"each cart has just its order's charge after a forgotten command: {len(wrong)} have not, {wrong}")
         self.expect(len(orders) == CARTS, f"all {CARTS} carts can be bought after a forgotten command, as {len(orders)} were")
 
-    def forget_resolutions(self, refusal=None):
-        """The operator looks each stuck call up, and gives the provider's answer, or this refusal if the provider never took the payment."""
-        c, carts = self.cluster, self.carts_apart()
+    def resolve(self, row):
+        """Gives a call the provider's answer, or the fault's own refusal if the provider never took the payment."""
+        status, body = self.look_up(key := row["stuck_call"]["idempotency_key"])
+        status, body = (status, body) if status == 200 else self.refusal
+        return self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body))
 
-        def resolve(row):
-            status, body = self.look_up(key := row["stuck_call"]["idempotency_key"])
-            status, body = refusal if refusal and status != 200 else (status, body)
-            return c.command("resolve", key, "--status", status, "--body", json.dumps(body))
-
+    def forget_resolutions(self, refusal, from_a_backup=False):
+        c, carts, self.refusal = self.cluster, self.carts_apart(), refusal
         self.provider.withhold(1, inf)
         self.check_out(carts, "first", 0, patience=4)
         self.soon(lambda: len(c.status()["stuck_calls"]) == CARTS, f"{CARTS} calls are stuck", 80)
         self.provider.withhold(0)
         unpaid = sum(not entries for entries in self.payments("charged", carts).values())
         self.expect(unpaid, f"{unpaid} of the stuck payments were never taken")
-        self.forget(carts, resolve)
+        self.forget(carts, self.resolve, from_a_backup=from_a_backup)
 
     def forgotten_declines(self):
-        self.forget_resolutions()
+        self.forget_resolutions(DECLINED)
 
     def forgotten_second_payments(self):
         self.forget_resolutions(LAPSED)
+
+    def second_payments_after_a_backup(self):
+        self.forget_resolutions(LAPSED, from_a_backup=True)
 
     def forgotten_cancels(self):
         """In the edited program, checkouts hold their carts for as long as the stock is out of reach, and can be cancelled meanwhile."""
@@ -150,6 +176,6 @@ class Commands(Recoveries):
         self.expect(waiting == CARTS, f"{waiting} of {CARTS} checkouts may be cancelled")
         self.forget(carts, lambda row: c.command("cancel", row["node"], row["workflow"]), bring_back_stock)
 
-    ALL = [*Recoveries.ALL, forgotten_declines, forgotten_second_payments, forgotten_cancels]
-    NEED_AN_EDIT = {"forgotten_second_payments", "forgotten_cancels"}
+    ALL = [*Recoveries.ALL, forgotten_declines, forgotten_second_payments, second_payments_after_a_backup, forgotten_cancels]
+    NEED_AN_EDIT = {"forgotten_second_payments", "second_payments_after_a_backup", "forgotten_cancels"}
     NEED_A_SPARE_GATEWAY = {*Recoveries.NEED_A_SPARE_GATEWAY, *NEED_AN_EDIT, "forgotten_declines"}

@@ -69,6 +69,8 @@ class Provider:
 
     def look_up(self, key):
         """What an operator is told. A payment that never went through is given as declined."""
+        if key not in self.books:
+            return 200, (402, {"error": {"type": "card_error"}})
         form, outcome = self.books[key]
         if not outcome:
             self.note("declined", key, form)
