@@ -8,6 +8,99 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### e0987a7
+The whole check ran once, by `verify/check 27000 11` on 16 cores of its own, with `rush` afterwards. It made 4,291,189 attempts.
+51 of the 52 runs held, and none found a wrong answer.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 27000 | 176,724 | Held |  |
+| `clocks-followers` | 27001 | 164,874 | Held |  |
+| `clocks-groups` | 27002 | 187,048 | Held |  |
+| `hubs` | 27003 | 177,928 | Held |  |
+| `stuck-payments` | 27004 | 200,451 | Held |  |
+| `deck` | 27005 | 127,384 | Held |  |
+| `four-shards` | 27006 | 158,242 | Held |  |
+| `five-replicas` | 27007 | 125,600 | Held |  |
+| `fronts` | 27008 | 135,161 | Held |  |
+| `tls` | 27009 | 141,590 | Held |  |
+| `courtesy` | 27010 | 148,339 | Held |  |
+| `courtesy-fronts` | 27011 | 96,893 | Held |  |
+| `outages` | 27012 | 163,133 | Held |  |
+| `dead-shards` | 27013 | 250,761 | Held | The recorder stalled for up to 3.7 s, for which the timed rules allow |
+| `rush` | 27014 | 94,828 | Held | On ten cores of its own. Its payments took 64 s of their 70 |
+| `sick-disks` | 27015 | 85,226 | Held |  |
+| `idle-disks` | 27016 | 61,361 | Held |  |
+| `upgrades` | 27017 | 119,851 | Held |  |
+| `volumes` | 27018 | 46,507 | Held |  |
+| `hostile` | 27019 | 75,755 | Held |  |
+| `overload` | 27020 | 139,704 | Held | Its floods had only 3 recorded requests refused |
+| `busy-gateway` | 27021 | 43,363 | Held |  |
+| `passes` | 27022 | 72,438 | Held |  |
+| `full-disks` | 27023 | 60,708 | Held |  |
+| `large-carts` | 27024 | 121,513 | Held |  |
+| `large-carts-five` | 27025 | 144,092 | **Timed**: 5,894 *adds-go-on* | The recorder stalled for up to 3.9 s |
+| `recovery` | 27026 | 56,868 | Held |  |
+| `recovery-groups` | 27027 | 44,852 | Held |  |
+| `recovery-five` | 27028 | 44,903 | Held |  |
+| `stale-checkouts` | 27029 | 52,400 | Held |  |
+| `stale-checkouts-groups` | 27030 | 66,643 | Held |  |
+| `stale-survivors` | 27031 | 64,949 | Held |  |
+| `checkpoints` | 27032 | 62,584 | Held |  |
+| `aftermath` | 27033 | 34,625 | Held |  |
+| `new-provider` | 27034 | 51,844 | Held |  |
+| `backups` | 27035 | 58,630 | Held |  |
+| `bare-mounts` | 27036 | 11,100 | Held |  |
+| `throng` | 27037 | 22,687 | Held |  |
+| `strangers` | 27038 | 17,153 | Held |  |
+| `strangers-tls` | 27039 | 19,178 | Held |  |
+| `pages` | 27040 | 27,199 | Held |  |
+| `sluices` | 27041 | 27,476 | Held |  |
+| `auction` | 27042 | 24,432 | Held |  |
+| `chat` | 27043 | 32,382 | Held |  |
+| `ledger` | 27044 | 32,724 | Held |  |
+| `poll` | 27045 | 46,275 | Held |  |
+| `reach` | 27046 | 43,575 | Held |  |
+| `seats` | 27047 | 45,423 | Held |  |
+| `basket` | 27048 | 31,369 | Held |  |
+| `roads` | 27049 | 35,363 | Held |  |
+| `language` | 27050 | 64 | Held |  |
+| `cut-link` | 27051 | 17,017 | Held |  |
+
+Every finding in `large-carts-five` was about the one cart for which a single process opens 5,120 connections at once. In those that were read, that process was itself behind for about as long as the request took,
+and over half never connected. To test that explanation, the run was made once more, with the same seed and limits, on six cores of its own. It held (120,157 attempts).
+`verify/check` now runs only as many side by side as there are cores for.
+
+The reproductions of the 68 bugs that were known at 08985fa were run too, 69 in all, and none showed its bug.
+
+These runs are new, and had eight cores between them. Those that broke show what was left of [bug 131](bugs/131-forced-recovery-forgets-a-resolve.md).
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `stale-commands` | 27052 | 130,166 | Held |  |
+| `stale-commands-groups` | 27053 | 134,878 | Held |  |
+| `second-payments` | 27054 | 94,442 | **Broken**: 14 carts charged twice |  |
+| `second-payments-groups` | 27055 | 88,441 | **Broken**: 9 carts charged twice |  |
+| `silent-leaders` | 27056 | 71,526 | Held |  |
+| `surges` | 27057 | 67,381 | Held | It served 89% of 370,000 views a second, 58% of 296,000 adds and 61% of 46,000 checkouts, and refused about as many again or more |
+| `backup-payments` | 27058 | 102,767 | **Broken**: 12 carts charged twice | On busy cores |
+
+While those faults were being written, they were dealt on busy cores, and to 08985fa, as follows.
+
+| Faults | Commit | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- | --- |
+| `forgotten_declines`, `forgotten_cancels` | e0987a7 | 27100 | 156,594 | **Inconclusive** | The fault killed the stock, and so could not list the workflows. It now cuts the stock off |
+| `forgotten_second_payments` | e0987a7 | 27101 | 105,176 | **Broken**: 9 carts charged twice |  |
+| `forgotten_declines`, `forgotten_cancels`, three groups | e0987a7 | 27102 | 156,396 | Held | Commands that were sent at one moment used up each other's challenges, so 12 of 48 failed. They are now spaced |
+| `leaders_silenced` | e0987a7 | 27103 | 71,277 | Held | Requests were served again 0.6 to 1.1 s after each fault |
+| `forgotten_cancels` | e0987a7 | 27105 | 34,996 | Held | To find out why those commands failed |
+| `surges` | e0987a7 | 27106 | 78,638 | **Inconclusive** | The fault misread the status 200, and so counted nothing as served |
+| `surges` | e0987a7 | 27107 | 73,423 | Held |  |
+| `forgotten_declines` | 08985fa | 27104 | 115,217 | **Broken**: 7 carts charged twice | So the fault finds its bug |
+| `forgotten_cancels` | 08985fa | 27108 | 35,235 | **Broken**: 12 carts charged twice | Likewise |
+| `surges` | 08985fa | 27109 | 66,118 | Held | It served 65% of 404,000 views a second, 79% of 203,000 adds and 78% of 42,000 checkouts |
+| `leaders_silenced` | 08985fa | 27110 | 73,002 | Held |  |
+
 ### 0f36b05
 The whole check, `verify/check 26000 27`, ran once on 32 cores beside a run of `cargo test`, and made 4,501,864 attempts in 8 minutes.
 
