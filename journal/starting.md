@@ -25,7 +25,7 @@ again empty reused terms, and so numbers, that other shards had already put behi
    - commits its whole Raft log, if it has one, and makes itself the group's only voter, in a term above any that the cluster has heard of.
 
    The peers join by rule 3, and become voters once they have been heard in their new lives. No workflow or counter is served
-   until the voters are a majority of the shard. `becalm init` is this command, for a shard whose replicas are all blank. Forced recovery is the
+   until a quorum of the voters is a majority of the shard. `becalm init` is this command, for a shard whose replicas are all blank. Forced recovery is the
    same command for any other, and accepts the loss of what only the missing data had.
 6. **Terms outlive a shard.** Operation ids and fencing tokens follow from the term, and other shards remember them. So each replica logs the
    highest term that it has heard of from anyone, and tells its peers. The command passes on the highest that a majority of every shard reports.

@@ -74,7 +74,8 @@ impl Lifecycle {
     /// Obeys a peer whose last heartbeat asks this replica to stop. Returns true if that ends its incarnation.
     ///
     /// A late request is one for another incarnation, or comes to a shard that has since recovered by itself. A replica
-    /// that obeys drops its own intent, so no two can found the shard from the same logs.
+    /// that obeys drops its own intent, so no two can found the shard from the same logs. It also draws a new offer, so
+    /// that no late heartbeat can admit it into the history that is about to end.
     pub fn stop_if_asked(&mut self, env: &mut Env, disk: &mut Disk, peer: usize, groups: &GroupProgress) -> bool {
         let asked = self.heard[peer].heartbeat.asks_to_stop;
         if asked.is_none() || !self.knows_this_replica(env.now, peer) || self.sees_a_majority_caught_up(env.now, groups)
@@ -82,11 +83,13 @@ impl Lifecycle {
             return false;
         }
         (self.heard[peer].obeyed, self.intent, self.heartbeat_at) = (asked, None, env.now);
-        let was_running = !self.is_waiting();
-        if was_running {
-            self.stop(env, disk);
+        let (offer, is_repeated) = (self.offer(), std::mem::replace(&mut self.last_obeyed, asked) == asked);
+        match offer {
+            None => self.stop(env, disk),
+            Some(_) if is_repeated => {}
+            Some(offer) => self.offer_after(env, offer),
         }
-        was_running
+        offer.is_none()
     }
 
     /// Whether a peer is about to found the shard from what this replica has now.

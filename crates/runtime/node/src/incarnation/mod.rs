@@ -54,6 +54,8 @@ pub struct Lifecycle {
     heartbeat_at: Time,
     /// The nonce under which this replica asks its peers to stop, while it is about to found the shard.
     intent: Option<u64>,
+    /// The nonce of the last request to stop that this replica has obeyed.
+    last_obeyed: Option<u64>,
     /// Whether the operator's last command to found the shard said that it has never had data.
     pub founds_a_new_shard: bool,
     pub is_draining: bool,
@@ -96,6 +98,7 @@ impl Lifecycle {
             heard: Default::default(),
             heartbeat_at: env.now,
             intent: None,
+            last_obeyed: None,
             founds_a_new_shard: false,
             is_draining: false,
         };

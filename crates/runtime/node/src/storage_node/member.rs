@@ -61,11 +61,10 @@ impl Member {
 
     /// Begins or drops the leader state, as Raft has decided.
     pub fn follow_leadership(&mut self, parts: NodeParts, lifecycle: &Lifecycle, program: &'static Program) {
-        // A founder leads alone at first, and must not acknowledge what is on one disk. A leader also needs a second
-        // clock to time its calls by.
-        let may_lead = self.is_running(lifecycle)
-            && lifecycle.is_majority(self.group.voters().len())
-            && parts.env.clocks.knows_a_peer();
+        // A group that has just been founded has few voters, and must not acknowledge what is on a minority of the shard's
+        // disks. A leader also needs a second clock to time its calls by.
+        let quorum = self.group.voters().len() / 2 + 1;
+        let may_lead = self.is_running(lifecycle) && lifecycle.is_majority(quorum) && parts.env.clocks.knows_a_peer();
         let leading_term = |group: &Group| group.leading_term().filter(|&term| may_lead && Numbers::exist_for(term));
         let (term, index) = (leading_term(&self.group), self.group.id.index);
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != term || leader.must_resign()) {

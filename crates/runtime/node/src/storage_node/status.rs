@@ -5,6 +5,7 @@ use crate::consensus::Group;
 use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Leader;
+use crate::storage::Record;
 use crate::wire::Header;
 use crate::{Status, Time};
 
@@ -35,7 +36,11 @@ impl StorageNode {
         self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress())
     }
 
+    /// The questions wait for a sync, since nothing else shows that an idle disk can still write.
     pub fn call_the_roll(&mut self, env: &Env) {
+        if self.lifecycle.is_serving() {
+            self.disk.log(&Record::Nothing);
+        }
         self.lifecycle.call_the_roll(env);
     }
 

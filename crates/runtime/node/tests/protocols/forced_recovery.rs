@@ -1,6 +1,6 @@
 //! A forced recovery forgets only what the missing data alone had, whatever happens while it is under way.
 
-use becalm_node::{MILLISECOND, NodeId, SECOND, Tuning};
+use becalm_node::{Input, MILLISECOND, NodeId, SECOND, Tuning};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::stocked;
@@ -179,6 +179,52 @@ fn a_founding_of_five_keeps_what_is_acknowledged_whichever_replica_is_killed_at_
         cluster.start(victim);
         assert_keeps_what_is_acknowledged(cluster, |_| {});
     }
+}
+
+/// The group gains one voter at a time, so for a while it has fewer than the shard has replicas.
+#[test]
+fn a_shard_of_five_that_has_just_been_founded_acknowledges_nothing_on_two_disks() {
+    for milliseconds in (0..800).step_by(25) {
+        let mut cluster = Cluster::with_shards(1, vec![vec![SETS.into()], vec![FLOWS.into()], vec![FIVE_UNITS.into()]]);
+        FIVE_UNITS[1..].iter().for_each(|&node| lose_disk(&mut cluster, node));
+        cluster.found(FIVE_UNITS[0]);
+        cluster.wait(milliseconds * MILLISECOND);
+        cluster.disconnect(&FIVE_UNITS[..2], &FIVE_UNITS[2..]);
+        let is_acknowledged = cluster.ask("increment u x") == "Done";
+        FIVE_UNITS[..2].iter().for_each(|&node| lose_disk(&mut cluster, node));
+        cluster.cut_links.clear();
+        finish(&mut cluster, &FIVE_UNITS);
+        assert!(!is_acknowledged || cluster.ask("count u") == "Units([1])", "it is lost after {milliseconds} ms");
+    }
+}
+
+/// The second replica hears nothing of a first founding, which delegates a group to it, until it has stopped for a second one.
+#[test]
+fn a_late_invitation_does_not_take_a_replica_that_has_stopped_into_an_earlier_history() {
+    let ((mut cluster, key), [a, b, c]) = (first_is_behind_in_group_1(), UNITS);
+    start_without_anchors(&mut cluster);
+    cluster.found(a);
+    // Any packet of the founder's has the replica draw an offer above its vacant place.
+    cluster.run_until(|cluster| cluster.history.last().is_some_and(|it| (it.0, it.1) == (a, b)));
+    cluster.disconnect(&[a], &[b]);
+    cluster.wait(SECOND / 2);
+    assert!(cluster.status(b).data_missing && !cluster.status(c).data_missing);
+    cluster.anchors.remove(&c);
+    cluster.start(c);
+    cluster.run_until(|cluster| cluster.status(a).needs_founding);
+    cluster.drain();
+    let invitations = std::mem::take(&mut cluster.lost);
+    cluster.ask_to_found(a);
+    cluster.cut_links.clear();
+    cluster.found(a);
+    cluster.disconnect(&[a, c], &[b]);
+    cluster.disconnect(&[b], &[a, c]);
+    invitations.iter().for_each(|(from, to, bytes)| cluster.input(*to, Input::Packet { from: *from, bytes }));
+    cluster.cut_links.clear();
+    cluster.wait(5 * SECOND);
+    assert!(!cluster.status(b).another_history, "the only copy of a group's log is shut out");
+    finish(&mut cluster, &UNITS);
+    assert_eq!(cluster.ask(&format!("count {key}")), "Units([1])");
 }
 
 /// A burst of late heartbeats makes the founder take its own clock for slow, so it steps down at once. As the only

@@ -36,8 +36,38 @@ fn a_roll_call_finds_a_link_that_is_cut_either_way_even_if_it_is_idle() {
 }
 
 #[test]
-fn a_follower_is_called_lagging_when_it_is_ten_thousand_entries_behind() {
+fn a_roll_call_is_not_answered_until_an_idle_disk_has_synced() {
     let mut cluster = Cluster::new();
+    cluster.wait(5 * SECOND);
+    cluster.hung_logs.insert(SETS[0], Default::default());
+    cluster.call_the_roll(SETS[0]);
+    cluster.wait(3 * SECOND);
+    assert_eq!(cluster.status(SETS[0]).unheard.len(), GATE as usize, "a disk that hangs has passed");
+    while cluster.sync_one(SETS[0]) {}
+    cluster.drain();
+    assert_eq!(cluster.status(SETS[0]).unheard, []);
+}
+
+#[test]
+fn a_follower_is_called_lagging_until_it_has_fetched_its_snapshot() {
+    let (mut cluster, [leader, follower, _]) = (Cluster::new(), UNITS);
+    cluster.cut_off.insert(follower);
+    (0..300).for_each(|n| assert_eq!(cluster.ask(&format!("increment k{n} x")), "Done"));
+    cluster.wait(6 * SECOND);
+    cluster.cut_off.clear();
+    let mut looks = 0;
+    while cluster.status(follower).log_ends != cluster.status(leader).log_ends {
+        assert_eq!(cluster.status(leader).lagging, [follower], "the shard cannot do without its third replica");
+        cluster.wait(MILLISECOND);
+        looks += 1;
+    }
+    cluster.quiesce();
+    assert!(looks > 100 && cluster.status(leader).lagging.is_empty());
+}
+
+#[test]
+fn a_follower_is_called_lagging_when_it_is_ten_thousand_entries_behind() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.retained_bytes = 1 << 30);
     cluster.disconnect(&[UNITS[0]], &[UNITS[1]]);
     for (increments, lagging) in [(0..9_990, vec![]), (9_990..10_010, vec![UNITS[1]])] {
         increments.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));

@@ -33,7 +33,8 @@ impl Report {
             self.problems.push(Problem {
                 name: "cut_links",
                 title: "Nodes cannot be reached from replicas",
-                advice: "Mend the network between their peer ports. Stopping a replica now could leave a node with no majority.",
+                advice: "Mend the network between their peer ports, or the disk of a replica that reaches nobody. Stopping a replica \
+                         now could leave a node with no majority.",
                 nodes,
             });
         }
