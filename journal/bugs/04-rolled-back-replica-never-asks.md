@@ -10,7 +10,7 @@ gateway send nothing to the cart's replicas, so the replica counted in the fence
 
 ## Fix
 A replica that starts asks every node of the layout but the hubs, and these answer whatever state they are in (`incarnation/probation.rs`). It serves once
-each has answered or has twice refused a connection, or after 0.7 s; it waits 0.3 s for a peer, as before. The 0.7 s outlasts the search for a way around dead
+each has answered or has twice refused a connection, or after 0.7 s. The 0.7 s outlasts the search for a way around dead
 hubs. The wait goes on while answers keep coming, because 600 nodes without hubs are dialed one by one. Whoever stays silent is asked again every second.
 
 A relative was fixed with it. Each start logs a batch, so a few starts or pauses that cut the probation short carried the replica past the position that the
@@ -31,7 +31,7 @@ all of them paused: the replica was then exposed 0.66 s after its start. The aud
 ## Cost
 These are reasoned, and not measured on real machines.
 - A start takes one round trip and one sync more. With a node whose process is dead, it takes about 0.1 s, or 0.7 s through hubs.
-- While some machine outside the shard is silent, a restarted replica counts after 0.75 s, where it took up to 0.3 s.
+- While some other machine is silent, a restarted replica counts after 0.75 s, where it took up to 0.3 s.
 - Each replica connects to every node. Without hubs, nodes in a cluster of over 166 dial faster than they did: 1,200 times a second with 600 nodes, where it was 333.
 - Two new messages and a new field in the log: format 13.
 
@@ -41,3 +41,6 @@ and pauses between any two syncs of three starts in a row, and did not. A machin
 
 **The fix broke the contract's second in a large cluster without hubs.** A node dialed one peer in 3 ms, so a replica took 1.6 s to ask 600 nodes, and did not count until then. The gap now shrinks with the number of peers that are
 dialed directly, so that it takes half a second at most. `a_node_without_hubs_dials_all_others_in_half_a_second_however_many_they_are` had dialed 247 of 599 before. That test has a clock of its own; 600 real nodes were not run.
+
+**The fix still waited only 0.3 s for a peer,** which is the likeliest witness. One whose first packets were lost was passed over, and a read then lacked an acknowledged add. There is now one bound for all.
+`a_replica_waits_as_long_for_a_peer_as_for_any_other_witness` failed before. With a silent peer, the scripted cluster acknowledges an add 0.8 s after the restart, which is within the contract's second.

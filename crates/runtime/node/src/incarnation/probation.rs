@@ -23,8 +23,6 @@ use crate::{MILLISECOND, Micros, NodeId, SECOND, Time};
 /// longer than the host needs to find a way around dead hubs, and less than the second in which writes must go on.
 const ROUNDS: u32 = 14;
 const ROUND: Micros = 50 * MILLISECOND;
-/// A peer is waited for only this long, since it is dialed first and never reached through a hub.
-const PEER_ROUNDS: u32 = 5;
 /// Probation lasts at least this many rounds after each answer, since a host dials hundreds of nodes only one by one.
 const ROUNDS_AFTER_AN_ANSWER: u32 = 3;
 /// A witness is taken for dead, and so to have forgotten, at this many hints. A single one may be a connection's reset.
@@ -55,9 +53,8 @@ impl Witnesses {
         Witnesses { nonce, silent, round: 0, last_round: ROUNDS, ask_at: env.now, have_seen_it_serve: false }
     }
 
-    fn are_awaited(&self, shard: &[NodeId]) -> bool {
-        let last_round = |node| if shard.contains(node) { PEER_ROUNDS } else { self.last_round };
-        self.silent.iter().any(|(node, hints)| *hints < HINTS_OF_DEATH && self.round <= last_round(node))
+    fn are_awaited(&self) -> bool {
+        self.round <= self.last_round && self.silent.iter().any(|&(_, hints)| hints < HINTS_OF_DEATH)
     }
 
     pub fn next_timer(&self) -> Time {
@@ -114,7 +111,7 @@ impl Lifecycle {
     }
 
     fn end_probation_if_due(&mut self, env: &Env, disk: &mut Disk) {
-        if self.is_on_probation() && !self.witnesses.are_awaited(env.replicas(self.shard)) {
+        if self.is_on_probation() && !self.witnesses.are_awaited() {
             self.become_trusted(env, disk);
         }
     }

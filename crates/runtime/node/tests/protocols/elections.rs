@@ -1,6 +1,6 @@
 //! What must outlast a change of leader, and what must not.
 
-use becalm_node::{MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 
@@ -27,6 +27,8 @@ fn vote_and_restart(mut cluster: Cluster) {
     cluster.deliver_lost(first, voter);
     cluster.deliver_lost(voter, first);
     cluster.start(voter);
+    // Refused connections spare it the wait for its silent peers.
+    [first, first, second, second].into_iter().for_each(|peer| cluster.input(voter, Input::Disconnected { peer }));
     cluster.wait(400 * MILLISECOND);
     for (candidate, leads) in [(second, false), (first, true)] {
         for _ in 0..5 {

@@ -203,6 +203,29 @@ fn a_replica_waits_for_a_witness_to_which_the_way_must_first_be_found() {
     assert!(cluster.status(SETS[0]).data_missing);
 }
 
+/// As when the first attempt to connect to it is lost.
+#[test]
+fn a_replica_waits_as_long_for_a_peer_as_for_any_other_witness() {
+    let mut cluster = roll_back(|cluster| {
+        cluster.start(GATE);
+        cluster.cut_off.insert(SETS[1]);
+    });
+    let read = cluster.send("read k");
+    cluster.wait(620 * MILLISECOND);
+    cluster.cut_off.clear();
+    assert_eq!(cluster.answer(read), "open a");
+}
+
+#[test]
+fn a_restarted_replica_counts_within_a_second_although_a_peer_is_silent() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(SETS[1]);
+    cluster.start(SETS[0]);
+    let started = cluster.now;
+    while cluster.ask("add k a") != "Done" {}
+    assert!(cluster.now < started + 900 * MILLISECOND, "it took {} µs", cluster.now - started);
+}
+
 #[test]
 fn a_witness_that_was_cut_off_at_the_start_is_asked_again() {
     let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
