@@ -30,14 +30,23 @@ The old volume was mounted again, and the fact appeared. So data is now *vetted*
 
 - Until then the replica is as good as blank to others. It answers their pulls with nothing, takes no writes, and runs no rules. That is logged, and lasts through restarts and further incarnations.
 - It pulls each run of buckets from every peer, of which a majority of the shard must have caught up. A key with a limit, unless it is sealed, then gives up whatever none of them has.
-- A forced recovery ends the vetting, and keeps all that is left.
 
 That leaves the replica with what a blank one would have, so it does not matter whether the stand-in ever caught up. Two simpler rules were rejected on paper. To erase such data when it is admitted would lose
 acknowledged facts if a second disk then failed. To have it wait for an operator would need the operator to erase it, at the same risk.
 
-**What this does not cover.** Forced recovery is outside the bound, and one that comes before the vetting has ended can bring back a refused fact. With the stand-in and a second disk gone, a fact that only the
-old volume has was either refused, or acknowledged by that volume and the disk that is gone. The disks that are left are the same in both cases, so no rule is right in both, and we keep the fact.
-`a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet` shows that, and is expected to fail.
+**A forced recovery before the vetting has ended** still brought the refused fact back. With the stand-in and a second disk gone, a fact that only the old volume had was either refused, or acknowledged by that volume
+and the lost disk. We first took this to be beyond fixing, since the disks that were left were the same in both cases. But that was only because a stand-in left no trace on them. Now it does (`crdt/handing.rs`):
+
+- Before it serves, it *hands* each peer whatever that lacks, and the peer logs that it has all that the earlier incarnations acknowledged. A frozen key takes such facts, and goes mute.
+- A replica that catches up from that peer inherits the record. A forced recovery is founded by a replica with the latest records.
+- A volume whose stand-in has handed over to the founder is vetted, and for that one such peer is enough. Any other volume is kept whole: its stand-in never served, so none of its facts was told `full`.
+
+Such a volume may by chance have a fact that only the stand-in and the second lost disk acknowledged, later. That is forgotten with them.
+
+**What is left.** Every disk that knew of the stand-in may be lost too, so that the old volume is all there is. An add is acknowledged as soon as two replicas have stored it, and neither is told so. So that volume has the same bytes
+whether its fact was acknowledged or refused, and no rule is right in both cases. We keep the fact. Only a second round in every merge could tell them apart, as for [bug 37](37-full-key-gets-504.md).
+A gateway never says `full` once a replica that it asked has lost its disk, so this needs a workflow's merge, which Quillmart does not have.
+`a_forced_recovery_from_an_old_volume_alone_does_not_keep_its_refused_fact` shows it, and is expected to fail.
 A refused fact can also come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
 
 ## Test
@@ -49,10 +58,16 @@ Five of its tests fail without vetting, and the one about a second lost disk fai
 since no schedule was found in which admission lets that majority be lacking. The model of the seal has no vetting.
 The simulator vets volumes, but no seed that was looked at had a fact to give up, so only the scripted tests guard that.
 
+`protocols/stand_ins.rs` has the forced recoveries. The first of its tests failed before the handing. Taking out the handed facts, the frozen keys' taking them, their muting, the inheriting, the founder's rank,
+or the note that a volume has pulled again each makes at least one fail. The model of the seal already lets a frozen replica take any fact at any time if it goes mute, which covers the handing.
+
 ## Cost
 The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,
 and stands still at a replica that is catching up. A volume that is vetted pulls the buckets that differ once more from each peer, so it takes longer to catch up.
 That adds a kind of record, a flag in the logged identity, and two fields in the answer to a pull. These are reasoned, and not measured.
+
+In a role that has a limit, catching up goes through the buckets three times and not twice, or seven times and not four with five replicas. The further laps copy only the buckets that have changed meanwhile.
+That adds two messages, and the records in the logged identity, in heartbeats and in the answer to a pull. This too is reasoned, and not measured.
 
 ## Review
 The simulator now holds every replica, read and sealed value to the bound. Its `--push-limits` reaches a key's replicas one at a time, loses disks, and kills leaders whose merges have found room. The program `limits.calm` has
@@ -66,3 +81,6 @@ Someone who had not written the vetting read it, and found no flaw. `protocols/s
 keys gave up facts 284 times, no acknowledged add was lost, and every catch-up ended. Those schedules pass without the need for a majority that has caught up, which is why that has a test of its own.
 On real processes with 16 MiB, a volume whose tables had facts of its own was mounted again as the manual says, and once more with six kills just after its starts. The shard was then recovered from it alone.
 All 52,541 carts had exactly their acknowledged lines.
+
+A second reader found one way round the vetting. A machine that was resumed from an image of its memory could be in the middle of a repair, and a late answer then made it send its facts before they were vetted.
+A replica that is catching up now ignores such an answer. `a_machine_that_is_resumed_does_not_finish_a_repair_…` failed before.

@@ -4,6 +4,7 @@
 //! that the old incarnation gave. Those that it gave before are in the state that it sends.
 //!
 //! Data for which another incarnation has stood in is first [vetted](super::vetting), with the same messages.
+//! Where a state has a limit, the replica ends by [handing](super::handing) each peer what that lacks.
 
 use super::repair::BULK_PAUSE;
 use super::vetting::Evidence;
@@ -11,9 +12,8 @@ use super::{Replica, Source};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
-use crate::storage::Disk;
-
-use crate::wire::{Entries, Message, PeerMessage, Pulled};
+use crate::storage::{Disk, Stage};
+use crate::wire::{Entries, Incarnations, Message, PeerMessage, Pulled};
 use crate::{MILLISECOND, Micros, Time};
 
 /// The digests in one request.
@@ -22,26 +22,42 @@ const RESEND: Micros = 300 * MILLISECOND;
 
 #[derive(Default)]
 pub struct CatchUp {
-    /// The peer that is being pulled from, as an index into `Lifecycle::peers`.
-    peer: usize,
+    /// A *lap* goes through all of the buckets with one peer. The peers take turns, in the order of `Lifecycle::peers`.
+    lap: usize,
     bucket: u32,
+    /// The number of the request that awaits its answer.
+    number: Option<u64>,
     pub send_at: Time,
     /// While the data is being vetted, what the peers before this one have said of the buckets from `bucket` on.
     evidence: Option<Evidence>,
+    /// The stand-ins that the peer has named in every answer of this lap.
+    inherited: Option<Incarnations>,
+    /// What the peer lacks in the buckets before `bucket`, until it has acknowledged that.
+    handing: Option<Entries>,
 }
 
 impl CatchUp {
     pub fn flush(&mut self, env: &mut Env, lifecycle: &Lifecycle, replica: &Replica) {
-        if env.now >= self.send_at {
-            self.send_at = env.now + RESEND;
-            let digests = replica.digests[self.bucket as usize..].iter().take(WINDOW as usize).copied().collect();
-            let pull = PeerMessage::Pull { incarnation: lifecycle.own(), first: self.bucket, digests };
-            env.outbox.send_durably(lifecycle.peers[self.peer].1, &Message::Peer(pull));
+        if env.now < self.send_at {
+            return;
         }
+        self.send_at = env.now + RESEND;
+        let (_, to) = lifecycle.peers[self.lap % lifecycle.peers.len()];
+        let number = *self.number.get_or_insert_with(|| env.random());
+        let digests = &replica.digests[self.bucket as usize..];
+        let message = match &self.handing {
+            Some(_) if env.outbox.is_copying_to(to) => return,
+            Some(entries) => PeerMessage::Hand { number, entries: entries.clone(), is_last: digests.is_empty() },
+            None => {
+                let digests = digests.iter().take(WINDOW as usize).copied().collect();
+                PeerMessage::Pull { incarnation: lifecycle.own(), number, first: self.bucket, digests }
+            }
+        };
+        env.outbox.send_durably(to, &Message::Peer(message));
     }
 
-    pub fn awaits(&self, lifecycle: &Lifecycle, replica_index: usize, first: u32) -> bool {
-        lifecycle.peers[self.peer].0 == replica_index && first == self.bucket
+    pub fn awaits(&self, number: u64) -> bool {
+        self.number == Some(number)
     }
 
     pub fn handle_pulled(
@@ -52,24 +68,49 @@ impl CatchUp {
         replica: &mut Replica,
         pulled: &Pulled,
     ) {
-        self.send_at = env.now + if pulled.entries.is_empty() { 0 } else { BULK_PAUSE };
+        (self.number, self.send_at) = (None, env.now + if pulled.entries.is_empty() { 0 } else { BULK_PAUSE });
         if lifecycle.identity.is_unvetted {
             return self.vet(env, disk, lifecycle, replica, pulled);
         }
+        lifecycle.note_pull(disk);
         replica.merge_entries(disk, &pulled.entries, Source::CatchUp);
+        let so_far = self.inherited.unwrap_or(pulled.stand_ins);
+        self.inherited = Some(std::array::from_fn(|index| so_far[index].min(pulled.stand_ins[index])));
         self.bucket = pulled.end;
+        // In these laps the replica has pulled from every other peer already.
+        if !replica.limits.is_empty() && self.lap + 1 >= lifecycle.peers.len() {
+            let (entries, end) = replica.lacked_by(env, disk, pulled);
+            self.bucket = end.min(disk.keys.buckets());
+            self.handing = Some(entries).filter(|entries| !entries.is_empty() || end >= disk.keys.buckets());
+        }
+        if self.handing.is_none() {
+            self.go_on(disk, lifecycle);
+        }
+    }
+
+    pub fn handle_handed(&mut self, env: &Env, disk: &mut Disk, lifecycle: &mut Lifecycle) {
+        let is_bulk = self.handing.take().is_some_and(|entries| !entries.is_empty());
+        (self.number, self.send_at) = (None, env.now + if is_bulk { BULK_PAUSE } else { 0 });
+        self.go_on(disk, lifecycle);
+    }
+
+    /// Begins the next lap, if this one is over.
+    fn go_on(&mut self, disk: &mut Disk, lifecycle: &mut Lifecycle) {
         if self.bucket >= disk.keys.buckets() {
-            (self.peer, self.bucket) = (self.peer + 1, 0);
+            self.inherited.take().into_iter().flatten().for_each(|it| lifecycle.note_stand_in(disk, it));
+            (self.lap, self.bucket) = (self.lap + 1, 0);
         }
     }
 
     /// Goes on to ask the next peer about the same buckets, and after the last peer, to the next buckets.
     fn vet(&mut self, env: &Env, disk: &mut Disk, lifecycle: &mut Lifecycle, replica: &mut Replica, pulled: &Pulled) {
         let window = self.bucket..disk.keys.buckets().min(self.bucket + WINDOW);
-        self.evidence.get_or_insert_with(|| Evidence::new(window)).add(disk.keys, pulled);
-        self.peer = (self.peer + 1) % lifecycle.peers.len();
-        let Some(evidence) = self.evidence.take_if(|_| self.peer == 0) else { return };
-        if !lifecycle.is_majority(evidence.complete) {
+        let evidence = self.evidence.get_or_insert_with(|| Evidence::new(window));
+        evidence.add(disk.keys, pulled);
+        evidence.is_superseded |= lifecycle.is_superseded_by(&pulled.stand_ins);
+        self.lap = (self.lap + 1) % lifecycle.peers.len();
+        let Some(evidence) = self.evidence.take_if(|_| self.lap == 0) else { return };
+        if !lifecycle.is_majority(evidence.complete) && !evidence.is_superseded {
             self.send_at = env.now + RESEND;
             return;
         }
@@ -80,8 +121,20 @@ impl CatchUp {
         }
     }
 
-    pub fn is_finished(&self, lifecycle: &Lifecycle) -> bool {
-        self.peer == lifecycle.peers.len() || self.peer == 1 && planted(Bug::CatchUpFromOnePeer)
+    /// If the last lap is over, logs that the replica has caught up, and returns true.
+    pub fn finish(&self, disk: &mut Disk, lifecycle: &mut Lifecycle, replica: &mut Replica) -> bool {
+        let (peers, hands) = (lifecycle.peers.len(), !replica.limits.is_empty());
+        let is_hasty = self.lap == 1 && planted(Bug::CatchUpFromOnePeer) && !lifecycle.identity.is_unvetted;
+        if self.lap < if hands { 2 * peers - 1 } else { peers } && !is_hasty {
+            return false;
+        }
+        if hands {
+            lifecycle.note_stand_in(disk, lifecycle.own());
+        }
+        lifecycle.identity.stage = Stage::CaughtUp;
+        replica.frozen.mute_all();
+        lifecycle.save(disk);
+        true
     }
 }
 
@@ -119,6 +172,7 @@ impl Replica {
             at = (end - first) as usize;
         }
         let empty = (0..at).filter(|&at| mine[at] == 0 && !agreed(at)).map(|at| first + at as u32).collect();
-        Pulled { end: first + at as u32, entries, empty, is_complete: lifecycle.is_serving() }
+        let stand_ins = if lifecycle.identity.is_unvetted { Default::default() } else { lifecycle.identity.stand_ins };
+        Pulled { end: first + at as u32, entries, empty, is_complete: lifecycle.is_serving(), stand_ins }
     }
 }

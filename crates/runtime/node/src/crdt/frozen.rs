@@ -5,8 +5,9 @@
 //! its seals, whose leader can.
 //!
 //! A frozen key takes no new fact, so what it holds is what its fence was told, and the replica can go on acknowledging
-//! that. The exceptions are catching up, and a fence's write-back. A replica that may have taken a fact in one of those
-//! ways is *mute* for the key until that is open or sealed. After a restart it cannot tell, and so is mute.
+//! that. The exceptions are catching up, a peer's handing, and a fence's write-back. A replica that may have taken a fact
+//! in one of those ways is *mute* for the key until that is open or sealed. After a restart it cannot tell, and so
+//! is mute.
 //!
 //! Any number of keys may stay frozen while a service is down. So only the latest are listed in memory, and the others
 //! are *spilled* to a list in the store. That needs no record in the log: a checkpoint has both lists, and a replay

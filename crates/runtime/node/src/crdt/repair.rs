@@ -315,7 +315,7 @@ impl PeerBacklog {
 }
 
 /// The stored values of each of the first buckets: of one at least, and of as many as the read budget allows.
-fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
+pub(super) fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
     let (mut found, mut budget) = (Vec::new(), env.config.tuning.chunk_bytes);
     for run in buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR) {
         let (entries, end) = disk.cache.scan_buckets(run[0]..run[run.len() - 1] + 1, budget);

@@ -5,8 +5,9 @@
 //! and keeps of a key with a limit no more than they have between them.
 //!
 //! That is all that a blank replica would have once it had caught up, so it includes whatever was acknowledged. Nothing
-//! is given up before every peer has answered for it, and a majority of the shard has done so from complete data. So if
-//! another disk is lost meanwhile, the rest is still there for a forced recovery.
+//! is given up before every peer has answered for it, and either a majority of the shard has done so from complete data,
+//! or one peer has been [handed](super::handing) all that this data acknowledged. So if another disk is lost meanwhile,
+//! nothing is missing from a forced recovery.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,11 +33,14 @@ pub(super) struct Evidence {
     facts: BTreeMap<Bytes, Facts>,
     /// How many of them had caught up.
     pub complete: usize,
+    /// Whether one of them has all that this data ever acknowledged.
+    pub is_superseded: bool,
 }
 
 impl Evidence {
     pub fn new(buckets: Range<u32>) -> Evidence {
-        Evidence { end: buckets.end, disputed: buckets.collect(), facts: BTreeMap::new(), complete: 0 }
+        let (end, disputed) = (buckets.end, buckets.collect());
+        Evidence { end, disputed, facts: BTreeMap::new(), complete: 0, is_superseded: false }
     }
 
     pub fn add(&mut self, keys: Keys, pulled: &Pulled) {

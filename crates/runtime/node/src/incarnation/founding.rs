@@ -16,15 +16,18 @@ use crate::wire::LogEnd;
 use crate::{Incarnation, Time};
 
 impl Lifecycle {
-    /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is the one
-    /// whose log of the first Raft group is furthest on, as in an election.
+    /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is one to
+    /// which the latest stand-ins have handed over, so that the volumes which they replaced can be vetted. Among those, it
+    /// is the one whose log of the first Raft group is furthest on, as in an election.
     pub fn needs_founding(&self, now: Time, groups: &GroupProgress) -> bool {
         let has_data = self.own() != Incarnation::NONE;
-        let rank = (groups.log_ends[0], self.is_serving(), has_data, Reverse(self.replica_index));
+        let rank =
+            (self.identity.stand_ins, groups.log_ends[0], self.is_serving(), has_data, Reverse(self.replica_index));
         let ranks_lower = |&(replica_index, _): &(usize, _)| {
             let heard = &self.heard[replica_index];
             let has_data = heard.incarnations[replica_index] != Incarnation::NONE;
-            (heard.heartbeat.log_ends[0], heard.serving, has_data, Reverse(replica_index)) < rank
+            (heard.heartbeat.stand_ins, heard.heartbeat.log_ends[0], heard.serving, has_data, Reverse(replica_index))
+                < rank
         };
         self.is_stalled(now, groups) && self.peers.iter().all(ranks_lower)
     }
@@ -112,6 +115,7 @@ impl Lifecycle {
                 Incarnation::vacant(self.epoch_after(env, latest), replica_index);
         }
         (self.identity.predecessor, self.identity.is_unvetted) = (None, false);
+        self.identity.filled_in = self.own();
         (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
         self.publish(env, disk);
     }

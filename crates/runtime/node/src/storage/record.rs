@@ -56,6 +56,11 @@ pub struct Identity {
     pub founding: Founding,
     /// Whether another incarnation has stood in for this data, whose facts have yet to be compared with the peers'.
     pub is_unvetted: bool,
+    /// For each replica index, the latest incarnation that has handed over to this data. The data has all that earlier
+    /// ones with that index acknowledged.
+    pub stand_ins: Incarnations,
+    /// The last incarnation in which this data has pulled from a peer, or founded its shard.
+    pub filled_in: Incarnation,
 }
 
 /// How far a replica is in its present incarnation.

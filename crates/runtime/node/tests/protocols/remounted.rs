@@ -1,7 +1,7 @@
 //! A volume that is mounted again, after another has stood in for it, gives up the facts under a limit that only it has.
 //! It gives up nothing that was acknowledged.
 
-use becalm_node::{MILLISECOND, NodeId, Program, SECOND};
+use becalm_node::{Input, MILLISECOND, NodeId, Program, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::deltas::WATCHED_SETS;
@@ -12,8 +12,8 @@ use crate::stocked;
 
 static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, ..WATCHED_SETS };
 
-/// A cluster in which this replica has just been started on a volume with a fact for which a workflow was told `full`.
-fn with_a_refused_fact_back(replica: NodeId) -> Cluster {
+/// A cluster in which this replica has a new volume, and the old one, with a fact for which a workflow was told `full`.
+pub fn with_a_refused_fact(replica: NodeId) -> (Cluster, Volume) {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
     cluster.disconnect(&[GATE], &[replica]);
@@ -27,43 +27,24 @@ fn with_a_refused_fact_back(replica: NodeId) -> Cluster {
     cluster.wait(10 * MILLISECOND);
     cluster.disconnect(&FLOWS, &SETS);
 
-    let (volume, anchor) = (cluster.data(replica), cluster.anchors[&replica]);
+    let volume = (cluster.data(replica), Some(cluster.anchors[&replica]));
     cluster.cut_links.retain(|&(from, to)| from != replica && to != replica || from == leader || to == leader);
     lose_the_disk(&mut cluster, replica);
     cluster.cut_links.clear();
     assert_eq!(cluster.answer(pay), "Full");
-
-    cluster.anchors.insert(replica, anchor);
-    cluster.restart_with(replica, volume);
-    cluster
+    (cluster, volume)
 }
 
 #[test]
 fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
-    let mut cluster = with_a_refused_fact_back(SETS[0]);
-    cluster.quiesce();
-    assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
-}
-
-// Expected to fail: see "Known issues" in the README. The disks that are left are like those in
-// `a_forced_recovery_keeps_all_of_a_volume_that_was_not_vetted_yet`, where the volume's own fact was acknowledged.
-#[test]
-#[should_panic(expected = "a merge that was told `full` leaves nothing")]
-fn a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet() {
-    let [replica, lost, survivor] = SETS;
-    let mut cluster = with_a_refused_fact_back(replica);
-    await_admission(&mut cluster, replica);
-    mount(&mut cluster, lost, Volume::default());
-    cluster.anchors.remove(&survivor);
-    cluster.start(survivor);
-    cluster.wait(3 * SECOND);
-    cluster.found(SETS.into_iter().find(|&node| cluster.status(node).needs_founding).expect("the shard waits"));
+    let (mut cluster, volume) = with_a_refused_fact(SETS[0]);
+    mount(&mut cluster, SETS[0], volume);
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
 }
 
 /// Only these replicas store the merges, of which the gateway gives up. They are left cut off from the other replicas.
-fn store_only_at(cluster: &mut Cluster, replicas: &[NodeId], requests: &[&str]) {
+pub fn store_only_at(cluster: &mut Cluster, replicas: &[NodeId], requests: &[&str]) {
     let mut others = cluster.layout().roles[0][0].clone();
     others.retain(|node| !replicas.contains(node));
     cluster.disconnect(replicas, &others);
@@ -75,7 +56,7 @@ fn store_only_at(cluster: &mut Cluster, replicas: &[NodeId], requests: &[&str]) 
 }
 
 /// The replica catches up on a blank volume. Gives the one that it had.
-fn stand_in(cluster: &mut Cluster, replica: NodeId) -> Volume {
+pub fn stand_in(cluster: &mut Cluster, replica: NodeId) -> Volume {
     let volume = mount(cluster, replica, Volume::default());
     cluster.cut_links.clear();
     cluster.quiesce();
@@ -83,13 +64,13 @@ fn stand_in(cluster: &mut Cluster, replica: NodeId) -> Volume {
 }
 
 /// Runs until a replica that has just started has begun a new incarnation, and no further.
-fn await_admission(cluster: &mut Cluster, replica: NodeId) {
+pub fn await_admission(cluster: &mut Cluster, replica: NodeId) {
     let before = cluster.anchors.get(&replica).map(|anchor| anchor.incarnation);
     cluster.run_until(|cluster| cluster.anchors.get(&replica).map(|anchor| anchor.incarnation) != before);
 }
 
 #[track_caller]
-fn assert_all_have(cluster: &mut Cluster, key: &str, facts: &str) {
+pub fn assert_all_have(cluster: &mut Cluster, key: &str, facts: &str) {
     cluster.quiesce();
     assert_eq!(SETS.map(|node| cluster.status(node).digest), [cluster.status(SETS[0]).digest; 3]);
     assert_eq!(cluster.ask(&format!("read {key}")), facts);
@@ -150,7 +131,7 @@ fn a_second_lost_disk_at_any_step_of_the_vetting_loses_nothing_that_the_volume_h
 }
 
 #[test]
-fn a_forced_recovery_keeps_all_of_a_volume_that_was_not_vetted_yet() {
+fn a_forced_recovery_keeps_all_that_a_volume_which_was_not_vetted_yet_has_acknowledged() {
     for [replica, holder, lacker] in ROTATIONS {
         let mut cluster = Cluster::new();
         cluster.disconnect(&[GATE, replica, holder], &[lacker]);
@@ -241,6 +222,32 @@ fn nothing_follows_from_a_fact_that_is_given_up_and_the_rules_go_on() {
         }
         assert_eq!(cluster.figure(replica, "rule_bytes"), 0);
     }
+}
+
+#[test]
+fn a_machine_that_is_resumed_does_not_finish_a_repair_with_facts_that_are_not_vetted() {
+    let [replica, peer, _] = SETS;
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.quiesce();
+    store_only_at(&mut cluster, &[replica], &["add k x"]);
+    // Anti-entropy gets as far as comparing the key's bucket, and the peer's answer to that is delayed.
+    cluster.disconnect(&[peer], &[replica]);
+    cluster.lost.clear();
+    while cluster.figure(peer, "repair_bytes") == 0 {
+        cluster.deliver_lost(peer, replica);
+        cluster.wait(MILLISECOND);
+        cluster.deliver_lost(replica, peer);
+    }
+    let late = Vec::from_iter(cluster.lost.drain(..).filter(|packet| packet.0 == peer));
+    let process = cluster.swap(replica, None);
+    let volume = stand_in(&mut cluster, replica);
+    assert_eq!(cluster.ask("add k b,c"), "Done");
+    mount(&mut cluster, replica, volume);
+    cluster.swap(replica, process);
+    await_admission(&mut cluster, replica);
+    late.iter().for_each(|(from, _, bytes)| cluster.input(replica, Input::Packet { from: *from, bytes }));
+    assert_all_have(&mut cluster, "k", "open abc");
 }
 
 /// No second replica is admitted while one is being vetted, so it takes a planted bug to get this far.
