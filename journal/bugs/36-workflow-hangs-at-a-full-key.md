@@ -17,7 +17,8 @@ Nor does it wait for a replica that [its peers vouch for](37-full-key-gets-504.m
 
 **What is left.** The check may find room, and the key fill before the merge arrives. If a replica that may have been sent the merge then goes silent before its peers know that it is full too, the workflow waits for it, suspended if need be.
 The fact may be on it, and would then spread, so neither `full` nor a cancellation would be true. Forcing it is bug [7](07-workflows-pass-a-limit.md), since any number of workflows can pass one check.
-So waiting is the only right thing, as long as the check reserves nothing. A check that stored a reservation would end this, for a further sync and a way to reclaim reservations. That has not been built.
+So waiting is the only right thing, as long as the check reserves nothing. A check that stored a reservation on a majority would end this, so it is not beyond fixing. That takes a further sync, and a way to reclaim
+the reservations of workflows that are cancelled or never committed, or else a key would say `full` with room to spare. It has not been built.
 
 ## Test
 In `protocols/limits.rs`: `a_workflow_is_told_full_at_once_when_a_replica_has_just_gone_silent`, `a_workflow_that_waits_at_a_frozen_key_can_be_cancelled_and_stores_nothing` and

@@ -18,8 +18,16 @@ A copy that reached such a peer earlier would be in that value, and one that rea
 
 **What is left.** The key may have filled so lately that nobody knows whether the silent replica is full. That is within about 200 ms of its silence, or after; or just after a restart or a lost disk in the shard.
 Then two histories look the same to everyone else: in one the replica was full, and in the other it had room, stored the fact, and will spread it. `nobody_vouches_for_a_replica_that_has_missed_the_last_fact` is the second.
-So while a replica stores a fact on first hearing it, no rule can say `full` there, and 504 is the true answer. Only a different protocol could, in which every add first reserves a place on a majority's disks.
-That would double the hops and the syncs of all adds, and has not been built.
+So while a replica stores a fact on first hearing it, and spreads all that it stores, no rule can say `full` there, and 504 is the true answer.
+
+**This is not beyond fixing,** but each way that we know replaces the protocol, and neither has been built:
+
+- Every add first reserves a place on a majority's disks. That doubles the hops and the syncs of all adds.
+- A refusal is itself decided by consensus, for each attempt, and the silent replica gives up a fact that has lost. Ordinary adds would cost nothing more. But each refusal would be stored, so anyone could fill the disks
+  through one full key. And whatever brings a fact to a full replica, be it anti-entropy, read repair, a fence or catching up, would have to take part in that consensus.
+
+Merely to store refusals, in one round, moves the wait to reads. A read that finds the fact on one replica and its refusal on another cannot tell which the silent third has, and so whether the fact was acknowledged.
+A check for room before each add, as workflows make, costs two hops and leaves the race of [bug 36](36-workflow-hangs-at-a-full-key.md).
 
 ## Test
 In `protocols/limits.rs`: `a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away` and `a_gateway_is_told_full_while_a_replica_catches_up`. Both failed before.

@@ -11,7 +11,7 @@ A follower forwards a request once, and leaves resending to its owner, whose cre
 
 ## Test
 `a_follower_forwards_each_request_once_and_still_relays_a_late_reply`, in `protocols/forwarding.rs`, failed before. The simulator can now run calm traffic on after an overload, with no shard excused,
-and `a_slow_shard_serves_again_once_it_is_no_longer_slow` does so for that seed. Other fixes have since changed that seed's story, so that it passes even without this one. Of 72 seeds with a slow shard, only 122
+and `the_followers_of_a_slow_leader_do_not_multiply_its_load` does so for that seed. Other fixes have since changed that seed's story, so that it passes even without this one. Of 72 seeds with a slow shard, only 122
 now fails without the fix, and none with it. The test has both.
 
 ## Cost
