@@ -7,6 +7,7 @@ from itertools import combinations
 from math import inf
 
 from client import NEVER_SENT, NOT_FINAL
+from shoppers import FULL
 
 STORED_NOTHING = (NEVER_SENT, 400, 401, 404, 413, 503)
 RECOVERY = 5  # Seconds after a fault's end in which the cluster is not yet held to "while nothing is failing".
@@ -200,8 +201,10 @@ class World:
         return (bool(state) and bool(state["down"] or state["cuts"])
                 and all(map(of_hubs, self.during(start - RECOVERY, end))))
 
-    def excuses_as_full(self, cart):
-        return len(cart.possible) >= 1000 and not self.judges_full_carts
+    def excuses_as_full(self, cart, a):
+        """Whether this is a write to a cart that may be full, just after a replica may have gone silent. See the known issues."""
+        return (a["op"] in ("add", "remove") and a["status"] in (413, 504) and len(cart.possible) >= FULL
+                and not self.steady(a["t0"] - 1.2, a["t1"]) and not self.judges_full_carts)
 
     def serves_first(self, start, end):
         """Whether every gateway had been told to serve the first edition, at all of these times."""

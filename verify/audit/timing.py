@@ -81,7 +81,7 @@ def progress(history, cart):
             due = state and (write or world.calm(a["t0"], a["t1"])) and gateway_ran(history, a)
             if (due and not refused_for_want_of_data(state, a)
                     and min(world.reached(state, a["gateway"], "cart", unsure_count=False)) >= world.majority
-                    and not world.excuses_as_full(cart)
+                    and not world.excuses_as_full(cart, a)
                     and not any(may_hold(history, checkout, a) for checkout in cart.checkouts.values())):
                 yield timed(history, "adds-go-on", a, f"{a['op']} failed or was slow, with a majority in reach")
         if not write:

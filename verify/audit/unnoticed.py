@@ -72,7 +72,7 @@ def failed_in_a_drain(history, a):
             return payment(checkout)[1] < a["t1"] - 1
         return a["status"] in NOT_FINAL or (a["reply"].get("reason") == "unavailable" and checkout.start == a["t0"])
     return a["status"] in NOT_FINAL and not (cart and (
-        history.world.excuses_as_full(cart) or any(may_hold(history, checkout, a) for checkout in cart.checkouts.values())))
+        history.world.excuses_as_full(cart, a) or any(may_hold(history, checkout, a) for checkout in cart.checkouts.values())))
 
 
 def after_a_death(history):
