@@ -83,5 +83,9 @@ keys gave up facts 284 times, no acknowledged add was lost, and every catch-up e
 On real processes with 16 MiB, a volume whose tables had facts of its own was mounted again as the manual says, and once more with six kills just after its starts. The shard was then recovered from it alone.
 All 52,541 carts had exactly their acknowledged lines.
 
+An attempt to break the handing found that it **lost data**. Its last message was not tied to the receiver's incarnation, so a blank disk could take a late copy, or the rest of a lap that its predecessor had begun.
+That disk then claimed to have everything, and the only real copy was vetted against it. Each such message now names its receiver, and catching up starts again whenever an incarnation of the shard changes.
+`a_late_handing_does_not_make_a_blank_disk_vouch_…` and `a_disk_that_is_replaced_during_the_handing_…` failed before.
+
 A second reader found one way round the vetting. A machine that was resumed from an image of its memory could be in the middle of a repair, and a late answer then made it send its facts before they were vetted.
 A replica that is catching up now ignores such an answer. `a_machine_that_is_resumed_does_not_finish_a_repair_…` failed before.

@@ -22,6 +22,8 @@ const RESEND: Micros = 300 * MILLISECOND;
 
 #[derive(Default)]
 pub struct CatchUp {
+    /// The incarnations with which the laps so far were made.
+    incarnations: Incarnations,
     /// A *lap* goes through all of the buckets with one peer. The peers take turns, in the order of `Lifecycle::peers`.
     lap: usize,
     bucket: u32,
@@ -38,16 +40,23 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn flush(&mut self, env: &mut Env, lifecycle: &Lifecycle, replica: &Replica) {
+        if self.incarnations != lifecycle.identity.incarnations {
+            // What a peer has said, or has been handed, may have gone with its disk.
+            *self = CatchUp { incarnations: lifecycle.identity.incarnations, ..CatchUp::default() };
+        }
         if env.now < self.send_at {
             return;
         }
         self.send_at = env.now + RESEND;
-        let (_, to) = lifecycle.peers[self.lap % lifecycle.peers.len()];
+        let (peer, to) = lifecycle.peers[self.lap % lifecycle.peers.len()];
         let number = *self.number.get_or_insert_with(|| env.random());
         let digests = &replica.digests[self.bucket as usize..];
         let message = match &self.handing {
             Some(_) if env.outbox.is_copying_to(to) => return,
-            Some(entries) => PeerMessage::Hand { number, entries: entries.clone(), is_last: digests.is_empty() },
+            Some(entries) => {
+                let (receiver, is_last) = (self.incarnations[peer], digests.is_empty());
+                PeerMessage::Hand { receiver, number, entries: entries.clone(), is_last }
+            }
             None => {
                 let digests = digests.iter().take(WINDOW as usize).copied().collect();
                 PeerMessage::Pull { incarnation: lifecycle.own(), number, first: self.bucket, digests }
@@ -56,8 +65,8 @@ impl CatchUp {
         env.outbox.send_durably(to, &Message::Peer(message));
     }
 
-    pub fn awaits(&self, number: u64) -> bool {
-        self.number == Some(number)
+    pub fn awaits(&self, lifecycle: &Lifecycle, number: u64) -> bool {
+        self.number == Some(number) && self.incarnations == lifecycle.identity.incarnations
     }
 
     pub fn handle_pulled(

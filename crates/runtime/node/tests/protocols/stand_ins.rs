@@ -1,7 +1,7 @@
 //! A stand-in hands its peers all that it has before it serves. So a forced recovery can vet the volume that it stood in
 //! for, from any one of them, and forgets nothing that the volume has acknowledged.
 
-use becalm_node::{MILLISECOND, NodeId, SECOND};
+use becalm_node::{Input, MILLISECOND, NodeId, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::history::{Volume, mount};
@@ -162,4 +162,60 @@ fn a_frozen_key_does_not_acknowledge_a_fact_that_it_was_handed() {
     assert_eq!(cluster.ask("add k x"), "504");
     cluster.answer_calls();
     assert_eq!(cluster.answer(buy), "sealed a");
+}
+
+/// Packets may be repeated at any later time.
+#[test]
+fn a_late_handing_does_not_make_a_blank_disk_vouch_for_an_old_volume() {
+    let [replica, lost, blank] = SETS;
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.quiesce();
+    let before = cluster.history.len();
+    let volume = stand_in(&mut cluster, replica);
+    let mut late = cluster.history.split_off(before);
+    late.retain(|packet| (packet.0, packet.1) == (replica, blank));
+
+    mount(&mut cluster, blank, Volume::default());
+    await_admission(&mut cluster, blank);
+    late.iter().for_each(|(from, to, bytes)| cluster.input(*to, Input::Packet { from: *from, bytes }));
+    mount(&mut cluster, replica, volume);
+    mount(&mut cluster, lost, Volume::default());
+    force_recovery(&mut cluster);
+    assert_all_have(&mut cluster, "k", "open a");
+}
+
+#[test]
+fn a_disk_that_is_replaced_during_the_handing_does_not_vouch_for_what_it_missed() {
+    let five @ [holder, replica, lackers @ .., replaced] = [0, 1, 2, 10, 11];
+    let keys = Vec::from_iter((0..20).map(|key| format!("k{key}")));
+    for packets in 0..100 {
+        let mut cluster = Cluster::with_shards(1, vec![vec![five.into()], vec![FLOWS.into()], vec![UNITS.into()]]);
+        cluster.disconnect(&[GATE, replica, holder, replaced], &lackers);
+        keys.iter().for_each(|key| assert_eq!(cluster.ask(&format!("add {key} a")), "Done"));
+        let volume = mount(&mut cluster, replica, Volume::default());
+        cluster.cut_links.retain(|link| link.0 != replica);
+        await_admission(&mut cluster, replica);
+        let end = cluster.packets(&[replaced], &[replica]).len() + packets;
+        cluster.run_until(|it| it.packets(&[replaced], &[replica]).len() >= end || it.status(replica).ready);
+        if cluster.status(replica).ready {
+            break;
+        }
+        cluster.cut_links.retain(|link| link.0 != replaced);
+        cluster.pause(replica, |cluster| {
+            mount(cluster, replaced, Volume::default());
+            await_admission(cluster, replaced);
+        });
+        cluster.disconnect(&[replica], &[holder]);
+        cluster.disconnect(&[replaced], &[holder]);
+        cluster.disconnect(&[replica], &[lackers[0]]);
+        cluster.wait(SECOND);
+
+        mount(&mut cluster, replica, volume);
+        mount(&mut cluster, holder, Volume::default());
+        cluster.cut_links.clear();
+        force_recovery(&mut cluster);
+        cluster.quiesce();
+        keys.iter().for_each(|key| assert_eq!(cluster.ask(&format!("read {key}")), "open a", "{packets} packets"));
+    }
 }
