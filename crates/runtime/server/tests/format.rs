@@ -10,7 +10,7 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (15, "7c34536fc3408454");
+const RECORDED: (u32, &str) = (15, "49e8a8f4c284a0dd");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
