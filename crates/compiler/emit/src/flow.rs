@@ -1,7 +1,7 @@
 //! Flows: the main line is straight code, and each arm is a block that returns.
 
 use becalm_ir::{End, Outcome, Span, VarId};
-use becalm_plan::{Action, Arm, Block, Operation, Pass};
+use becalm_plan::{Action, Arm, Block, Operation, OtherCalls, Pass};
 use proc_macro2::TokenStream;
 use quote::quote;
 
@@ -21,7 +21,7 @@ impl Emitter<'_> {
         let mut statements = TokenStream::new();
         let mut last = TokenStream::new();
         for operation in &block.operations {
-            statements.extend([last, self.comment(operation.step.span), schedule(operation)]);
+            statements.extend([last, self.comment(operation.step.span), schedule(operation), other_calls(operation)]);
             last = self.operation(operation);
         }
         let Some(end) = block.answer else { return (statements, last) };
@@ -134,4 +134,12 @@ fn schedule(Operation { rewrites, .. }: &Operation) -> TokenStream {
         Pass::RulesOnDeltas => unreachable!("this pass rewrites no operation"),
     });
     quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });)
+}
+
+/// The statement that tells the runtime what other calls the workflow might make in place of this one, if any.
+fn other_calls(Operation { other_calls: OtherCalls { rivals, later }, .. }: &Operation) -> TokenStream {
+    if rivals.is_empty() && later.is_empty() {
+        return TokenStream::new();
+    }
+    quote!(cx.has_other_calls(OtherCalls { rivals: &[#(#rivals),*], later: &[#(#later),*] });)
 }

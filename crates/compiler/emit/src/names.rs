@@ -13,7 +13,7 @@ const KEYWORDS: &str = "Self abstract as async await become box break const cont
 
 const FROM_DATA: &str = "Answer Bounded Closing Decoder Encoder FactPath Fault Form Lattice List Map Merged Ordered Read \
     Route Sealing Segment Service Set Shape Taking Text Value";
-const FROM_NODE: &str = "Bytes Cx Derived Facts Flow Part Program Reply Role Schedule Schema Setting Settings \
+const FROM_NODE: &str = "Bytes Cx Derived Facts Flow OtherCalls Part Program Reply Role Schedule Schema Setting Settings \
     StepId Table TableKind Verdict";
 /// What emitted code takes from Rust's prelude, or declares whatever the program.
 const ALSO_USED: &str = "Box Clone Debug Default Eq Err From None Ok Option Ord PartialEq PartialOrd Result Some Vec \

@@ -13,6 +13,7 @@ mod latency;
 mod lower;
 mod mechanism;
 mod operation;
+mod other_calls;
 mod passes;
 
 use becalm_check::Checked;
@@ -22,6 +23,7 @@ pub use inputs::{Input, Uses};
 pub use latency::{Latency, Path};
 pub use mechanism::Mechanism;
 pub use operation::*;
+pub use other_calls::OtherCalls;
 pub use passes::{Pass, Passes};
 
 /// The role that serves HTTP. It has no state, and runs every flow up to its `once`.

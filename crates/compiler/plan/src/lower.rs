@@ -7,6 +7,7 @@ use becalm_ir::{
 };
 
 use crate::operation::*;
+use crate::other_calls::{self, OtherCalls};
 use crate::{Handler, Input, Mechanism, Plan, Role, RuleInput, Table, Update, Uses, Watch, Workflow};
 
 pub fn lower<'a>(program: &'a Program, checked: &'a Checked) -> Plan<'a> {
@@ -119,7 +120,8 @@ impl<'a> Lowering<'a> {
     fn workflow(&mut self, role: RoleId, steps: &'a [Step], end: &'a End, scope: &Scope<'a>) -> usize {
         let (once, rest) = (&steps[0], &steps[1..]);
         let event = self.uses.inputs(&[ir::expressions(rest, end), self.services(rest)].concat(), &scope.variables);
-        let body = self.block(rest, end, Scope { once: Some(once), ..scope.clone() });
+        let mut body = self.block(rest, end, Scope { once: Some(once), ..scope.clone() });
+        other_calls::mark(&mut body.operations);
         let workflows = &mut self.plan.roles[role].workflows;
         workflows.push(Workflow { request: scope.request, once, event, body });
         workflows.len() - 1
@@ -156,7 +158,16 @@ impl<'a> Lowering<'a> {
             matches!(self.plan.program.states[state].kind, ir::StateKind::Lattice { limit: Some(_), .. })
         };
         let checks_for_room = is_journalled && matches!(action, Action::Merge(merge) if has_limit(merge.state));
-        Operation { step, action, checks_for_room, commit, messages, arms, rewrites: Vec::new() }
+        Operation {
+            step,
+            action,
+            checks_for_room,
+            commit,
+            messages,
+            arms,
+            rewrites: Vec::new(),
+            other_calls: OtherCalls::default(),
+        }
     }
 
     /// Chooses the cheapest mechanism that is sound for the action.

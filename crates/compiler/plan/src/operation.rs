@@ -4,7 +4,7 @@ use becalm_ir::{
     self as ir, Clause, End, Expr, Key, Merge, PathPart, Pattern, RoleId, ServiceId, StateId, Step, StepId, VarId,
 };
 
-use crate::{Input, Mechanism, Pass};
+use crate::{Input, Mechanism, OtherCalls, Pass};
 
 /// Operations that one machine performs in order, unless one of them leaves by an arm.
 pub struct Block<'a> {
@@ -25,6 +25,8 @@ pub struct Operation<'a> {
     pub arms: Vec<Arm<'a>>,
     /// The passes that have changed the operation. Emitted code hands them to the runtime as a `Schedule`.
     pub rewrites: Vec<Pass>,
+    /// For a call, what others the workflow might make instead.
+    pub other_calls: OtherCalls,
 }
 
 /// What an operation computes. [`ir::Op`] gives the meaning of each.

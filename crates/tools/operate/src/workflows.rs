@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::admin::Admin;
 
-/// How long to wait for a cancelled workflow to release its holds and store its answer.
+/// How long to wait for a decision to reach every replica, and for a cancelled workflow to release its holds.
 const ENDING_LIMIT: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
@@ -64,17 +64,21 @@ impl<'a> Admin<'a> {
         // A status names only so many stuck calls, so it is the lists that are searched.
         let find = |leader, groups: &[u8]| {
             let has_key = |it: &WorkflowSummary| it.stuck_call.as_ref().is_some_and(|call| call.idempotency_key == key);
-            anyhow::Ok(self.workflows(leader, groups)?.into_values().find(has_key).map(|it| it.workflow))
+            anyhow::Ok(self.workflows(leader, groups)?.into_values().find(has_key))
         };
         for (leader, groups) in self.leaders().nodes {
-            let Some(workflow) = find(leader, &groups)? else { continue };
+            let Some(WorkflowSummary { workflow, .. }) = find(leader, &groups)? else { continue };
             let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
             self.tell(leader, "/resolve", &command.to_string())?;
-            let resolved = find(leader, &[group_of(workflow)])?.is_none();
-            ensure!(
-                resolved,
-                "the call is still stuck: that status and body match no `answer` of the program's service"
-            );
+            let deadline = Instant::now() + ENDING_LIMIT;
+            while let Some(listed) = find(leader, &[group_of(workflow)])? {
+                ensure!(
+                    listed.decision_waits_for.is_some(),
+                    "the call is still stuck: that status and body match no `answer` of the program's service"
+                );
+                ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
+                std::thread::sleep(BETWEEN_LOOKS);
+            }
             return Ok(leader);
         }
         bail!("no node that answers has a stuck call with the key {key}")
@@ -99,10 +103,22 @@ impl<'a> Admin<'a> {
 
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
-            let Some(number) = self.workflows_among(replica, numbers)?.into_keys().next() else { return Ok(()) };
-            ensure!(Instant::now() < deadline, "workflow {number} has not ended yet: see `becalm workflows`");
+            let Some((_, listed)) = self.workflows_among(replica, numbers)?.into_values().next() else { return Ok(()) };
+            ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
             std::thread::sleep(BETWEEN_LOOKS);
         }
+    }
+
+    fn why_it_has_not_ended(&self, WorkflowSummary { workflow, decision_waits_for, .. }: &WorkflowSummary) -> String {
+        let name = |&node| format!("`{}`", self.cluster.nodes[node as usize].name);
+        let awaited = Vec::from_iter(decision_waits_for.iter().flatten().map(name)).join(" and ");
+        if awaited.is_empty() {
+            return format!("workflow {workflow} has not ended yet: see `becalm workflows`");
+        }
+        format!(
+            "workflow {workflow} is halted, and your decision takes effect once every replica has logged that. It waits \
+             for {awaited}. When `becalm status --ready` passes, repeat this command if the workflow is still listed"
+        )
     }
 
     /// Those of these workflows that are in flight in the shard that `replica` is in, each with its group's leader.

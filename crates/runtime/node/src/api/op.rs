@@ -100,6 +100,15 @@ pub struct Schedule {
     pub skip_commit_wait: bool,
 }
 
+/// The steps of the calls that a workflow may have made in place of one of its calls, in what a forced recovery forgot.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OtherCalls {
+    /// Those on the other branches of forks that timing can decide.
+    pub rivals: &'static [StepId],
+    /// Those that may follow, and so depend on how it was answered.
+    pub later: &'static [StepId],
+}
+
 /// An addition to a bounded counter. Increments with the same key, identity and amount are duplicates, and count once.
 /// One operation may have several increments for a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,6 +251,7 @@ struct Mailbox {
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
+    other_calls: Cell<OtherCalls>,
     reducer: RefCell<Option<Reducer>>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
@@ -251,8 +261,8 @@ struct Mailbox {
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
-        let (op, outcome, schedule, reducer, given, gained) = Default::default();
-        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, reducer, given, gained }))
+        let (op, outcome, schedule, other_calls, reducer, given, gained) = Default::default();
+        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, other_calls, reducer, given, gained }))
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -270,6 +280,11 @@ impl Cx {
     /// Sets the schedule of the next operation, and of no other.
     pub fn schedule(&self, schedule: Schedule) {
         self.0.schedule.set(schedule);
+    }
+
+    /// Says this of the next operation, which is a call, and of no other.
+    pub fn has_other_calls(&self, other_calls: OtherCalls) {
+        self.0.other_calls.set(other_calls);
     }
 
     /// Sets the reducer of the next operation, which reads several keys, and of no other.
@@ -318,6 +333,11 @@ impl Coroutine {
         self.cx.0.schedule.get()
     }
 
+    /// What the flow has said of the call that it is waiting for.
+    pub fn other_calls(&self) -> OtherCalls {
+        self.cx.0.other_calls.get()
+    }
+
     /// The reducer of the operation that the flow is waiting for.
     pub fn reducer(&self) -> Option<Reducer> {
         self.cx.0.reducer.borrow().clone()
@@ -341,6 +361,7 @@ impl Coroutine {
         }
         self.cx.0.outcome.set(outcome);
         self.cx.0.schedule.take();
+        self.cx.0.other_calls.take();
         self.cx.0.reducer.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),

@@ -114,11 +114,13 @@ pub struct StuckCall {
     pub idempotency_key: String,
     pub seconds: u64,
     /// Whether retries have stopped, because no two reachable clocks can say that the call is young. They go on if a
-    /// replica comes back whose clock can; otherwise an operator must resolve it. So it is too if its workflow has lost a
-    /// seal in a forced recovery.
+    /// replica comes back whose clock can; otherwise an operator must resolve it. So it is too if an operator has begun to,
+    /// or if a forced recovery has made the call unsafe.
     pub expired: bool,
     /// Whether the call is not being sent, because both its address and its secret have changed since its request began.
     pub withheld: bool,
+    /// The idempotency keys of other calls that the workflow may have made, in what a forced recovery forgot.
+    pub forgotten_calls: Vec<String>,
 }
 
 /// A part of the list of a leader's workflows. One that moves meanwhile may be missed, or be listed twice.
@@ -146,6 +148,8 @@ pub struct WorkflowSummary {
     /// Whether an operator may cancel the workflow: it is waiting, and either has made no external call or has errored.
     pub may_be_cancelled: bool,
     pub stuck_call: Option<StuckCall>,
+    /// The replicas that are known to hold up an operator's decision, if there is one that has yet to be carried out.
+    pub decision_waits_for: Option<Vec<NodeId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +162,6 @@ pub enum WaitsFor {
     Shard,
     /// The version of the program that admitted the workflow, which this leader lacks.
     Program,
-    /// An operator, because the workflow met a runtime error after an external call.
+    /// An operator, because the workflow met a runtime error after an external call, or is being cancelled.
     Operator,
 }

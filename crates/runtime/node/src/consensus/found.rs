@@ -61,7 +61,7 @@ impl Group {
             log(&mut saved, GroupRecord::Entry(entry));
         }
         if had_a_log || !is_new {
-            let data = &record_of_recovery(&saved.log, Term(term));
+            let data = &record_of_recovery(&saved.log, Term(term), lifecycle.identity.founding.has_intact_data);
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: false, data };
             log(&mut saved, GroupRecord::Entry(entry));
         }
@@ -81,11 +81,13 @@ impl Group {
 }
 
 /// The entry that tells later leaders of a forced recovery, and of the journals to which it commits something.
-fn record_of_recovery(log: &Log, term: Term) -> Vec<u8> {
+fn record_of_recovery(log: &Log, term: Term, has_intact_data: bool) -> Vec<u8> {
     let uncommitted =
         log.unapplied().map(RaftEntry::of).filter(|it| it.index > log.hard_state.commit && !it.membership);
     let workflow = |change| if let Change::Journal(workflow, _) = change { Some(workflow) } else { None };
     let workflows = BTreeSet::from_iter(uncommitted.flat_map(|entry| decode_all(entry.data)).filter_map(workflow));
-    let changes = [Change::Forced(term)].into_iter().chain(workflows.into_iter().map(Change::ForcedJournal));
+    let forced =
+        [Change::Forced(term)].into_iter().chain((!has_intact_data).then_some(Change::ForcedFromOldData(term)));
+    let changes = forced.chain(workflows.into_iter().map(Change::ForcedJournal));
     changes.flat_map(|change| encode(&change)).collect()
 }

@@ -24,6 +24,10 @@ pub enum JournalEntry {
     Cancelled,
     /// The pending call's age counts from here: it had not been sent yet, or some clock's start has been corrected.
     TimerRestarted(ClockReadings),
+    /// The workflow waits for an operator: to resolve its pending call, or, if it has none, to cancel it.
+    Halted,
+    /// A forced recovery has lost an earlier workflow of this request, of which only a trace was left.
+    Readmitted,
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
@@ -53,7 +57,10 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
                     env.trace(|| Trace::MergeIntended { run, step })
                 }
-                JournalEntry::Began(..) | JournalEntry::TimerRestarted(_) => {}
+                JournalEntry::Began(..)
+                | JournalEntry::TimerRestarted(_)
+                | JournalEntry::Halted
+                | JournalEntry::Readmitted => {}
             }
         }
     }

@@ -30,6 +30,8 @@ pub enum Change<'a> {
     Forced(Term),
     /// That recovery has committed a part of this workflow's journal which may not have been committed before.
     ForcedJournal(WorkflowId),
+    /// The recovery in this term had only data that may be old, such as backups.
+    ForcedFromOldData(Term),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -45,6 +47,8 @@ pub struct Resident {
     pub calendar: CalendarState,
     /// The term of the last forced recovery, or 0. What leaders did before it may be forgotten.
     pub forced_in: Term,
+    /// The term of the last that had only data which may be old, or 0. Even what every replica had may be forgotten.
+    pub forced_from_old_data_in: Term,
     /// The workflows whose last intents may be a deposed leader's, which its successors have contradicted.
     pub forced_journals: BTreeSet<WorkflowId>,
 }
@@ -103,6 +107,7 @@ impl Resident {
                 Change::Forced(term) => {
                     (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
                 }
+                Change::ForcedFromOldData(term) => self.forced_from_old_data_in = term,
                 Change::ForcedJournal(workflow) => {
                     self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
                 }

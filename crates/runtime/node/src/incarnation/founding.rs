@@ -49,7 +49,10 @@ impl Lifecycle {
     }
 
     /// Begins to ask the peers to stop. A repeated command keeps the nonce, so that slow peers can still echo it.
-    pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool) {
+    pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool, groups: &GroupProgress) {
+        if self.intent.is_none() {
+            self.has_intact_data = self.is_caught_up(groups) || self.peers_caught_up(env.now) > 0;
+        }
         self.intent.get_or_insert(env.random());
         self.founds_a_new_shard = is_new;
         self.heartbeat_at = env.now;

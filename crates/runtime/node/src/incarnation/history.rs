@@ -25,7 +25,8 @@ impl Lifecycle {
     /// The founding that this replica is about to make, now that its peers have stopped.
     pub(super) fn new_founding(&self, now: Time) -> Founding {
         let nonce = self.intent.expect("a founder has asked its peers to stop");
-        Founding { seconds: now.0 / SECOND, nonce, present: self.heard.map(|it| it.heartbeat.digest) }
+        let present = self.heard.map(|it| it.heartbeat.digest);
+        Founding { seconds: now.0 / SECOND, nonce, present, has_intact_data: self.has_intact_data }
     }
 
     /// Whether this replica's data may join the history of a peer.

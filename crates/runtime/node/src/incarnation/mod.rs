@@ -56,6 +56,8 @@ pub struct Lifecycle {
     intent: Option<u64>,
     /// Whether the operator's last command to found the shard said that it has never had data.
     pub founds_a_new_shard: bool,
+    /// Whether some replica was caught up when that intent began.
+    has_intact_data: bool,
     pub is_draining: bool,
 }
 
@@ -97,6 +99,7 @@ impl Lifecycle {
             heartbeat_at: env.now,
             intent: None,
             founds_a_new_shard: false,
+            has_intact_data: false,
             is_draining: false,
         };
         // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with

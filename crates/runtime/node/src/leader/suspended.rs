@@ -278,7 +278,7 @@ impl SuspendedSet {
 }
 
 pub fn ends_at_a_call(journal: &[u8]) -> bool {
-    let last = decode_each(journal).last();
+    let last = decode_each(journal).filter(|entry| !matches!(entry, JournalEntry::Halted)).last();
     matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
 }
 

@@ -18,9 +18,10 @@ use crate::wire::{Founding, Header, Heartbeat, LogEnd, PerGroup};
 impl StorageNode {
     /// Handles the operator's command. The shard is founded once every peer has stopped.
     pub fn intend_to_found(&mut self, env: &mut Env, after_term: Term, is_new: bool) {
-        if self.lifecycle.needs_founding(env.now, &self.group_progress()) {
+        let progress = self.group_progress();
+        if self.lifecycle.needs_founding(env.now, &progress) {
             self.lifecycle.handle_term(&mut self.disk, after_term);
-            self.lifecycle.intend_to_found(env, is_new);
+            self.lifecycle.intend_to_found(env, is_new, &progress);
         }
     }
 

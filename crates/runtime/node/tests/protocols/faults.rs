@@ -54,7 +54,8 @@ fn a_new_leader_answers_no_retry_of_it_and_a_client_that_is_waiting_hears_of_its
     let mut cluster = stocked(1);
     assert_eq!(cluster.ask("buy flawed 1"), "504");
     cluster.wait(50 * SECOND);
-    cluster.kill(cluster.leader(FLOWS));
+    let former = cluster.leader(FLOWS);
+    cluster.kill(former);
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.ask("buy flawed 1"), "504");
 
@@ -63,5 +64,7 @@ fn a_new_leader_answers_no_retry_of_it_and_a_client_that_is_waiting_hears_of_its
     let retry = cluster.send("buy flawed 1");
     cluster.wait(SECOND);
     cluster.input(leader, Input::Cancel { workflow });
+    // A cancellation waits for every replica.
+    cluster.start(former);
     assert_eq!(cluster.answer(retry), "500");
 }

@@ -1,4 +1,4 @@
-//! A forced recovery may forget that an operator has resolved a call. The service does not give that answer again.
+//! A forced recovery from a backup may forget that an operator has resolved a call. The service does not give that answer again.
 
 use std::collections::BTreeSet;
 
@@ -29,9 +29,19 @@ fn pay_or_release(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-fn decline_by_hand(cluster: &mut Cluster, StuckCall { workflow, idempotency_key, .. }: StuckCall) {
+pub fn decline_by_hand(cluster: &mut Cluster, StuckCall { workflow, idempotency_key, .. }: StuckCall) {
     let leader = cluster.leader(FLOWS);
     cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
+}
+
+/// Declines the stuck call. The survivor then goes back to a backup from just before, and is cut off.
+pub fn decline_unknown_to_the_survivor(cluster: &mut Cluster) {
+    cluster.wait(5 * SECOND);
+    let (backup, call) = (cluster.data(FLOWS[2]), cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0));
+    decline_by_hand(cluster, call);
+    cluster.drain();
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.restart_with(FLOWS[2], backup);
 }
 
 /// An operator has declined a stuck payment, and the survivor has missed that. The service has received no attempt at it.
@@ -40,10 +50,7 @@ fn with_a_call_declined_by_hand() -> Cluster {
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     cluster.wait(70 * SECOND);
-    cluster.cut_off.insert(FLOWS[2]);
-    cluster.wait(5 * SECOND);
-    let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
-    decline_by_hand(&mut cluster, call);
+    decline_unknown_to_the_survivor(&mut cluster);
     assert_eq!(cluster.ask("buy k 1"), "Unavailable");
     (cluster.stuck, cluster.calls) = (None, Vec::new());
     cluster
@@ -148,9 +155,7 @@ fn a_lost_hold_does_not_stop_a_call_that_follows_its_release() {
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     cluster.wait(70 * SECOND);
-    cluster.cut_off.insert(FLOWS[2]);
-    cluster.wait(5 * SECOND);
-    decline(&mut cluster);
+    decline_unknown_to_the_survivor(&mut cluster);
     cluster.stuck = None;
     assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["Unavailable", "sealed a"]);
     recover(&mut cluster);
@@ -206,10 +211,8 @@ fn a_release_that_reached_one_replica_stops_the_call_even_if_that_is_away() {
         cluster.stuck = Some("k");
         assert_eq!(cluster.ask("buy k 1"), "504");
         cluster.wait(70 * SECOND);
-        cluster.cut_off.extend(SETS.into_iter().filter(|&node| node != reached).chain([FLOWS[2]]));
-        cluster.wait(5 * SECOND);
-        let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
-        decline_by_hand(&mut cluster, call);
+        cluster.cut_off.extend(SETS.into_iter().filter(|&node| node != reached));
+        decline_unknown_to_the_survivor(&mut cluster);
         cluster.wait(2 * SECOND);
         FLOWS[..2].iter().for_each(|&node| cluster.kill(node));
         cluster.wait(2 * SECOND);
@@ -223,46 +226,4 @@ fn a_release_that_reached_one_replica_stops_the_call_even_if_that_is_away() {
         let call = cluster.workflows(cluster.leader(FLOWS)).remove(0).stuck_call.unwrap();
         assert!(call.expired);
     }
-}
-
-static FALLS_BACK: Program = role(1, &[(0, 1, pay_or_fall_back)]);
-
-/// Seals the set and pays. If that is declined, it pays another way. It then commits.
-fn pay_or_fall_back(cx: Cx, event: &[u8]) -> Flow {
-    let key = Bytes::from(event);
-    let call = |body| {
-        let call = Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body };
-        Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status < 500 }
-    };
-    Box::pin(async move {
-        let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
-        if let Outcome::Response { status: 402, .. } = cx.perform(2, call(key)).await {
-            cx.perform(3, call(b"other card"[..].into())).await;
-        }
-        cx.perform(4, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
-        show(sealed_value)
-    })
-}
-
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the key is paid for twice")]
-fn a_call_that_an_operator_has_declined_is_not_made_after_its_own_workflow_has_paid_another_way() {
-    let mut cluster = running(&FALLS_BACK);
-    cluster.stuck = Some("k");
-    assert_eq!(cluster.ask("buy k 1"), "504");
-    cluster.wait(70 * SECOND);
-    cluster.cut_off.insert(FLOWS[2]);
-    cluster.wait(5 * SECOND);
-    let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
-    let declined = call.idempotency_key.clone();
-    decline_by_hand(&mut cluster, call);
-    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
-    // The service has received no attempt at the first call.
-    cluster.calls.retain(|it| *it != declined);
-    cluster.stuck = None;
-    assert_eq!(charges(&cluster), 1);
-    recover(&mut cluster);
-    cluster.wait(70 * SECOND);
-    assert_eq!(charges(&cluster), 1, "the key is paid for twice");
 }

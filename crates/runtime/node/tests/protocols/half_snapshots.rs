@@ -9,7 +9,7 @@ use crate::stocked;
 use crate::suspension::begin;
 
 /// Runs `check` after a recovery at each point of the snapshot, which brings the founder what it has missed in `miss`.
-fn at_each_point(miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
+pub fn at_each_point(miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
     for packets in 1.. {
         let mut cluster = stocked(3);
         let leader = cluster.leader(FLOWS);

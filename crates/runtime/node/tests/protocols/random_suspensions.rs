@@ -22,6 +22,8 @@ struct Run {
     sent: Vec<(String, RequestId)>,
     /// The request of each workflow. Its index is its identity.
     workflows: Vec<String>,
+    /// The workflows that an operator has tried to cancel or to resolve.
+    decided: BTreeSet<u64>,
     random: u64,
 }
 
@@ -37,7 +39,7 @@ impl Run {
         cluster.quiesce();
         cluster.wait(3 * SECOND);
         assert_eq!(cluster.ask("restock u"), "Done");
-        Run { cluster, shards, sent: Vec::new(), workflows: Vec::new(), random: seed }
+        Run { cluster, shards, sent: Vec::new(), workflows: Vec::new(), decided: BTreeSet::new(), random: seed }
     }
 
     fn one_of<T: Clone>(&mut self, choices: &[T]) -> T {
@@ -76,7 +78,21 @@ impl Run {
                 match (self.below(3), listed.calls.last()) {
                     (0, _) => self.cluster.input(leader, Input::Cancel { workflow: listed.workflow }),
                     (1, Some(key)) => self.cluster.resolve_by_hand(leader, listed.workflow, key.clone()),
-                    _ => {}
+                    _ => continue,
+                }
+                self.decided.insert(listed.workflow);
+            }
+        }
+    }
+
+    /// Repeats the commands that had only halted their workflows when their leader was lost.
+    fn repeat_decisions(&mut self) {
+        for leader in Vec::from_iter(FLOWS.into_iter().filter(|&node| self.cluster.status(node).leader)) {
+            for listed in self.cluster.workflows(leader).into_iter().filter(|it| self.decided.contains(&it.workflow)) {
+                if let Some(call) = listed.stuck_call.filter(|call| call.expired) {
+                    self.cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+                } else if listed.waits_for == WaitsFor::Operator {
+                    self.cluster.input(leader, Input::Cancel { workflow: listed.workflow });
                 }
             }
         }
@@ -137,6 +153,7 @@ impl Run {
         self.cluster.edited = Some(&scripts::ROLES[1]);
         FLOWS.into_iter().for_each(|node| self.restart(node));
         self.cluster.wait(10 * SECOND);
+        self.repeat_decisions();
         ('A'..='Z').for_each(|key| assert_eq!(self.cluster.ask(&format!("add go{key} now")), "Done"));
         self.cluster.quiesce();
         let late = std::mem::take(&mut self.cluster.lost);

@@ -111,7 +111,9 @@ mod tests {
         assert!(report(well()).healthy);
         assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
 
-        let call = StuckCall { workflow: 1, idempotency_key: "k".into(), seconds: 61, expired: false, withheld: false };
+        let (idempotency_key, forgotten_calls) = ("k".into(), Vec::new());
+        let call =
+            StuckCall { workflow: 1, idempotency_key, seconds: 61, expired: false, withheld: false, forgotten_calls };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
             (Status { disk_unreadable: true, ..well() }, "replace it before any other"),

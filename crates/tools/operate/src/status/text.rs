@@ -177,7 +177,11 @@ fn describe_call(Stuck { node, call }: &Stuck) -> String {
         (_, true) => "withheld, since both its address and its secret differ from this node's",
         _ => "still retried",
     };
-    format!("{} at {node} for {} s, {fate}", call.idempotency_key, call.seconds)
+    let others = match &call.forgotten_calls[..] {
+        [] => String::new(),
+        keys => format!("; a forced recovery may have forgotten its request's calls {}", keys.join(", ")),
+    };
+    format!("{} at {node} for {} s, {fate}{others}", call.idempotency_key, call.seconds)
 }
 
 /// Writes a list, and under it what to do, unless the list is empty.

@@ -73,6 +73,8 @@ pub struct World<'s> {
     fair_from: Micros,
     /// When each group was last seen with too few voters to have a leader.
     lacked_voters_at: BTreeMap<GroupId, Micros>,
+    /// The shards that have been forced to recover.
+    forced_shards: BTreeSet<Shard>,
     /// The indexes of the faults that are waiting for their triggers.
     armed: Vec<usize>,
     barriers: Vec<Barrier>,
@@ -148,6 +150,7 @@ impl<'s> World<'s> {
             fault_phase_ends: 0,
             fair_from: 0,
             lacked_voters_at: BTreeMap::new(),
+            forced_shards: BTreeSet::new(),
             armed: Vec::new(),
             barriers: Vec::new(),
             isolated: BTreeSet::new(),

@@ -39,6 +39,8 @@ impl World<'_> {
                 let after_term = self.nodes().filter_map(|node| Some(self.status(node)?.highest_term)).max();
                 self.remark(format!("the operator founds the shard of node {node}"));
                 self.counts.add("operator: forced recovery", u64::from(!status.blank));
+                self.forced_shards
+                    .extend(self.scenario.layout.shard_and_index(node).filter(|_| !status.blank).map(|it| it.0));
                 self.handle(node, Input::Found { after_term: after_term.unwrap_or_default(), is_new: status.blank });
             }
         }
@@ -99,7 +101,10 @@ impl World<'_> {
         let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return Ok(()) };
         let run = Run::Workflow { shard, number: stuck.workflow };
         let Some(last) = self.flows.calls.iter().rfind(|begun| begun.run == run) else { return Ok(()) };
-        self.check_expiry(last)?;
+        // After a forced recovery, a call is left to the operator however young it is, if another may have been made.
+        if stuck.forgotten_calls.is_empty() || !self.forced_shards.contains(&shard) {
+            self.check_expiry(last)?;
+        }
         if let Some((status, body)) = self.serve(stuck.idempotency_key.clone(), last.call.clone()) {
             self.counts.add("service: expired calls resolved by hand", 1);
             let StuckCall { workflow, idempotency_key, .. } = stuck;

@@ -36,6 +36,12 @@ impl Scheduler {
     /// Lists about `limit` workflows. The position `from` is one in the suspended set or, after those, the id of a
     /// workflow in memory, which is far greater. Both have the group's index in their low bits.
     pub fn list(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
+        let mut page = self.page_from(cx, from, limit);
+        self.decisions.describe(&mut page.workflows);
+        page
+    }
+
+    fn page_from(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
         let (suspended, now) = (&self.shared.suspended, cx.env.now);
         let (found, mut next) = suspended.list(cx, from / NUMBER_STEP, limit * BYTES_PER_LISTED);
         if !found.is_empty() || next.is_some() {
@@ -48,7 +54,7 @@ impl Scheduler {
                 }
                 let (replayed, cost) =
                     metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
-                workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, now)));
+                workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, &self.shared, now)));
                 (work, last) = (work + cost, Some(position));
             }
             let next = next.unwrap_or(1 << BITS_IN_PARTITION);

@@ -54,6 +54,7 @@ impl Thaws {
             calls: Vec::new(),
             may_be_cancelled: true,
             stuck_call: None,
+            decision_waits_for: None,
         })
     }
 }

@@ -30,6 +30,8 @@ const STUCK_AFTER: Micros = 60 * SECOND;
 pub struct Calling {
     pub call: Call,
     pub key: String,
+    /// The keys of other calls that the workflow may have made, in what a forced recovery forgot.
+    forgotten_calls: Vec<String>,
     pub resolves: fn(u16, &[u8]) -> bool,
     pub since: ClockReadings,
     /// The readings that this leader had when it last asked for a ReadIndex round.
@@ -37,8 +39,8 @@ pub struct Calling {
     pub retry_for: Micros,
     /// Whether this node makes no attempt, because its secret may not be meant for the call's address.
     pub is_withheld: bool,
-    /// Whether no attempt is made, because the workflow has lost a hold in a forced recovery, and none may have been made.
-    pub has_lost_a_hold: bool,
+    /// Whether no attempt is made, because the workflow is halted, or has lost a hold in a forced recovery.
+    pub is_left_to_operator: bool,
     pub attempt: Attempt,
     /// Whether no leader has sent any attempt yet.
     is_unsent: bool,
@@ -82,21 +84,23 @@ impl Attempt {
 
 impl Workflow {
     /// Puts the pending call together from its intent and from `op`, which the body asks for. `None` if no call is pending.
-    pub(super) fn calling(&self, env: &Env, op: Op, attempt: Attempt) -> Option<Calling> {
+    pub(super) fn calling(&self, env: &Env, shared: &SchedulerState, op: Op, attempt: Attempt) -> Option<Calling> {
         let Some((step, Intent::Call { since })) = self.obligations.pending else { return None };
         let Op::Call { call, retry_seconds, resolves } = op else { return None };
-        let (key, retry_for) =
-            (idempotency_key(&env.config.cluster, &self.name, step), retry_seconds.saturating_mul(SECOND));
+        let key_of = |step| idempotency_key(&env.config.cluster, &self.name, step);
         let is_withheld = !env.credentials.may_send(&call, &self.secrets);
         Some(Calling {
             call: *call,
-            key,
+            key: key_of(step),
+            forgotten_calls: self.forgotten_calls(shared).into_iter().map(key_of).collect(),
             resolves,
             since,
             asked: since,
-            retry_for,
+            retry_for: retry_seconds.saturating_mul(SECOND),
             is_withheld,
-            has_lost_a_hold: self.has_forced_intent || self.was_released == Some(true),
+            is_left_to_operator: self.obligations.is_halted
+                || self.has_forced_intent
+                || self.was_released == Some(true),
             attempt,
             is_unsent: matches!(attempt, Attempt::First { .. }),
         })
@@ -157,7 +161,7 @@ impl Workflow {
         if env.services.is_in_flight(id) {
             // It was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
-        } else if calling.has_lost_a_hold {
+        } else if calling.is_left_to_operator {
             self.back_off(env, shared);
         } else if calling.is_withheld {
             covered("secret withheld");
@@ -246,15 +250,6 @@ impl Workflow {
         }
     }
 
-    /// Handles a response from an operator. It is ignored unless it resolves the call.
-    pub fn handle_response(&mut self, cx: &mut Context, shared: &mut SchedulerState, status: u16, body: Vec<u8>) {
-        if let State::Calling(step, calling) = &self.state
-            && (calling.resolves)(status, &body)
-        {
-            self.called(cx, shared, *step, Some((status, body)));
-        }
-    }
-
     /// Schedules the next attempt. The pause doubles up to 2 s, and later grows with the call's age, up to a minute.
     pub(super) fn back_off(&mut self, env: &mut Env, shared: &SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
@@ -306,9 +301,16 @@ impl Calling {
             return None;
         }
         let (age, expired) =
-            (env.clocks.latest(now).agreed_age(&self.since), self.has_lost_a_hold || self.is_expired(env, now));
+            (env.clocks.latest(now).agreed_age(&self.since), self.is_left_to_operator || self.is_expired(env, now));
         let (seconds, withheld) = (age / SECOND, self.is_withheld);
-        let stuck = || StuckCall { workflow, idempotency_key: self.key.clone(), seconds, expired, withheld };
+        let stuck = || StuckCall {
+            workflow,
+            idempotency_key: self.key.clone(),
+            seconds,
+            expired,
+            withheld,
+            forgotten_calls: self.forgotten_calls.clone(),
+        };
         (age > STUCK_AFTER || expired || withheld).then(stuck)
     }
 }

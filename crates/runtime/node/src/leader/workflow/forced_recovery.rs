@@ -4,7 +4,7 @@
 //! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
 //! before a call too, unless only services' answers have led it on since its first, for those are given again.
 //!
-//! An operator's answer is not given again, and may have released the key. So an attempt at a call that has begun confirms
+//! An operator's answer is not given again, and may have released the key, unknown to a backup. So an attempt at a call that has begun confirms
 //! too, and if a hold is lost, the call is left for an operator to resolve.
 //!
 //! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
@@ -109,7 +109,7 @@ impl Workflow {
     pub(super) fn probed_before_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
         let was_released = outcome == Outcome::HoldLost;
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
-        (self.was_released, calling.has_lost_a_hold, calling.attempt) =
+        (self.was_released, calling.is_left_to_operator, calling.attempt) =
             (Some(was_released), was_released, Attempt::Inherited);
         if was_released {
             covered("call not retried, since its key was released");

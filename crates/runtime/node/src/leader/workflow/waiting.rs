@@ -115,10 +115,6 @@ impl Workflow {
         }
     }
 
-    pub fn is_calling_under(&self, idempotency_key: &str) -> bool {
-        matches!(&self.state, State::Calling(_, calling) if calling.key == idempotency_key)
-    }
-
     /// Whether the workflow's last attempt has failed, and no client is waiting for the next.
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
@@ -186,7 +182,7 @@ impl Workflow {
     /// Whether an operator may cancel the workflow now. Nothing can undo an external call, so a workflow that has made
     /// one is left to finish unless it never can. Any other effect that has begun is finished first, which takes no
     /// operator.
-    fn may_be_cancelled(&self) -> bool {
+    pub(super) fn may_be_cancelled(&self) -> bool {
         let is_waiting = matches!(
             self.state,
             State::Working { .. }
@@ -203,20 +199,18 @@ impl Workflow {
         (self.obligations.calls.is_empty() || matches!(self.body, Body::Errored)) && self.obligations.pending.is_none()
     }
 
-    pub fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
-        if self.may_be_cancelled() {
-            covered("workflow cancelled");
-            self.stop_waiting(cx, shared);
-            self.log(cx, shared, &encode(&JournalEntry::Cancelled));
-            (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
-            (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
-            // An answer may have been stored with a decision that has been withdrawn.
-            if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
-                self.store_answer(cx, reply.clone());
-            }
-            let next = self.body.resume(&self.obligations, None);
-            self.perform(cx, shared, next);
+    /// Ends a workflow that is halted, or has errored.
+    pub(super) fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        covered("workflow cancelled");
+        self.log(cx, shared, &encode(&JournalEntry::Cancelled));
+        (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
+        (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
+        // An answer may have been stored with a decision that has been withdrawn.
+        if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
+            self.store_answer(cx, reply.clone());
         }
+        let next = self.body.resume(&self.obligations, None);
+        self.perform(cx, shared, next);
     }
 
     /// Whether an operator should hear of this workflow.
@@ -266,6 +260,7 @@ impl Workflow {
             suspended: self.journal.suspended,
             may_be_cancelled,
             stuck_call,
+            decision_waits_for: None,
         }
     }
 }
@@ -277,11 +272,11 @@ pub fn abridged(bytes: &[u8]) -> String {
 
 impl ReplayedWorkflow {
     /// Summarises a suspended workflow without resuming it.
-    pub fn summary(self, env: &Env, now: Time) -> WorkflowSummary {
+    pub fn summary(self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
         let workflow = &self.workflow;
         let (waits_for, stuck_call) = match self.next {
             Some(Next::Perform(_, op)) if workflow.obligations.pending.is_some() => {
-                match workflow.calling(env, op, Attempt::Inherited) {
+                match workflow.calling(env, shared, op, Attempt::Inherited) {
                     Some(calling) => (WaitsFor::Call, calling.stuck(env, now, workflow.id)),
                     _ => (WaitsFor::Shard, None),
                 }

@@ -1,0 +1,339 @@
+//! A workflow with two calls must not make one in what a forced recovery forgets, and the other after it.
+
+use std::collections::BTreeSet;
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
+use crate::edits::run;
+use crate::forgotten_resolutions::{decline_by_hand, decline_unknown_to_the_survivor};
+use crate::half_snapshots::at_each_point;
+use crate::program::{role, ship, show};
+use crate::steps_after_a_call::{recover, running};
+
+static TWO_WAYS: Program =
+    role(1, &[(0, 1, pay_or_fall_back), (20, 1, pay_by_stock), (30, 1, wait_and_pay), (40, 1, wait_and_fall_back)]);
+
+/// Calls a service with the way to pay, followed by the key.
+async fn pay(cx: &Cx, step: StepId, way: &str, key: &[u8], other_calls: OtherCalls) -> Outcome {
+    let (url, body) = (String::new(), [way.as_bytes(), b" ", key].concat().into());
+    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    cx.has_other_calls(other_calls);
+    cx.perform(step, Op::Call { call, retry_seconds: 1000, resolves: |status, _| status < 500 }).await
+}
+
+/// `buy` pays by card, or by voucher if that is declined.
+fn pay_or_fall_back(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        if let Outcome::Response { status: 402, .. } =
+            pay(&cx, 1, "card", &key, OtherCalls { rivals: &[], later: &[2] }).await
+        {
+            pay(&cx, 2, "voucher", &key, OtherCalls::default()).await;
+        }
+        show(Outcome::Done)
+    })
+}
+
+/// `pay` pays by card if it can take a unit, and otherwise by voucher.
+fn pay_by_stock(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        match cx.perform(21, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await {
+            Outcome::Done => pay(&cx, 22, "card", &key, OtherCalls { rivals: &[23], later: &[] }).await,
+            _ => pay(&cx, 23, "voucher", &key, OtherCalls { rivals: &[22], later: &[] }).await,
+        };
+        show(Outcome::Done)
+    })
+}
+
+/// `order` waits until the set has something, and then pays by card.
+fn wait_and_pay(cx: Cx, event: &[u8]) -> Flow {
+    let (waited, key) = (ship(cx.clone(), event), Bytes::from(event));
+    Box::pin(async move {
+        waited.await?;
+        pay(&cx, 31, "card", &key, OtherCalls::default()).await;
+        show(Outcome::Done)
+    })
+}
+
+/// `say` waits likewise, and then does what `buy` does.
+fn wait_and_fall_back(cx: Cx, event: &[u8]) -> Flow {
+    let (waited, paid) = (ship(cx.clone(), event), pay_or_fall_back(cx, event));
+    Box::pin(async move {
+        waited.await?;
+        paid.await
+    })
+}
+
+/// The bodies of the calls since the record was last cleared.
+fn payments(cluster: &Cluster) -> BTreeSet<String> {
+    cluster.bodies.iter().map(|body| String::from_utf8_lossy(body).into()).collect()
+}
+
+/// Lets the service answer from now on. It has received no attempt at a payment by card.
+fn mend_the_service(cluster: &mut Cluster) {
+    cluster.bodies.retain(|body| !body.starts_with(b"card"));
+    cluster.stuck = None;
+}
+
+fn assert_paid_once(cluster: &Cluster) {
+    assert!(payments(cluster).len() <= 1, "the request is paid for in two ways: {:?}", payments(cluster));
+}
+
+fn only_workflow(cluster: &mut Cluster) -> WorkflowSummary {
+    let [listed] = &cluster.workflows(cluster.leader(FLOWS))[..] else { panic!("one workflow is listed") };
+    listed.clone()
+}
+
+fn decline(cluster: &mut Cluster) {
+    let call = only_workflow(cluster).stuck_call.expect("the call is listed");
+    decline_by_hand(cluster, call);
+    cluster.wait(5 * SECOND);
+}
+
+/// A payment by card is stuck, and these replicas have been away since before its request came.
+fn with_a_stuck_card(away: &[NodeId]) -> Cluster {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.cut_off.extend(away);
+    cluster.stuck = Some("card");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.wait(70 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_declined_call_is_not_made_after_its_workflow_has_paid_another_way() {
+    for is_away_throughout in [false, true] {
+        let mut cluster = with_a_stuck_card(if is_away_throughout { &FLOWS[2..] } else { &[] });
+        cluster.cut_off.insert(FLOWS[2]);
+        decline(&mut cluster);
+        mend_the_service(&mut cluster);
+        recover(&mut cluster);
+        cluster.wait(70 * SECOND);
+        assert_eq!(cluster.ask("buy k 1"), "Done");
+        assert_paid_once(&cluster);
+    }
+}
+
+#[test]
+fn a_decision_says_for_whom_it_waits_and_takes_effect_when_that_is_back() {
+    for is_replaced in [false, true] {
+        let mut cluster = with_a_stuck_card(&FLOWS[2..]);
+        decline(&mut cluster);
+        mend_the_service(&mut cluster);
+        cluster.wait(100 * SECOND);
+        let listed = only_workflow(&mut cluster);
+        assert!(listed.suspended && listed.decision_waits_for == Some(vec![FLOWS[2]]) && payments(&cluster).is_empty());
+        if is_replaced {
+            cluster.restart_with(FLOWS[2], Data::default());
+        }
+        cluster.cut_off.clear();
+        cluster.quiesce();
+        assert_eq!((cluster.ask("buy k 1"), payments(&cluster)), ("Done".into(), ["voucher k".into()].into()));
+    }
+}
+
+#[test]
+fn a_decision_that_is_lost_with_its_leader_leaves_the_call_listed() {
+    let mut cluster = with_a_stuck_card(&FLOWS[2..]);
+    decline(&mut cluster);
+    mend_the_service(&mut cluster);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.cut_off.clear();
+    cluster.wait(100 * SECOND);
+    let listed = only_workflow(&mut cluster);
+    assert!(listed.stuck_call.unwrap().expired && listed.decision_waits_for.is_none() && payments(&cluster).is_empty());
+    decline(&mut cluster);
+    assert_eq!((cluster.ask("buy k 1"), payments(&cluster)), ("Done".into(), ["voucher k".into()].into()));
+}
+
+#[test]
+fn a_survivor_that_knows_only_of_the_halt_asks_again_with_several_groups_and_five_replicas() {
+    let flows = [&FLOWS[..], &[10, 11]].concat();
+    let keys = ["a", "b", "c", "d", "e", "f"];
+    for &survivor in &flows {
+        let mut cluster = Cluster::with_shards(3, vec![vec![SETS.into()], vec![flows.clone()], vec![UNITS.into()]]);
+        (cluster.edited, cluster.stuck) = (Some(&TWO_WAYS), Some("card"));
+        flows.iter().for_each(|&node| cluster.start(node));
+        cluster.quiesce();
+        let decline_all = |cluster: &mut Cluster| {
+            for node in Vec::from_iter(flows.iter().copied().filter(|node| !cluster.cut_off.contains(node))) {
+                for StuckCall { workflow, idempotency_key, .. } in cluster.status(node).stuck_calls {
+                    cluster.input(node, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
+                }
+            }
+            cluster.wait(5 * SECOND);
+        };
+        // The survivor hears of the halts while another replica is away, and then of nothing more.
+        let other = flows[usize::from(survivor == flows[0])];
+        cluster.cut_off.insert(other);
+        keys.iter().for_each(|key| _ = cluster.send(&format!("buy {key} 1")));
+        cluster.wait(100 * SECOND);
+        decline_all(&mut cluster);
+        cluster.cut_off = [survivor].into();
+        cluster.wait(100 * SECOND);
+        decline_all(&mut cluster);
+        mend_the_service(&mut cluster);
+
+        flows.iter().filter(|&&it| it != survivor).for_each(|&node| cluster.restart_with(node, Data::default()));
+        cluster.cut_off.clear();
+        cluster.found(survivor);
+        cluster.wait(100 * SECOND);
+        assert!(payments(&cluster).iter().all(|it| it.starts_with("voucher")), "a declined call is made");
+        decline_all(&mut cluster);
+        keys.iter().for_each(|key| assert_eq!(cluster.ask(&format!("buy {key} 1")), "Done"));
+        assert_eq!(payments(&cluster), keys.map(|key| format!("voucher {key}")).into());
+    }
+}
+
+#[test]
+fn a_workflow_that_was_answered_as_cancelled_never_pays() {
+    let mut cluster = running(&TWO_WAYS);
+    assert_eq!(cluster.ask("order j 1"), "504");
+    cluster.cut_off.insert(FLOWS[2]);
+    let workflow = only_workflow(&mut cluster).workflow;
+    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    let answer = cluster.ask("order j 1");
+    assert_eq!(cluster.ask("add j a"), "Done");
+    recover(&mut cluster);
+    assert!(answer != "409" || payments(&cluster).is_empty(), "a cancelled workflow has paid");
+}
+
+#[test]
+fn a_cancellation_that_is_lost_with_its_leader_leaves_the_workflow_listed() {
+    let mut cluster = running(&TWO_WAYS);
+    assert_eq!(cluster.ask("order j 1"), "504");
+    cluster.cut_off.insert(FLOWS[2]);
+    let workflow = only_workflow(&mut cluster).workflow;
+    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    assert_eq!(["add j a", "order j 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.cut_off.clear();
+    cluster.wait(100 * SECOND);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).errored, [workflow]);
+    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    assert_eq!((cluster.ask("order j 1"), payments(&cluster).len()), ("409".into(), 0));
+}
+
+#[test]
+fn a_shard_that_goes_on_from_a_backup_leaves_a_call_with_a_fallback_to_an_operator() {
+    let mut cluster = with_a_stuck_card(&[]);
+    decline_unknown_to_the_survivor(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "Done");
+    let voucher = cluster.calls.last().unwrap().clone();
+    mend_the_service(&mut cluster);
+    // A later recovery from intact data knows no more.
+    for _ in 0..2 {
+        recover(&mut cluster);
+        cluster.wait(70 * SECOND);
+        assert_paid_once(&cluster);
+    }
+    assert_eq!(only_workflow(&mut cluster).stuck_call.unwrap().forgotten_calls, [voucher]);
+    decline(&mut cluster);
+    assert_eq!(cluster.ask("buy k 1"), "Done");
+    assert_paid_once(&cluster);
+}
+
+#[test]
+fn so_it_does_if_the_backup_is_from_before_the_call() {
+    let mut cluster = running(&TWO_WAYS);
+    assert_eq!(cluster.ask("say j 1"), "504");
+    let backup = cluster.data(FLOWS[2]);
+    cluster.stuck = Some("card");
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.wait(70 * SECOND);
+    decline(&mut cluster);
+    mend_the_service(&mut cluster);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.restart_with(FLOWS[2], backup);
+    recover(&mut cluster);
+    assert_paid_once(&cluster);
+    assert!(only_workflow(&mut cluster).stuck_call.unwrap().expired);
+}
+
+#[test]
+fn so_it_does_if_half_a_snapshot_has_lost_the_workflow() {
+    let miss = |cluster: &mut Cluster, founder| {
+        run(cluster, Some(&TWO_WAYS));
+        cluster.stuck = Some("");
+        assert_eq!(cluster.ask("buy k 1"), "504");
+        cluster.wait(70 * SECOND);
+        decline(cluster);
+        cluster.wait(40 * SECOND);
+        cluster.cut_off.insert(founder);
+        mend_the_service(cluster);
+        assert_eq!(cluster.ask("buy k 1"), "Done");
+        (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("buy j {n}")), "Done"));
+        cluster.bodies.retain(|body| body.ends_with(b"k"));
+    };
+    at_each_point(miss, |mut cluster, _| {
+        cluster.ask("buy k 1");
+        assert_paid_once(&cluster);
+    });
+}
+
+#[test]
+fn a_call_that_an_intact_survivor_knows_of_is_retried() {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.stuck = Some("card");
+    assert_eq!(["buy k 1", "pay k 1"].map(|it| cluster.ask(it)), ["504"; 2]);
+    cluster.cut_off.insert(FLOWS[2]);
+    recover(&mut cluster);
+    cluster.stuck = None;
+    cluster.quiesce();
+    assert_eq!(["buy k 1", "pay k 1", "pay j 1"].map(|it| cluster.ask(it)), ["Done"; 3]);
+}
+
+#[test]
+fn a_take_that_comes_out_otherwise_does_not_lead_to_a_second_way_of_paying() {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("pay k 1");
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.wait(5 * SECOND);
+    let voucher = cluster.calls[0].clone();
+    recover(&mut cluster);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(70 * SECOND);
+    assert_paid_once(&cluster);
+    assert_eq!(only_workflow(&mut cluster).stuck_call.unwrap().forgotten_calls, [voucher]);
+    decline(&mut cluster);
+    assert_eq!(cluster.ask("pay k 1"), "Done");
+    assert_paid_once(&cluster);
+}
+
+#[test]
+fn nor_does_a_call_that_only_a_deposed_leader_had_logged() {
+    let mut cluster = running(&TWO_WAYS);
+    let deposed = cluster.leader(FLOWS);
+    cluster.disconnect(&UNITS, &FLOWS);
+    cluster.send("pay k 1");
+    cluster.wait(SECOND / 10);
+    // It alone hears that it has its unit. Its successor gives up.
+    cluster.disconnect(&[deposed], &FLOWS);
+    cluster.disconnect(&FLOWS, &[deposed]);
+    UNITS.into_iter().for_each(|node| cluster.deliver_lost(node, deposed));
+    cluster.wait(10 * SECOND);
+    assert_eq!(payments(&cluster), ["voucher k".into()].into());
+    FLOWS.into_iter().filter(|&it| it != deposed).for_each(|node| cluster.restart_with(node, Data::default()));
+    cluster.cut_links.clear();
+    cluster.found(deposed);
+    cluster.wait(70 * SECOND);
+    assert_paid_once(&cluster);
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the request is paid for in two ways")]
+fn a_request_is_paid_for_in_one_way_when_every_disk_that_knew_of_it_is_lost() {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("pay k 1");
+    cluster.wait(5 * SECOND);
+    recover(&mut cluster);
+    cluster.ask("pay k 1");
+    assert_paid_once(&cluster);
+}
