@@ -97,3 +97,40 @@ fn a_leader_is_not_quiescent_while_a_read_waits_for_its_peers() {
     cluster.drain();
     assert!(!cluster.status(leader).quiescent);
 }
+
+/// `becalm cancel` and `becalm resolve` report success once a node that says that it leads no longer lists the workflow.
+#[test]
+fn a_workflow_stays_listed_until_its_cancellation_is_committed() {
+    let mut cluster = Cluster::new();
+    cluster.send("ship k 1");
+    cluster.wait(SECOND);
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader)[0].workflow;
+    cluster.cut_off.insert(leader);
+    cluster.input(leader, becalm_node::Input::Cancel { workflow });
+    let is_reported = cluster.workflows(leader).is_empty() && cluster.status(leader).leader;
+    cluster.wait(5 * SECOND);
+    cluster.cut_off.clear();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let answer = cluster.ask("ship k 1");
+    assert!(!is_reported || answer == "409", "the operator was told that it is cancelled, and its client `{answer}`");
+}
+
+#[test]
+fn a_call_stays_listed_until_its_resolution_is_committed() {
+    let mut cluster = crate::stocked(1);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(70 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    let call = cluster.workflows(leader).remove(0).stuck_call.unwrap();
+    cluster.cut_off.insert(leader);
+    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+    let is_listed = cluster.workflows(leader).iter().any(|it| it.stuck_call.is_some());
+    let (is_reported, calls) = (!is_listed && cluster.status(leader).leader, cluster.calls.len());
+    cluster.wait(20 * SECOND);
+    assert!(
+        !is_reported || cluster.calls.len() == calls,
+        "the operator was told that it is resolved, and it is retried"
+    );
+}
