@@ -31,7 +31,7 @@ The same holds for a fallback after a `resolve`, if every disk is lost or goes b
 ## Test
 `protocols/forgotten_resolutions.rs` tests the probe. Its first two tests charged twice before that: one after another request had sealed the key, and one after another had left it frozen. Their survivor is now a backup, since no intact replica can miss a `resolve`.
 
-`protocols/two_ways_to_pay.rs` tests the two rules, also with five replicas and three groups, a deposed leader, a backup and half a snapshot. With the rules switched off, FAILED_WITHOUT. Its last test shows what is left, and is expected to fail.
+`protocols/two_ways_to_pay.rs` tests the two rules, also with five replicas and three groups, a deposed leader, a backup and half a snapshot. With the rules switched off, all of them fail but the one which shows that other calls are still retried. Its last test shows what is left, and is expected to fail.
 `plan/tests/other_calls.rs` tests the marks.
 
 ## Cost

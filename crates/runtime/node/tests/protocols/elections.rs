@@ -1,6 +1,6 @@
 //! What must outlast a change of leader, and what must not.
 
-use becalm_node::{MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, SECOND, StuckCall, WorkflowSummary};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 
@@ -98,39 +98,38 @@ fn a_leader_is_not_quiescent_while_a_read_waits_for_its_peers() {
     assert!(!cluster.status(leader).quiescent);
 }
 
-/// `becalm cancel` and `becalm resolve` report success once a node that says that it leads no longer lists the workflow.
+/// Cuts the leader off at each point of a command. `becalm cancel` and `becalm resolve` report success once a node that says
+/// that it leads no longer lists what they were to end, and the request must then get this `answer`.
+fn check_decision(request: &str, answer: &str, decide: fn(WorkflowSummary) -> Input<'static>) {
+    for packets in 0.. {
+        let mut cluster = crate::stocked(1);
+        cluster.stuck = Some("k");
+        cluster.send(request);
+        cluster.wait(70 * SECOND);
+        let leader = cluster.leader(FLOWS);
+        let listed = cluster.workflows(leader).remove(0);
+        let is_call = listed.stuck_call.is_some();
+        cluster.history.clear();
+        cluster.input(leader, decide(listed));
+        cluster.run_until(|cluster| cluster.history.len() >= packets);
+        cluster.cut_off.insert(leader);
+        let is_listed = cluster.workflows(leader).iter().any(|it| it.stuck_call.is_some() || !is_call);
+        if !is_listed && cluster.status(leader).leader {
+            cluster.wait(5 * SECOND);
+            return assert_eq!(cluster.ask(request), answer, "the command succeeded after {packets} packets");
+        }
+    }
+}
+
 #[test]
 fn a_workflow_stays_listed_until_its_cancellation_is_committed() {
-    let mut cluster = Cluster::new();
-    cluster.send("ship k 1");
-    cluster.wait(SECOND);
-    let leader = cluster.leader(FLOWS);
-    let workflow = cluster.workflows(leader)[0].workflow;
-    cluster.cut_off.insert(leader);
-    cluster.input(leader, becalm_node::Input::Cancel { workflow });
-    let is_reported = cluster.workflows(leader).is_empty() && cluster.status(leader).leader;
-    cluster.wait(5 * SECOND);
-    cluster.cut_off.clear();
-    assert_eq!(cluster.ask("add k a"), "Done");
-    let answer = cluster.ask("ship k 1");
-    assert!(!is_reported || answer == "409", "the operator was told that it is cancelled, and its client `{answer}`");
+    check_decision("ship k 1", "409", |listed| Input::Cancel { workflow: listed.workflow });
 }
 
 #[test]
 fn a_call_stays_listed_until_its_resolution_is_committed() {
-    let mut cluster = crate::stocked(1);
-    cluster.stuck = Some("k");
-    cluster.send("buy k 1");
-    cluster.wait(70 * SECOND);
-    let leader = cluster.leader(FLOWS);
-    let call = cluster.workflows(leader).remove(0).stuck_call.unwrap();
-    cluster.cut_off.insert(leader);
-    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
-    let is_listed = cluster.workflows(leader).iter().any(|it| it.stuck_call.is_some());
-    let (is_reported, calls) = (!is_listed && cluster.status(leader).leader, cluster.calls.len());
-    cluster.wait(20 * SECOND);
-    assert!(
-        !is_reported || cluster.calls.len() == calls,
-        "the operator was told that it is resolved, and it is retried"
-    );
+    check_decision("buy k 1", "sealed ", |listed| {
+        let StuckCall { workflow, idempotency_key, .. } = listed.stuck_call.unwrap();
+        Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() }
+    });
 }

@@ -148,42 +148,43 @@ fn a_decision_that_is_lost_with_its_leader_leaves_the_call_listed() {
     assert_eq!((cluster.ask("buy k 1"), payments(&cluster)), ("Done".into(), ["voucher k".into()].into()));
 }
 
+/// Declines every call that a node which can be reached lists.
+fn decline_all(cluster: &mut Cluster, nodes: &[NodeId]) {
+    for node in Vec::from_iter(nodes.iter().copied().filter(|node| !cluster.cut_off.contains(node))) {
+        for StuckCall { workflow, idempotency_key, .. } in cluster.status(node).stuck_calls {
+            cluster.input(node, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
+        }
+    }
+    cluster.wait(5 * SECOND);
+}
+
 #[test]
-fn a_survivor_that_knows_only_of_the_halt_asks_again_with_several_groups_and_five_replicas() {
+fn nor_is_it_with_several_groups_and_five_replicas_whichever_survives() {
     let flows = [&FLOWS[..], &[10, 11]].concat();
     let keys = ["a", "b", "c", "d", "e", "f"];
-    for &survivor in &flows {
+    for (&survivor, hears_of_the_halts) in flows.iter().flat_map(|node| [(node, false), (node, true)]) {
         let mut cluster = Cluster::with_shards(3, vec![vec![SETS.into()], vec![flows.clone()], vec![UNITS.into()]]);
         (cluster.edited, cluster.stuck) = (Some(&TWO_WAYS), Some("card"));
         flows.iter().for_each(|&node| cluster.start(node));
         cluster.quiesce();
-        let decline_all = |cluster: &mut Cluster| {
-            for node in Vec::from_iter(flows.iter().copied().filter(|node| !cluster.cut_off.contains(node))) {
-                for StuckCall { workflow, idempotency_key, .. } in cluster.status(node).stuck_calls {
-                    cluster.input(node, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
-                }
-            }
-            cluster.wait(5 * SECOND);
-        };
-        // The survivor hears of the halts while another replica is away, and then of nothing more.
-        let other = flows[usize::from(survivor == flows[0])];
-        cluster.cut_off.insert(other);
+        cluster.cut_off.insert(if hears_of_the_halts { flows[usize::from(survivor == flows[0])] } else { survivor });
+        cluster.wait(5 * SECOND);
         keys.iter().for_each(|key| _ = cluster.send(&format!("buy {key} 1")));
-        cluster.wait(100 * SECOND);
-        decline_all(&mut cluster);
-        cluster.cut_off = [survivor].into();
-        cluster.wait(100 * SECOND);
-        decline_all(&mut cluster);
+        for _ in 0..2 {
+            cluster.wait(80 * SECOND);
+            decline_all(&mut cluster, &flows);
+            cluster.cut_off = [survivor].into();
+        }
         mend_the_service(&mut cluster);
 
         flows.iter().filter(|&&it| it != survivor).for_each(|&node| cluster.restart_with(node, Data::default()));
         cluster.cut_off.clear();
         cluster.found(survivor);
-        cluster.wait(100 * SECOND);
-        assert!(payments(&cluster).iter().all(|it| it.starts_with("voucher")), "a declined call is made");
-        decline_all(&mut cluster);
+        cluster.wait(40 * SECOND);
+        decline_all(&mut cluster, &flows);
         keys.iter().for_each(|key| assert_eq!(cluster.ask(&format!("buy {key} 1")), "Done"));
-        assert_eq!(payments(&cluster), keys.map(|key| format!("voucher {key}")).into());
+        let way = if hears_of_the_halts { "voucher" } else { "card" };
+        assert_eq!(payments(&cluster), keys.map(|key| format!("{way} {key}")).into());
     }
 }
 
@@ -257,19 +258,19 @@ fn so_it_does_if_half_a_snapshot_has_lost_the_workflow() {
     let miss = |cluster: &mut Cluster, founder| {
         run(cluster, Some(&TWO_WAYS));
         cluster.stuck = Some("");
-        assert_eq!(cluster.ask("buy k 1"), "504");
+        (0..6).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
         cluster.wait(70 * SECOND);
-        decline(cluster);
+        decline_all(cluster, &FLOWS);
         cluster.wait(40 * SECOND);
         cluster.cut_off.insert(founder);
         mend_the_service(cluster);
-        assert_eq!(cluster.ask("buy k 1"), "Done");
+        cluster.wait(20 * SECOND);
         (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("buy j {n}")), "Done"));
-        cluster.bodies.retain(|body| body.ends_with(b"k"));
+        cluster.bodies.retain(|body| body.starts_with(b"voucher"));
     };
-    at_each_point(miss, |mut cluster, _| {
-        cluster.ask("buy k 1");
-        assert_paid_once(&cluster);
+    at_each_point(miss, |mut cluster, packets| {
+        (0..6).for_each(|n| _ = cluster.ask(&format!("buy k{n} 1")));
+        assert_eq!(payments(&cluster).len(), 6, "after {packets} packets, a request is paid for in two ways");
     });
 }
 

@@ -63,8 +63,11 @@ impl Scheduler {
         let mut rest: Vec<_> = self.running.values().filter(|it| it.id.0 >= from && !it.journal.suspended).collect();
         rest.sort_unstable_by_key(|workflow| workflow.id);
         let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, now));
-        let mut workflows = Vec::from_iter(in_memory.chain(self.thaws.summaries(WorkflowId(from)).take(limit + 1)));
+        let decided = self.decisions.uncommitted.range(WorkflowId(from)..).take(limit + 1).map(|it| it.1.clone());
+        let in_doubt = self.thaws.summaries(WorkflowId(from)).take(limit + 1);
+        let mut workflows = Vec::from_iter(in_memory.chain(decided).chain(in_doubt));
         workflows.sort_unstable_by_key(|summary| summary.workflow);
+        workflows.dedup_by_key(|summary| summary.workflow);
         let next = workflows.get(limit).map(|summary| summary.workflow);
         workflows.truncate(limit);
         WorkflowPage { workflows, next }

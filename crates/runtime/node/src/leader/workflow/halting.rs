@@ -38,7 +38,8 @@ impl Workflow {
                 self.back_off(cx.env, shared);
             }
         } else {
-            (self.body, self.state) = (Body::Errored, State::Blocked);
+            (self.body, self.state) = (Body::Errored, State::Running);
+            self.perform(cx, shared, None);
         }
         true
     }
