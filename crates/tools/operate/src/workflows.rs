@@ -71,7 +71,7 @@ impl<'a> Admin<'a> {
             let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
             self.tell(leader, "/resolve", &command.to_string())?;
             let deadline = Instant::now() + ENDING_LIMIT;
-            while let Some(listed) = find(leader, &[group_of(workflow)])? {
+            while let Some(listed) = look_twice(|| find(leader, &[group_of(workflow)]))? {
                 ensure!(
                     listed.decision_waits_for.is_some(),
                     "the call is still stuck: that status and body match no `answer` of the program's service"
@@ -103,7 +103,10 @@ impl<'a> Admin<'a> {
 
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
-            let Some((_, listed)) = self.workflows_among(replica, numbers)?.into_values().next() else { return Ok(()) };
+            let Some((_, listed)) = look_twice(|| Ok(self.workflows_among(replica, numbers)?.into_values().next()))?
+            else {
+                return Ok(());
+            };
             ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
             std::thread::sleep(BETWEEN_LOOKS);
         }
@@ -138,6 +141,11 @@ impl<'a> Admin<'a> {
         );
         Ok(found)
     }
+}
+
+/// A list misses a workflow that is suspended between two of its pages, so one look cannot show that it has gone.
+fn look_twice<T>(look: impl Fn() -> Result<Option<T>>) -> Result<Option<T>> {
+    look()?.map_or_else(look, |found| Ok(Some(found)))
 }
 
 /// The index of a workflow's group is in the low bits of its number.

@@ -99,6 +99,10 @@ impl Flows {
         }
     }
 
+    pub fn note_decision(&mut self, run: Run) {
+        self.limits.decided.insert(run);
+    }
+
     pub fn is_admitted(&self, run: Run) -> bool {
         self.logged.contains_key(&run)
     }

@@ -1,8 +1,8 @@
 //! Who may go unanswered while a replica is isolated.
 //!
 //! A workflow whose check found room sends its merge, and if the key has filled meanwhile, only all of the replicas that
-//! it may have gone to can say `full`. That is the one thing for which a majority is not enough. This exempts that
-//! workflow and what waits for it, and nothing else.
+//! it may have gone to can say `full`. An operator's decision also waits for every replica of its workflow's shard. Those are
+//! the two things for which a majority is not enough. This exempts such workflows and what waits for them, and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,8 @@ pub struct Limits {
     /// The merges that workflows may have sent, having found room for them.
     intended: BTreeSet<(Run, StepId)>,
     workflows: BTreeMap<Event, Run>,
+    /// The workflows that were listed for the operator, who has decided, and that have logged nothing since.
+    pub decided: BTreeSet<Run>,
 }
 
 #[derive(Default)]
@@ -61,7 +63,8 @@ impl Limits {
                 self.workflows.insert((*step, key.clone(), identity.clone()), *run);
             }
             Trace::MergeIntended { run, step } => _ = self.intended.insert((*run, *step)),
-            Trace::Logged { .. } | Trace::Cancelled { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
+            Trace::Logged { run, .. } | Trace::Cancelled { run } => _ = self.decided.remove(run),
+            Trace::Errored { .. } | Trace::Finished { .. } => {}
         }
     }
 
@@ -101,15 +104,21 @@ impl Limits {
     }
 
     pub fn is_exempt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
-        let at_limit = |run: Run| self.is_at_limit(run, scenario, isolated);
+        let needs_all =
+            |run: Run| self.is_at_limit(run, scenario, isolated) || self.awaits_a_decision(run, scenario, isolated);
         let frozen = |state_key: StateKey| {
-            self.sealing.iter().any(|((sealer, _), held)| *held == state_key && at_limit(*sealer))
+            self.sealing.iter().any(|((sealer, _), held)| *held == state_key && needs_all(*sealer))
         };
-        let stuck = |run: Run| at_limit(run) || self.state_keys(run).into_iter().any(frozen);
+        let stuck = |run: Run| needs_all(run) || self.state_keys(run).into_iter().any(frozen);
         match self.doing.get(&Run::Request(attempt)) {
             Some((_, Op::Once { .. })) => self.workflow_of(attempt).is_some_and(stuck),
             _ => stuck(Run::Request(attempt)),
         }
+    }
+
+    fn awaits_a_decision(&self, run: Run, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
+        let Run::Workflow { shard, .. } = run else { return false };
+        self.decided.contains(&run) && scenario.layout.replicas(shard).iter().any(|node| isolated.contains(node))
     }
 
     /// Whether a reachable node has sent this workflow's merge of a new path to an unsealed key that may be full, and

@@ -19,6 +19,7 @@ impl World<'_> {
             }
             for &workflow in &status.errored {
                 self.counts.add("operator: ended a workflow that had errored", 1);
+                self.note_decision(node, workflow);
                 self.handle(node, Input::Cancel { workflow });
             }
             if !status.awaiting_version.is_empty() || status.lacks_version.is_some() {
@@ -26,6 +27,12 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    fn note_decision(&mut self, leader: NodeId, number: u64) {
+        if let Some((shard, _)) = self.scenario.layout.shard_and_index(leader) {
+            self.flows.note_decision(Run::Workflow { shard, number });
+        }
     }
 
     /// Founds each shard that is new, or whose anchors are lost permanently, as soon as one of its replicas asks for
@@ -108,6 +115,7 @@ impl World<'_> {
         if let Some((status, body)) = self.serve(stuck.idempotency_key.clone(), last.call.clone()) {
             self.counts.add("service: expired calls resolved by hand", 1);
             let StuckCall { workflow, idempotency_key, .. } = stuck;
+            self.note_decision(node, workflow);
             self.handle(node, Input::Resolve { workflow, idempotency_key, status, body });
         }
         Ok(())

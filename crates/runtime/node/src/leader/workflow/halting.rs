@@ -12,7 +12,7 @@ use crate::bytes::encode;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{OtherCalls, StepId};
+use crate::{OtherCalls, Outcome, StepId};
 
 pub enum Decision {
     /// The response to the call that has this idempotency key.
@@ -48,7 +48,9 @@ impl Workflow {
     pub fn carry_out(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: Decision) {
         match (self.allows(&decision), decision, &self.state) {
             (true, Decision::Resolve { status, body, .. }, &State::Calling(step, _)) => {
-                self.called(cx, shared, step, Some((status, body)))
+                // This bypasses the run queue, so that the response is in the entry whose commit the command waits for.
+                self.called(cx, shared, step, None);
+                self.finish(cx, shared, step, Outcome::Response { status, body: body.into() })
             }
             (true, Decision::Cancel, _) => self.cancel(cx, shared),
             _ => {}
