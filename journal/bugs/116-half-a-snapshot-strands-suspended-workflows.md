@@ -24,3 +24,6 @@ These are reasoned, and not measured.
 The first fix left a repeat of a request whose workflow was forgotten in this way with no answer, for ever, and with nothing listed: its answer key still led to that workflow.
 It now runs again, as it would had the founder never heard of it, and makes its calls under their old keys. `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` failed before.
 Someone who had not written the first fix read the refilling of the calendar and the rule for locks, and found nothing more.
+
+A later reader found a workflow that nobody could end. Half a snapshot had left its answer in the store, and its journal at a call, which only the flow can end. Such an answer is now ignored, and the workflow is replayed as usual.
+`a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call` failed before.

@@ -10,6 +10,8 @@ mod judging;
 
 use std::mem::replace;
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use super::peers::Peers;
 use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
 use crate::env::Env;
@@ -311,12 +313,16 @@ impl Quorum {
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
             // A key is sealed only once, so one replica can tell whose seal it is.
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm, .. })) => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm { .. }, .. })) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
                 return SubRequestStatus::Waiting;
             }
-            (FromReplica::Final(_, payload), &Stage::Probe(Probe { purpose: Purpose::Confirm, token, .. })) => {
-                let is_own = SealPayload::decode(payload).token == token;
+            (
+                FromReplica::Final(_, payload),
+                &Stage::Probe(Probe { purpose: Purpose::Confirm { note }, token, .. }),
+            ) => {
+                let seal = SealPayload::decode(payload);
+                let is_own = seal.token == token && note.is_none_or(|note| note == xxh3_128(seal.note));
                 return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)

@@ -28,6 +28,8 @@ pub enum JournalEntry {
     Halted,
     /// A forced recovery has lost an earlier workflow of this request, of which only a trace was left.
     Readmitted,
+    /// The pending seal has found its key in doubt, and so never gives up.
+    FoundDoubt,
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
@@ -60,6 +62,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 JournalEntry::Began(..)
                 | JournalEntry::TimerRestarted(_)
                 | JournalEntry::Halted
+                | JournalEntry::FoundDoubt
                 | JournalEntry::Readmitted => {}
             }
         }

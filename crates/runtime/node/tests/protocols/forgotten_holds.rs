@@ -134,6 +134,55 @@ fn a_seal_that_waits_for_a_key_in_doubt_goes_on_waiting_after_another_recovery()
     assert_eq!(charges(&cluster), 1, "the key is paid for twice");
 }
 
+#[test]
+fn a_seal_that_waits_for_a_key_in_doubt_goes_on_waiting_while_the_keys_shard_is_away() {
+    let meanwhile: [fn(&mut Cluster); 2] = [|_| {}, |cluster| cluster.start(cluster.leader(FLOWS))];
+    for meanwhile in meanwhile {
+        let mut cluster = with_a_forgotten_checkout();
+        recover(&mut cluster);
+        assert_eq!(cluster.ask("buy k 1"), "504");
+        cluster.cut_off.extend(SETS);
+        meanwhile(&mut cluster);
+        cluster.wait(10 * SECOND);
+        cluster.cut_off.clear();
+        cluster.wait(10 * SECOND);
+        cancel_what_is_listed(&mut cluster);
+        assert_eq!(cluster.ask("buy k 1"), "sealed a", "a request that has paid is told that it has not");
+    }
+}
+
+#[test]
+fn a_seal_whose_success_was_forgotten_does_not_give_up_while_the_keys_shard_is_away() {
+    let mut cluster = stocked(2);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.cut_links.clear();
+    cluster.stuck = Some("k");
+    cluster.wait(2 * SECOND);
+    assert_eq!(charges(&cluster), 1);
+    SETS.into_iter().for_each(|node| cluster.cut_links.extend(FLOWS.map(|flow| (flow, node))));
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    (cluster.cut_off, cluster.stuck) = Default::default();
+    cluster.found(SURVIVOR);
+    cluster.wait(10 * SECOND);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("buy k 1"), "sealed a", "a request that has paid is told that it has not");
+}
+
+#[test]
+fn a_workflow_that_finds_its_own_seal_committed_does_not_answer_that_it_has_released_it() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(1);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    cluster.wait(5 * SECOND);
+    recover(&mut cluster);
+    assert_eq!(cluster.ask("read k"), "sealed a");
+    assert_ne!(cluster.ask("buy k 1"), "Unavailable", "a request that has paid is told that it has not");
+}
+
 /// Each of the shard's commits takes a second or more.
 #[test]
 fn a_seal_that_is_queued_behind_a_key_in_doubt_gives_up_although_its_own_shard_stays_slow() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{NodeId, SECOND};
+use becalm_node::{Input, NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS};
 use crate::stocked;
@@ -86,6 +86,29 @@ fn a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered() {
             assert_eq!(BTreeSet::from_iter(&cluster.calls).len(), 3, "a call was made under a new key");
         });
     }
+}
+
+#[test]
+fn a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call() {
+    let miss = |cluster: &mut Cluster, founder| {
+        cluster.stuck = Some("k");
+        (0..3).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+        cluster.wait(SECOND);
+        cluster.cut_off.insert(founder);
+        cluster.stuck = None;
+        begin(cluster, (0..20).map(|n| format!("pay j{n}")).chain(["ship never".into()]));
+    };
+    at_each_point(miss, |mut cluster, packets| {
+        let leader = cluster.leader(FLOWS);
+        for listed in cluster.workflows(leader) {
+            listed.calls.into_iter().for_each(|key| cluster.resolve_by_hand(leader, listed.workflow, key));
+            cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+        }
+        cluster.wait(5 * SECOND);
+        let left = cluster.workflows(leader);
+        assert!(left.is_empty(), "after {packets} packets, no operator can end {left:?}");
+        (0..3).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 1")), "sealed ", "after {packets} packets"));
+    });
 }
 
 fn suspend_three_orders(cluster: &mut Cluster) {

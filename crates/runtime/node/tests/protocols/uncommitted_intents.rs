@@ -10,6 +10,7 @@ use crate::stocked;
 
 const DEPOSED: NodeId = FLOWS[0];
 static ABRUPT: Program = role(1, &[(0, 1, seal_for_good)]);
+static BACKORDERS: Program = role(1, &[(0, 1, order_or_backorder)]);
 
 /// Fences before its admission is committed, and commits the seal with no call.
 fn seal_for_good(cx: Cx, event: &[u8]) -> Flow {
@@ -143,4 +144,34 @@ fn a_decision_that_was_never_committed_does_not_claim_the_seal_of_another_with_t
     assert_eq!(cluster.ask("buy k 2"), "sealed a");
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
+}
+
+/// Seals the set, and tries to take a unit. It commits either way, and both its seal and its answer say which.
+fn order_or_backorder(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        cx.perform(1, Op::Seal { table: 0, key }).await;
+        let taken = cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        let commit = |&step| (step, Verdict::Commit { payload: format!("{taken:?}").as_bytes().into() });
+        let holds = if taken == Outcome::Done { &[1, 2][..] } else { &[1] }.iter().map(commit).collect();
+        cx.perform(3, Op::Settle { holds }).await;
+        show(taken)
+    })
+}
+
+#[test]
+fn a_decision_that_was_never_committed_does_not_claim_another_decision_of_its_own_workflow() {
+    let mut cluster = crate::steps_after_a_call::running(&BACKORDERS);
+    cluster.disconnect(&FLOWS, &UNITS);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cut_off_from_its_peers(&mut cluster);
+    cluster.deliver_lost(DEPOSED, cluster.leader(UNITS));
+    cluster.kill(DEPOSED);
+    cluster.wait(5 * SECOND);
+    cluster.cut_links.clear();
+    assert_eq!([cluster.answer(buy), cluster.ask("read k")], ["Unavailable", "sealed a"]);
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(cluster.ask("count u"), "Units([2])");
+    assert_ne!(cluster.ask("buy k 1"), "Done", "the answer contradicts the seal, and no unit was taken");
 }

@@ -133,7 +133,7 @@ impl<'s> World<'s> {
         let satisfied = is_definite(&reply) || exempt;
         let gives_up = satisfied || !self.clients.all[client].request.persistent;
         if !gives_up && !self.in_fault_phase && self.flows.is_behind_a_limit(attempt, self.scenario, &self.isolated) {
-            self.counts.add("world: merges at a limit that waited for an isolated replica", 1);
+            self.counts.add("world: requests that waited for an isolated replica", 1);
             self.clients.all[client].in_flight -= 1;
             self.clients.deferred.push(client);
         } else {

@@ -82,15 +82,19 @@ impl Quorum {
         let (token, all_have_answered) =
             (probe.token, self.votes.count_ones() as usize == env.replicas(self.shard).len());
         self.stage = match (probe.purpose, probe.doubt(self.probed)) {
-            (Purpose::Confirm, _) if self.probed != Phase::frozen(token) => {
+            (Purpose::Confirm { .. }, _) if self.probed != Phase::frozen(token) => {
                 return SubRequestStatus::Done(Outcome::HoldLost);
             }
-            (Purpose::Confirm, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
-            (Purpose::Confirm, _) => return SubRequestStatus::Waiting,
+            (Purpose::Confirm { .. }, _) if all_have_answered => return SubRequestStatus::Done(Outcome::Done),
+            (Purpose::Confirm { .. }, _) => return SubRequestStatus::Waiting,
             (Purpose::EndDoubt, _) if !all_have_answered => return SubRequestStatus::Waiting,
             (Purpose::Fence | Purpose::Reopen, Some(FencingToken(token))) => {
                 covered("key in doubt");
                 return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
+            }
+            // No replica answers a fence that a later phase has passed.
+            (Purpose::Fence, None) if self.probed > Phase::frozen(token) && self.probed != Phase::SEALED => {
+                return SubRequestStatus::Done(Outcome::Unavailable);
             }
             (Purpose::Fence, None) => Stage::Fence { token },
             (Purpose::Reopen | Purpose::EndDoubt, _) => {

@@ -281,7 +281,7 @@ impl Scheduler {
             waiter.into_iter().for_each(|(node, correlation_id)| workflow.add_waiter(cx, node, correlation_id));
             workflow.send_settlements(cx, shared);
             match answer {
-                Some(Answer::Withheld(_, reply)) => workflow.go_on_to(cx, shared, reply),
+                Some(Answer::Withheld(_, reply)) if !workflow.is_at_a_call() => workflow.go_on_to(cx, shared, reply),
                 _ => workflow.go_on(cx, shared, next),
             }
             after(workflow, cx, shared);

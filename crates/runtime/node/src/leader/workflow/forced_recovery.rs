@@ -4,8 +4,10 @@
 //! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
 //! before a call too, unless only services' answers have led it on since its first, for those are given again.
 //!
-//! An operator's answer is not given again, and may have released the key, unknown to a backup. So an attempt at a call that has begun confirms
-//! too, and if a hold is lost, the call is left for an operator to resolve.
+//! Nor does it release a key that it finds sealed by that very hold, since its answer would say that nothing was done.
+//!
+//! An operator's answer is not given again, and may have released the key, unknown to a backup. So an attempt at a call
+//! that has begun confirms too, and if a hold is lost, the call is left for an operator to resolve.
 //!
 //! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -13,11 +15,14 @@
 //!
 //! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
-use crate::caller::{Owner, Probe, Purpose, RpcId, Work};
+use crate::bytes::encode;
+use crate::caller::{Owner, Probe, Purpose, RpcId, WAIT_LEASE, Work};
 use crate::consensus::Name;
-use crate::consensus::journal::Intent;
+use crate::consensus::journal::{Intent, JournalEntry};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::storage::key::partition_of;
@@ -29,6 +34,27 @@ pub fn was_sealed(cx: &Context, partition: Partition, table: TableId, key: &Byte
 }
 
 impl Workflow {
+    /// Whether the journal ends at a call. Only half a snapshot leaves an answer beside such a journal, and that answer
+    /// cannot be used, since only the flow can end a call.
+    pub fn is_at_a_call(&self) -> bool {
+        matches!(self.obligations.pending, Some((_, Intent::Call { .. })))
+    }
+
+    /// Notes that the pending seal has found its key in doubt, and waits to probe again.
+    pub(super) fn wait_for_end_of_doubt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        if !std::mem::replace(&mut self.obligations.has_found_doubt, true) {
+            self.log(cx, shared, &encode(&JournalEntry::FoundDoubt));
+        }
+        self.state = State::Doubting { until: cx.env.now + WAIT_LEASE };
+    }
+
+    /// Whether the pending effect is a seal whose request may have paid in what was forgotten. To give up would tell its
+    /// client that nothing was paid.
+    pub(super) fn is_sealing_in_doubt(&self, shared: &SchedulerState) -> bool {
+        matches!(self.obligations.pending, Some((_, Intent::Op { op: Op::Seal { .. }, number, .. }))
+            if number < shared.doubted_below.0 || self.obligations.has_found_doubt)
+    }
+
     /// Remembers the seals of the pending commit, if there is one, in the entry that ends it and lets go of its locks.
     pub(super) fn remember_seals(&self, cx: &mut Context) {
         for (table, key) in self.obligations.sealing() {
@@ -54,8 +80,9 @@ impl Workflow {
 
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
         let below = shared.doubted_below;
-        let committing = self.obligations.committing().filter(|_| self.has_forced_intent);
-        self.obligations.frozen().chain(committing).filter(move |fence| fence.token < below)
+        let is_forced = self.has_forced_intent && !self.obligations.is_cancelled;
+        let deciding = self.obligations.deciding().map(|(fence, _)| fence).filter(move |_| is_forced);
+        self.obligations.frozen().chain(deciding).filter(move |fence| fence.token < below)
     }
 
     /// The pending call or settlement, if that is a forced intent which relies on a seal.
@@ -71,19 +98,37 @@ impl Workflow {
     }
 
     pub(super) fn must_confirm_holds_before(&self, shared: &SchedulerState, op: &Op) -> bool {
-        let relies_on_holds = match op {
+        let must_ask = self.relies_on_holds(op) || self.may_contradict_a_commit(op);
+        must_ask && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
+    }
+
+    /// Whether this releases a seal that the workflow may have committed, in what was forgotten.
+    fn may_contradict_a_commit(&self, op: &Op) -> bool {
+        let is_excused = self.has_no_forgotten_commit || self.obligations.is_cancelled;
+        let releases_a_seal =
+            matches!(op, Op::Settle { holds } if holds.iter().any(|(step, _)| self.obligations.is_seal(*step)));
+        releases_a_seal && !is_excused && !self.obligations.is_led_by_calls()
+    }
+
+    fn relies_on_holds(&self, op: &Op) -> bool {
+        match op {
+            Op::Settle { .. } if self.obligations.pending.is_some() => {
+                self.obligations.deciding().any(|(_, note)| note.is_some())
+                    || self.obligations.frozen().next().is_some()
+            }
             Op::Settle { holds } => holds.iter().any(|(step, verdict)| {
                 *verdict != Verdict::Release && (!self.obligations.is_led_by_calls() || self.obligations.is_seal(*step))
             }),
             Op::Call { .. } => !self.obligations.is_led_by_calls() || self.has_forced_intent,
             _ => false,
-        };
-        relies_on_holds && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
+        }
     }
 
-    fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState) -> RpcId {
+    fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState, op: Option<&Op>) -> RpcId {
         let probe = |fence: &Fence| {
-            let probe = Probe { purpose: Purpose::Confirm, token: fence.token, doubted_below: shared.doubted_below };
+            let note = self.obligations.note_for(fence, op).map(|note| xxh3_128(note));
+            let probe =
+                Probe { purpose: Purpose::Confirm { note }, token: fence.token, doubted_below: shared.doubted_below };
             (fence.table, fence.key.clone(), probe)
         };
         let work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
@@ -91,7 +136,7 @@ impl Workflow {
     }
 
     pub(super) fn confirm_holds(&mut self, cx: &mut Context, shared: &SchedulerState, step: StepId, op: Op) {
-        self.state = State::Confirming { step, rpc: self.probe_holds(cx, shared), op: Box::new(op) };
+        self.state = State::Confirming { step, rpc: self.probe_holds(cx, shared, Some(&op)), op: Box::new(op) };
     }
 
     pub(super) fn must_probe_before_call(&self, shared: &SchedulerState) -> bool {
@@ -100,7 +145,7 @@ impl Workflow {
 
     /// This is part of an attempt, so that a response or an operator can resolve the call meanwhile.
     pub(super) fn probe_before_call(&mut self, cx: &mut Context, shared: &SchedulerState) {
-        let rpc = self.probe_holds(cx, shared);
+        let rpc = self.probe_holds(cx, shared, None);
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
         calling.attempt = Attempt::Probing { rpc };
     }
@@ -125,10 +170,15 @@ impl Workflow {
             unreachable!("only a workflow that has asked is answered")
         };
         let is_pending = self.obligations.pending.is_some();
+        let only_releases = matches!(*op, Op::Settle { .. }) && !self.relies_on_holds(&op);
+        if only_releases && outcome != Outcome::Sealed {
+            (self.has_no_forgotten_commit, self.has_forced_intent) = (true, false);
+            return self.take_up(cx, shared, Some(Next::Perform(step, *op)));
+        }
         // This very hold was committed before the recovery. That commit may be repeated if it is in the journal, or is what
         // a call has paid for. After any other step it may be another commit, with another payload.
         let may_repeat = matches!(*op, Op::Settle { .. }) && (is_pending || self.obligations.is_led_by_calls());
-        let has_committed = may_repeat && outcome == Outcome::Sealed;
+        let has_committed = may_repeat && !only_releases && outcome == Outcome::Sealed;
         self.has_confirmed_holds = outcome == Outcome::Done || has_committed;
         self.has_forced_intent &= !self.has_confirmed_holds;
         if self.has_confirmed_holds || is_pending && matches!(*op, Op::Call { .. }) {

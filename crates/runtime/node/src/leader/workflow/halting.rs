@@ -9,7 +9,7 @@
 use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
 use crate::bytes::encode;
-use crate::consensus::journal::{Intent, JournalEntry};
+use crate::consensus::journal::JournalEntry;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::{OtherCalls, Outcome, StepId};
@@ -81,8 +81,7 @@ impl Workflow {
         is_certain: bool,
     ) {
         let is_safe = is_certain && !self.may_have_forgotten_decisions(shared);
-        let is_at_a_call = matches!(self.obligations.pending, Some((_, Intent::Call { .. })));
-        if is_at_a_call && !is_safe && !self.forgotten_calls(shared).is_empty() {
+        if self.is_at_a_call() && !is_safe && !self.forgotten_calls(shared).is_empty() {
             covered("halted, since another call may be forgotten");
             self.log_halt(cx, shared);
         }

@@ -139,7 +139,7 @@ impl Workflow {
                 workflow: self.id,
                 journal_bytes: journal.len(),
                 work: self.work_estimate(),
-                is_calling: matches!(self.obligations.pending, Some((_, Intent::Call { .. }))),
+                is_calling: self.is_at_a_call(),
                 // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
                 waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };
@@ -203,6 +203,7 @@ impl Workflow {
     pub(super) fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         covered("workflow cancelled");
         self.log(cx, shared, &encode(&JournalEntry::Cancelled));
+        self.obligations.is_cancelled = true;
         (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
         (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
         // An answer may have been stored with a decision that has been withdrawn.
