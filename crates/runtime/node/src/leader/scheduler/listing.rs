@@ -36,6 +36,12 @@ impl Scheduler {
     /// Lists about `limit` workflows. The position `from` is one in the suspended set or, after those, the id of a
     /// workflow in memory, which is far greater. Both have the group's index in their low bits.
     pub fn list(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
+        let mut page = self.page_from(cx, from, limit);
+        self.decisions.describe(&mut page.workflows);
+        page
+    }
+
+    fn page_from(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
         let (suspended, now) = (&self.shared.suspended, cx.env.now);
         let (found, mut next) = suspended.list(cx, from / NUMBER_STEP, limit * BYTES_PER_LISTED);
         if !found.is_empty() || next.is_some() {
@@ -48,7 +54,7 @@ impl Scheduler {
                 }
                 let (replayed, cost) =
                     metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
-                workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, now)));
+                workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, &self.shared, now)));
                 (work, last) = (work + cost, Some(position));
             }
             let next = next.unwrap_or(1 << BITS_IN_PARTITION);
@@ -57,8 +63,11 @@ impl Scheduler {
         let mut rest: Vec<_> = self.running.values().filter(|it| it.id.0 >= from && !it.journal.suspended).collect();
         rest.sort_unstable_by_key(|workflow| workflow.id);
         let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, now));
-        let mut workflows = Vec::from_iter(in_memory.chain(self.thaws.summaries(WorkflowId(from)).take(limit + 1)));
+        let decided = self.decisions.uncommitted.range(WorkflowId(from)..).take(limit + 1).map(|it| it.1.clone());
+        let in_doubt = self.thaws.summaries(WorkflowId(from)).take(limit + 1);
+        let mut workflows = Vec::from_iter(in_memory.chain(decided).chain(in_doubt));
         workflows.sort_unstable_by_key(|summary| summary.workflow);
+        workflows.dedup_by_key(|summary| summary.workflow);
         let next = workflows.get(limit).map(|summary| summary.workflow);
         workflows.truncate(limit);
         WorkflowPage { workflows, next }
