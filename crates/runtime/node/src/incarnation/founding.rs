@@ -16,15 +16,18 @@ use crate::wire::LogEnd;
 use crate::{Incarnation, Time};
 
 impl Lifecycle {
-    /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is the one
-    /// whose log of the first Raft group is furthest on, as in an election.
+    /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is one to
+    /// which the latest stand-ins have handed over, so that the volumes which they replaced can be vetted. Among those, it
+    /// is the one whose log of the first Raft group is furthest on, as in an election.
     pub fn needs_founding(&self, now: Time, groups: &GroupProgress) -> bool {
         let has_data = self.own() != Incarnation::NONE;
-        let rank = (groups.log_ends[0], self.is_serving(), has_data, Reverse(self.replica_index));
+        let rank =
+            (self.identity.stand_ins, groups.log_ends[0], self.is_serving(), has_data, Reverse(self.replica_index));
         let ranks_lower = |&(replica_index, _): &(usize, _)| {
             let heard = &self.heard[replica_index];
             let has_data = heard.incarnations[replica_index] != Incarnation::NONE;
-            (heard.heartbeat.log_ends[0], heard.serving, has_data, Reverse(replica_index)) < rank
+            (heard.heartbeat.stand_ins, heard.heartbeat.log_ends[0], heard.serving, has_data, Reverse(replica_index))
+                < rank
         };
         self.is_stalled(now, groups) && self.peers.iter().all(ranks_lower)
     }
@@ -49,7 +52,10 @@ impl Lifecycle {
     }
 
     /// Begins to ask the peers to stop. A repeated command keeps the nonce, so that slow peers can still echo it.
-    pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool) {
+    pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool, groups: &GroupProgress) {
+        if self.intent.is_none() {
+            self.has_intact_data = self.is_caught_up(groups) || self.peers_caught_up(env.now) > 0;
+        }
         self.intent.get_or_insert(env.random());
         self.founds_a_new_shard = is_new;
         self.heartbeat_at = env.now;
@@ -74,7 +80,8 @@ impl Lifecycle {
     /// Obeys a peer whose last heartbeat asks this replica to stop. Returns true if that ends its incarnation.
     ///
     /// A late request is one for another incarnation, or comes to a shard that has since recovered by itself. A replica
-    /// that obeys drops its own intent, so no two can found the shard from the same logs.
+    /// that obeys drops its own intent, so no two can found the shard from the same logs. It also draws a new offer, so
+    /// that no late heartbeat can admit it into the history that is about to end.
     pub fn stop_if_asked(&mut self, env: &mut Env, disk: &mut Disk, peer: usize, groups: &GroupProgress) -> bool {
         let asked = self.heard[peer].heartbeat.asks_to_stop;
         if asked.is_none() || !self.knows_this_replica(env.now, peer) || self.sees_a_majority_caught_up(env.now, groups)
@@ -82,11 +89,13 @@ impl Lifecycle {
             return false;
         }
         (self.heard[peer].obeyed, self.intent, self.heartbeat_at) = (asked, None, env.now);
-        let was_running = !self.is_waiting();
-        if was_running {
-            self.stop(env, disk);
+        let (offer, is_repeated) = (self.offer(), std::mem::replace(&mut self.last_obeyed, asked) == asked);
+        match offer {
+            None => self.stop(env, disk),
+            Some(_) if is_repeated => {}
+            Some(offer) => self.offer_after(env, offer),
         }
-        was_running
+        offer.is_none()
     }
 
     /// Whether a peer is about to found the shard from what this replica has now.
@@ -112,6 +121,7 @@ impl Lifecycle {
                 Incarnation::vacant(self.epoch_after(env, latest), replica_index);
         }
         (self.identity.predecessor, self.identity.is_unvetted) = (None, false);
+        self.identity.filled_in = self.own();
         (self.identity.stage, self.heard) = (Stage::CaughtUp, Default::default());
         self.publish(env, disk);
     }

@@ -54,8 +54,12 @@ pub struct Lifecycle {
     heartbeat_at: Time,
     /// The nonce under which this replica asks its peers to stop, while it is about to found the shard.
     intent: Option<u64>,
+    /// The nonce of the last request to stop that this replica has obeyed.
+    last_obeyed: Option<u64>,
     /// Whether the operator's last command to found the shard said that it has never had data.
     pub founds_a_new_shard: bool,
+    /// Whether some replica was caught up when that intent began.
+    has_intact_data: bool,
     pub is_draining: bool,
 }
 
@@ -96,7 +100,9 @@ impl Lifecycle {
             heard: Default::default(),
             heartbeat_at: env.now,
             intent: None,
+            last_obeyed: None,
             founds_a_new_shard: false,
+            has_intact_data: false,
             is_draining: false,
         };
         // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with

@@ -1,6 +1,6 @@
 //! What must outlast a change of leader, and what must not.
 
-use becalm_node::{MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, SECOND, StuckCall, WorkflowSummary};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 
@@ -27,6 +27,8 @@ fn vote_and_restart(mut cluster: Cluster) {
     cluster.deliver_lost(first, voter);
     cluster.deliver_lost(voter, first);
     cluster.start(voter);
+    // Refused connections spare it the wait for its silent peers.
+    [first, first, second, second].into_iter().for_each(|peer| cluster.input(voter, Input::Disconnected { peer }));
     cluster.wait(400 * MILLISECOND);
     for (candidate, leads) in [(second, false), (first, true)] {
         for _ in 0..5 {
@@ -96,4 +98,40 @@ fn a_leader_is_not_quiescent_while_a_read_waits_for_its_peers() {
     cluster.send("count u");
     cluster.drain();
     assert!(!cluster.status(leader).quiescent);
+}
+
+/// Cuts the leader off at each point of a command. `becalm cancel` and `becalm resolve` report success once a node that says
+/// that it leads no longer lists what they were to end, and the request must then get this `answer`.
+fn check_decision(request: &str, answer: &str, decide: fn(WorkflowSummary) -> Input<'static>) {
+    for packets in 0.. {
+        let mut cluster = crate::stocked(1);
+        cluster.stuck = Some("k");
+        cluster.send(request);
+        cluster.wait(70 * SECOND);
+        let leader = cluster.leader(FLOWS);
+        let listed = cluster.workflows(leader).remove(0);
+        let is_call = listed.stuck_call.is_some();
+        cluster.history.clear();
+        cluster.input(leader, decide(listed));
+        cluster.run_until(|cluster| cluster.history.len() >= packets);
+        cluster.cut_off.insert(leader);
+        let is_listed = cluster.workflows(leader).iter().any(|it| it.stuck_call.is_some() || !is_call);
+        if !is_listed && cluster.status(leader).leader {
+            cluster.wait(5 * SECOND);
+            return assert_eq!(cluster.ask(request), answer, "the command succeeded after {packets} packets");
+        }
+    }
+}
+
+#[test]
+fn a_workflow_stays_listed_until_its_cancellation_is_committed() {
+    check_decision("ship k 1", "409", |listed| Input::Cancel { workflow: listed.workflow });
+}
+
+#[test]
+fn a_call_stays_listed_until_its_resolution_is_committed() {
+    check_decision("buy k 1", "sealed ", |listed| {
+        let StuckCall { workflow, idempotency_key, .. } = listed.stuck_call.unwrap();
+        Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() }
+    });
 }
