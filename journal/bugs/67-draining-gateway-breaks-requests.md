@@ -20,12 +20,16 @@ To find why, we ran 14 more drains on a busy machine, with a client that tells t
 One request of 91,000 broke, and it met the end of the stream. So it was sent after the close, in the moment since its client had last looked at the socket, and none was closed unread.
 That race remains, and the reproduction, which counts both kinds, still reports a request in about one drain of ten.
 
+The same 14 drains were later run on a very busy machine. At `08985fa` they broke 119 requests, and with the fix 4, all with a reset. Those had come between the look and the close.
+The client skips the connections that have been closed, and they were closed in the order of its pool, so it always came to the one that was next. They are now closed in a scrambled order, which
+`idle_connections_are_not_closed_in_the_order_of_a_clients_pool` checks. In 42 drains each, 9 requests broke in the old order and 2 in the new, of about 275,000. That is too few to be sure of the gain.
+
 ## What is left
 A request that crosses the close is never run, but its client sees a broken connection. It had not begun, so the drain keeps its promise to finish those that have. But the manual also says that in a rolling restart clients see only a delay,
 which is true of this one only if it, or its balancer, sends the request again. `a_request_that_crosses_the_closing_of_an_idle_connection_is_only_delayed` is expected to fail. HTTP/2 is not affected, since `GOAWAY` says which requests were read.
 
 No server can close this race. The process must end within 15 s, and its connections with it. A client of HTTP/1.1 may send on an idle connection at any moment, and only the answer to a request can tell it not to.
-So whenever the close is, a request can be on its way. These ways to narrow it were turned down on paper:
+So whenever the close is, a request can be on its way. These other ways to narrow it were turned down on paper:
 
 | Idea | Against it |
 | --- | --- |

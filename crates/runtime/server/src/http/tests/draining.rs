@@ -40,6 +40,16 @@ fn a_request_that_has_come_as_part_of_a_record_of_tls_is_served() {
     client.until(&mut rig, |client, _| client.input.ends_with(b"GET /second "));
 }
 
+#[test]
+fn idle_connections_are_not_closed_in_the_order_of_a_clients_pool() {
+    let mut rig = rig();
+    let clients = pool(&mut rig, 50);
+    rig.iterate();
+    assert!(rig.server.drain(true));
+    let closed_last = rig.server.connections.vacant_key();
+    assert!(![0, clients.len() - 1].contains(&closed_last));
+}
+
 /// The client has last looked at its socket just before the close. On a network, it could not have seen the close yet.
 // Expected to fail: see "Known issues" in the README.
 #[test]
