@@ -32,3 +32,7 @@ The check is conservative: it also rejects an operation in a branch that growth 
 ## Review
 An independent review read the analysis and tried fifty rules by hand: errors in unused values, in arguments, in sets and maps, in the later fields of a `Max`, and behind guards. None that it accepts was found to fail on more facts.
 Each that it rejects gets advice. Some of those are sound, such as the `sum` of numbers that a test keeps between 0 and 10.
+
+A later reading found that the fix had broken the compiler's own limits in two ways. Neither gave a wrong answer. `cli/tests/hostile` has a case for each, which fails without its fix.
+- The new analysis went through the clauses of a `tally` twice, so its time doubled with each `tally` inside another. With 28 in a rule, `becalm check` was stopped after 20 s. It now goes through them once.
+- The `if`s of a flattened list did not count towards a rule's 64 steps, so a rule could nest 900 tests. It was accepted, and `rustc` overflowed its stack on it. They now count.

@@ -25,6 +25,9 @@ impl Resolver {
         if has_dot_segment(parts) {
             return self.fail(leaves_its_path(span));
         }
+        if let Some(stray) = written(parts, "").chars().find(|&it| cannot_be_sent(it)) {
+            return self.fail(has_a_stray_character(span, stray));
+        }
         for part in parts.iter_mut().filter(|part| matches!(part.ty, Type::Text(_)) && has_parameter(part)) {
             part.kind = ExprKind::Builtin(Builtin::Escaped, vec![part.clone()]);
         }
@@ -50,6 +53,11 @@ fn has_dot_segment(parts: &[Expr]) -> bool {
     text.split(['?', '#']).take(1).flat_map(|path| path.split('/')).any(|segment| matches!(segment, "." | ".."))
 }
 
+/// Whether HTTP clients refuse an address with this character, in its path or in its query.
+fn cannot_be_sent(character: char) -> bool {
+    character.is_ascii_control() || " \"<>`".contains(character)
+}
+
 /// The text of these parts, with `blank` for each that is computed.
 fn written(parts: &[Expr], blank: &str) -> String {
     parts.iter().map(|part| if let ExprKind::Text(text) = &part.kind { text } else { blank }).collect()
@@ -59,6 +67,12 @@ fn leaves_its_path(address: Span) -> Diagnostic {
     Diagnostic::new("an address cannot have `.` or `..` as a segment", address, "this one has")
         .explain("No call is sent to such a path, since a parameter could otherwise use dots to choose another.")
         .hint("write the path that the dots lead to")
+}
+
+fn has_a_stray_character(address: Span, stray: char) -> Diagnostic {
+    Diagnostic::new(format!("an address cannot have the character {stray:?}"), address, "this one has")
+        .explain("The call could never be sent, and its event would keep its holds until an operator ended it.")
+        .hint(format!("write it as `%{:02X}`", u32::from(stray)))
 }
 
 fn chooses_the_host(part: &Expr) -> Diagnostic {

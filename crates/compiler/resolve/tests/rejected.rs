@@ -181,6 +181,16 @@ fn a_path_with_a_segment_of_dots() {
 }
 
 #[test]
+fn an_address_with_a_character_that_cannot_be_sent() {
+    rejected("an_address_with_a_character_that_cannot_be_sent", &service_at("{greeting}/search?q=new {name}"));
+    let resolves = |address: &str| becalm_resolve::resolve(&(service_at(address) + DECLARATIONS)).is_ok();
+    for stray in [" ", r"\n", r"\t", r#"\""#, "<", ">", "`"] {
+        assert!(!resolves(&format!("https://a.test/?{stray}")), "{stray}");
+    }
+    assert!(resolves("https://a.test/é/a%20b?q[]=a+b|{name}"));
+}
+
+#[test]
 fn streams() {
     rejected_pipelines(
         "streams",

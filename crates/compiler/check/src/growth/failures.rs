@@ -126,11 +126,12 @@ impl<'a> Failures<'a> {
                 self.expr(body, gate)
             }
             ExprKind::Call(function, args) => self.call(*function, args, gate),
-            ExprKind::ListOf(item, clauses) => self.comprehension(clauses, &[item], gate),
-            ExprKind::MapOf(key, value, clauses) => self.comprehension(clauses, &[key, value], gate),
+            ExprKind::ListOf(item, clauses) => self.comprehension(clauses, [item], gate).map(|[items]| items),
+            ExprKind::MapOf(key, value, clauses) => {
+                self.comprehension(clauses, [key, value], gate).map(|[keys, values]| keys.max(values))
+            }
             ExprKind::TallyOf(key, amount, clauses) => {
-                let keys = self.comprehension(clauses, &[key], gate)?;
-                let amounts = self.comprehension(clauses, &[amount], gate)?;
+                let [keys, amounts] = self.comprehension(clauses, [key, amount], gate)?;
                 Ok(self.operation(expr, gate, COUNT * amounts)?.max(keys))
             }
             _ => self.greatest(expr.children(), gate),
@@ -141,12 +142,21 @@ impl<'a> Failures<'a> {
         behind(gate, self.growth.shape(value).worst(), value)
     }
 
-    fn comprehension(&mut self, clauses: &[Clause], parts: &[&Expr], gate: Gate) -> Result<Magnitude, Failure> {
+    /// Returns the magnitude of each part. To go through the clauses once for each would double with every nested one.
+    fn comprehension<const N: usize>(
+        &mut self,
+        clauses: &[Clause],
+        parts: [&Expr; N],
+        gate: Gate,
+    ) -> Result<[Magnitude; N], Failure> {
         let guards = self.growth.sharpened.len();
         let inner = clauses.iter().try_fold(gate, |gate, clause| self.clause(clause, gate))?;
-        let magnitude = self.greatest(parts.iter().copied(), inner);
+        let mut magnitudes = [0; N];
+        for (magnitude, part) in magnitudes.iter_mut().zip(parts) {
+            *magnitude = self.expr(part, inner)?;
+        }
         self.growth.drop_guards_after(guards);
-        magnitude
+        Ok(magnitudes)
     }
 
     fn matching(&mut self, value: &Expr, arms: &[(Pattern, Expr)], gate: Gate) -> Result<Magnitude, Failure> {

@@ -9,7 +9,7 @@ use becalm_ir::{Clause, Expr, ExprKind, Merge, Rule, StateId, StateKind};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, Name, Op};
 
-/// Each step is a loop around those after it.
+/// Each step but a `let` is a loop or a test around those after it, and `rustc` cannot nest many hundreds of those.
 const MAX_RULE_STEPS: usize = 64;
 
 impl Resolver {
@@ -33,9 +33,7 @@ impl Resolver {
         let (mut merge, mut clauses) = (self.rule_merge(last)?, clauses?);
         clauses.append(&mut merge.clauses);
         merge.clauses = clauses.into_iter().flat_map(flatten).collect();
-        if merge.clauses.iter().filter(|it| matches!(it, Clause::Each(..) | Clause::EachEntry(..))).count()
-            > MAX_RULE_STEPS
-        {
+        if merge.clauses.iter().filter(|it| !matches!(it, Clause::Let(..))).count() > MAX_RULE_STEPS {
             return self.fail(too_many_steps(item));
         }
         Ok(Rule { id: 0, state: state?, key: key?, name: name?, merge, span: item.span })

@@ -100,6 +100,13 @@ fn value(expr: &str) -> String {
     request(&format!("|> let y = {expr}"))
 }
 
+fn rule(steps: &str) -> String {
+    format!(
+        "role R by k: Int, replicas 3  state s at R: Set<Int>  state t at R: Set<Int>
+        watch s[k] as all {steps} |> merge y into t[k]"
+    )
+}
+
 /// `count` lines, in which `#` is the line's number and `@` the number before.
 fn chain(line: &str, count: usize) -> String {
     (1..=count).map(|n| line.replace('#', &n.to_string()).replace('@', &(n - 1).to_string()) + "\n").collect()
@@ -125,6 +132,11 @@ fn whatever_can_grow_has_a_limit() {
         (value(&format!("[{}]", "1, ".repeat(9_000))), "too many in a row"),
         (request(&format!("|> {}", nest("if true => ", "reply 1", " |> reply 1", 9_000))), "this is nested too deeply"),
         (request(&"|> let y = 1 ".repeat(9_000)), "this request has too many steps"),
+        (rule(&"|> each y in all ".repeat(99)), "this rule has too many steps"),
+        (
+            rule(&format!("|> each y in [x for x in all{}]", " if true".repeat(58)).repeat(16)),
+            "this rule has too many steps",
+        ),
         (request(&chain("|> let x# = { a: x@, b: x@ }", 99)), "this type is too large"),
         (request(&chain("|> let x# = [x@]", 99)), "this type is too large"),
         (format!("type T = {}", nest("Set<", "Int", ">", 9_000)), "this is nested too deeply"),
@@ -188,6 +200,9 @@ fn in_a_shared_arm(arm: &str) -> String {
 fn work_that_can_multiply_is_done_once_or_given_up() {
     let guards = nest("(if ", "x0", " > 0 then 1 else 0)", 30);
     assert_eq!(compile(&request(&format!("|> let y = {guards} ").repeat(250))), None);
+
+    let tallies = nest("tally [a => 1 for a, b in ", "[1 => 1]", "]", 30);
+    assert_eq!(compile(&rule(&format!("|> let y = count({tallies})"))), None);
 
     let large = format!("reply {{ {} }}", several(&format!("c#: {{ {} }}", several("d#: b == b", 100)), 150));
     let sound = |source: String| source.replace("lost: Missing, ", "");

@@ -1,0 +1,18 @@
+# 190. A service's address with a space in it was accepted, and its calls were never sent
+
+## How it showed
+A program that called `"{url}/a b/{n}"` passed `becalm check`. Under `becalm run` and on a cluster alike, its request got 504. The call was tried again and again, and each time failed with "invalid uri character".
+Such a workflow counts as having made a call, so it keeps its holds and cannot be cancelled until an operator resolves the call. No answer was wrong.
+
+## Cause
+Texts that come from parameters are percent-encoded, but what the author writes out is sent as it is, and nothing looked at that.
+
+## Fix
+`resolve` rejects an address whose written parts have a character that the HTTP client refuses in a path or in a query, and says how to encode it.
+A setting is still left as it is, so one that makes a bad address shows in `becalm status` as a stuck call. So does an address with no scheme.
+
+## Test
+`an_address_with_a_character_that_cannot_be_sent`, in `resolve/tests/rejected.rs`, fails without the fix.
+
+## Cost
+An address with `"` in its path could be sent before, and is now rejected. No example has one.
