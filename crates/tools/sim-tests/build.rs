@@ -28,11 +28,12 @@ const PROGRAMS: [(&str, &str); 16] = [
 ];
 
 /// Copies of examples that have been edited since seeds were pinned on them.
-const PINNED: [(&str, &str); 4] = [
+const PINNED: [(&str, &str); 5] = [
     ("pinned_auction", "pinned/auction.calm"),
     ("pinned_chat", "pinned/chat.calm"),
     ("pinned_ledger", "pinned/ledger.calm"),
     ("pinned_poll", "pinned/poll.calm"),
+    ("pinned_reach", "pinned/reach.calm"),
 ];
 
 /// The shop's second versions, which between them have every kind of edit that the fingerprint accepts.
@@ -72,7 +73,7 @@ enum Mistake {
 /// The name of each miscompilation, and of the program that it is of.
 const MISCOMPILED: [(&str, &str, Mistake); 5] = [
     ("routed_by_the_wrong_key", "chat", Mistake::Planned(route_by_identity)),
-    ("rule_left_out", "reach", Mistake::Planned(|program| drop(program.rules.pop()))),
+    ("rule_left_out", "pinned_reach", Mistake::Planned(|program| drop(program.rules.pop()))),
     ("self_join_on_deltas", "rules", Mistake::Emitted("rule_input(&[0], false)", "rule_input(&[0], true)")),
     ("commit_as_release", "seats", Mistake::Planned(commit_as_release)),
     (

@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 mod support;
 
+use std::collections::BTreeSet;
+
 use becalm_interpret::{Action, Context, EVENT_BUDGET, Next, Resumed};
 use serde_json::{Value as Json, json};
 use support::{Machine, TOKEN, load};
@@ -94,17 +96,70 @@ fn auction() {
     assert_eq!(read(&mut house, "GET /bidders/ada/wins?page=10"), json!({ "lots": [] }));
 }
 
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "422 out_of_range")]
-fn reach() {
-    // What the rules would derive from each edge is merged directly, which is much quicker here.
+/// `reach`, with requests that merge what its rules would derive. That is much quicker here.
+fn reach() -> Machine {
     let reach = include_str!("../../../../examples/reach/reach.calm");
     let derive = r#"request derive(ids: List<Id>) = POST "/derive"
-        derive |> merge id into graph["a"].reaches for id in ids |> reply {}"#;
-    let mut graph = Machine::new(load(&format!("{reach}{derive}")));
-    for ids in Vec::from_iter((0..22_000).map(|node| format!("{node:064}"))).chunks(900) {
+        derive |> merge id into graph["a"].reaches for id in ids |> reply {}
+        request fill(runs: List<Text>, id: Id) = POST "/fill"
+        fill
+          |> merge id into pages["b/"][run].first for run in runs
+          |> merge id into pages["b/"][run].last for run in runs
+          |> reply {}"#;
+    Machine::new(load(&format!("{reach}{derive}")))
+}
+
+const ALPHABET: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-";
+
+/// The runs on a page of `reach`. The first request sets the rules going, and the second finds what they have derived.
+fn runs(graph: &mut Machine, prefix: &str) -> Json {
+    let query = if prefix.is_empty() { String::new() } else { format!("?prefix={prefix}") };
+    write(graph, &format!("GET /nodes/a/pages{query}"));
+    read(graph, &format!("GET /nodes/a/pages{query}"))["runs"].take()
+}
+
+#[test]
+fn reach_has_pages_of_a_list_that_is_too_long_for_one_reply() {
+    let (mut graph, all) = (reach(), Vec::from_iter((0..22_000).map(|node| format!("{node:064}"))));
+    for ids in all.chunks(900) {
         assert!(write(&mut graph, &format!("POST /derive {}", json!({ "ids": ids }))) == "200 {}");
     }
-    read(&mut graph, "GET /nodes/a/reaches");
+    assert_eq!(write(&mut graph, "GET /nodes/a/reaches"), "422 out_of_range");
+    assert_eq!(read(&mut graph, "GET /nodes/a/total"), json!({ "total": all.len() }));
+    let last_hundred = all[21_900..].iter().map(|id| (id.clone(), json!({ "first": id, "last": id })));
+    assert_eq!(runs(&mut graph, &all[21_900][..62]), Json::from_iter(last_hundred));
+}
+
+#[test]
+fn reach_answers_for_the_fullest_page_that_there_can_be() {
+    let starts = || ALPHABET.chars().map(|it| format!("{it:0>63}"));
+    let pairs = starts().flat_map(|start| ALPHABET.chars().map(move |it| format!("{start}{it}")));
+    let (mut graph, all) = (reach(), Vec::from_iter(starts().chain(pairs)));
+    for runs in all.chunks(900) {
+        assert!(
+            write(&mut graph, &format!("POST /fill {}", json!({ "runs": runs, "id": "0".repeat(64) }))) == "200 {}"
+        );
+    }
+    assert_eq!(read(&mut graph, "GET /nodes/b/pages")["runs"].as_object().unwrap().len(), 64 + 64 * 64);
+}
+
+#[test]
+fn the_pages_of_reach_lead_to_every_id() {
+    let of_each_character = ALPHABET.chars().flat_map(|it| [format!("{it}"), format!("q{it}"), format!("qq{it}")]);
+    let prefixes_of_each_other = [2, 3, 4, 5, 62, 63, 64].map(|length| "z".repeat(length));
+    let (mut graph, all) = (reach(), BTreeSet::from_iter(of_each_character.chain(prefixes_of_each_other)));
+    assert!(write(&mut graph, &format!("POST /derive {}", json!({ "ids": all }))) == "200 {}");
+
+    let (mut found, mut prefixes) = (BTreeSet::new(), vec![String::new()]);
+    while let Some(prefix) = prefixes.pop() {
+        for (start, run) in runs(&mut graph, &prefix).as_object().unwrap() {
+            assert!(start.starts_with(&prefix) && start.len() <= prefix.len() + 2);
+            let [first, last] = ["first", "last"].map(|end| run[end].as_str().unwrap().to_owned());
+            if first != last {
+                prefixes.push(first.chars().zip(last.chars()).map_while(|(a, b)| (a == b).then_some(a)).collect());
+            }
+            found.extend([first, last]);
+        }
+    }
+    assert_eq!(found, all);
 }

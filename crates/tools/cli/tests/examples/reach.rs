@@ -19,4 +19,12 @@ pub fn scenario(client: &Client) {
     // An edge back makes a cycle of the middle of the chain.
     client.ok(&link(6, 3));
     (0..10).for_each(|node| reaches(node, if (3..=6).contains(&node) { 3 } else { node + 1 }..10));
+
+    // Pages show the same ids, and go on growing once they have been asked for.
+    client.eventually("GET /nodes/n8/pages", json!({"runs": {"n9": {"first": "n9", "last": "n9"}}}));
+    client.together([link(9, 90), link(9, 91)]);
+    client.eventually("GET /nodes/n8/total", json!({"total": 3}));
+    client.eventually("GET /nodes/n8/pages", json!({"runs": {"n9": {"first": "n9", "last": "n91"}}}));
+    let runs = json!({"n90": {"first": "n90", "last": "n90"}, "n91": {"first": "n91", "last": "n91"}});
+    client.eventually("GET /nodes/n8/pages?prefix=n9", json!({ "runs": runs }));
 }
