@@ -629,3 +629,13 @@ The new one is as strict. It leaves out 44 more of 124,690 timed requests, still
 - `a_new_leaders_survey_makes_way_for_clients_that_ask` allowed the first of eight clients a 504, since one gets that from the reminders even with no survey. After an unrelated change it was the second. It now allows any one.
 
 Someone who had not made the changes accepted the first by reading. Another saw the next two fail without the confirmation before a commit, and when a majority was enough for it. For the last, they found that the same client gets 504 with no survey, and that the test still fails if the survey does not make way.
+
+## A key in doubt, with a replica that stays away
+Seed 6731 of Quillmart, unoptimised, failed "requests finish" once catching up had changed its schedule. A forced recovery had left a key in doubt, and one of the key's replicas was then isolated for the rest of the run.
+The operator's `cancel` reopens such a key only when all of its replicas answer, as the manual says, since a commit that was forgotten may be on any one, and would erase what is added afterwards. So the test was wrong.
+A request now waits for that replica only if it needs a key whose fence was unsettled when its sender's shard was founded, and that has an isolated replica. It must still finish once the replica is back.
+That seed passed so. In 20,000 seeds of the next schedule, 536 had a key in doubt, and none needed this.
+
+## Full carts in the audit
+The audit had exempted every request for a cart of 1,000 facts from its timed rules. It now excuses only a write to a cart that may be full, within 1.2 s of a change in the faults.
+`full_carts` judges its first fault as before, and now requires 413 from the first moment of the other two. Someone who had not made these changes found the first stricter, and asked for that first fault to be kept.

@@ -132,14 +132,23 @@ impl<'s> World<'s> {
         let exempt = self.flows.is_waiting(attempt);
         let satisfied = is_definite(&reply) || exempt;
         let gives_up = satisfied || !self.clients.all[client].request.persistent;
-        if !gives_up && !self.in_fault_phase && self.flows.is_behind_a_limit(attempt, self.scenario, &self.isolated) {
-            self.counts.add("world: merges at a limit that waited for an isolated replica", 1);
+        if !gives_up && let Some(what) = self.needs_an_isolated_replica(attempt) {
+            self.counts.add(format!("world: {what} that waited for an isolated replica"), 1);
             self.clients.all[client].in_flight -= 1;
             self.clients.deferred.push(client);
         } else {
             self.conclude(client, satisfied);
         }
         self.record(Entry::Replied { attempt, reply });
+    }
+
+    fn needs_an_isolated_replica(&self, attempt: RequestId) -> Option<&'static str> {
+        let (limits, scenario, isolated) = (&self.flows.limits, self.scenario, &self.isolated);
+        match () {
+            () if self.in_fault_phase => None,
+            () if limits.is_behind_a_limit(attempt, scenario, isolated) => Some("merges at a limit"),
+            () => limits.is_behind_doubt(attempt, scenario, isolated).then_some("requests for a key in doubt"),
+        }
     }
 
     pub(super) fn resume_deferred_clients(&mut self) {

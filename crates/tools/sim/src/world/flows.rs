@@ -8,7 +8,6 @@ use becalm_node::{
 
 use super::expiry::Timekeeper;
 use super::limits::Limits;
-use crate::scenario::Scenario;
 
 #[derive(Default)]
 pub struct Flows {
@@ -21,7 +20,7 @@ pub struct Flows {
     logged: BTreeMap<Run, BTreeMap<StepId, Outcome>>,
     /// Counts the entries in `logged`.
     pub progress: u64,
-    limits: Limits,
+    pub limits: Limits,
     /// Calls that workflows have begun. They tell which service a call is for.
     pub calls: Vec<BegunCall>,
     cancelled: BTreeSet<Run>,
@@ -112,10 +111,6 @@ impl Flows {
     /// Whether the attempt, or its own workflow, is known to be at a threshold.
     pub fn is_at_threshold(&self, attempt: RequestId) -> bool {
         self.waiting.contains_key(&self.limits.workflow_of(attempt).unwrap_or(Run::Request(attempt)))
-    }
-
-    pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
-        self.limits.is_exempt(attempt, scenario, isolated)
     }
 
     pub fn waiting_at(&self, shard: Shard) -> u64 {

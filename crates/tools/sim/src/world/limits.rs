@@ -1,12 +1,15 @@
 //! Who may go unanswered while a replica is isolated.
 //!
 //! A workflow whose check found room sends its merge, and if the key has filled meanwhile, only all of the replicas that
-//! it may have gone to can say `full`. That is the one thing for which a majority is not enough. This exempts that
-//! workflow and what waits for it, and nothing else.
+//! it may have gone to can say `full`. A majority is not enough for that, nor for a key that was being sealed when
+//! its workflow's shard was forced to recover: any one replica may have a commit or a release that the shard has forgotten.
+//! This exempts those workflows and what waits for them or for such a key, and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, StepId, TableId, TableKind, Trace, Verdict};
+use becalm_node::{
+    Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, Shard, StepId, TableId, TableKind, Trace, Verdict,
+};
 
 use crate::scenario::Scenario;
 
@@ -25,6 +28,10 @@ pub struct Limits {
     /// The keys that workflows are fencing or holding, by the step of the seal.
     sealing: BTreeMap<(Run, StepId), StateKey>,
     sealed: BTreeSet<StateKey>,
+    /// The keys whose last fence has not been settled, each with the shard that sent it.
+    fenced: BTreeMap<StateKey, Shard>,
+    /// The keys that were so when that shard was forced to recover, and have not been settled since.
+    in_doubt: BTreeSet<StateKey>,
     /// The merges that workflows may have sent, having found room for them.
     intended: BTreeSet<(Run, StepId)>,
     workflows: BTreeMap<Event, Run>,
@@ -46,7 +53,10 @@ impl Limits {
                     Op::Merge { table, writes } => {
                         writes.iter().for_each(|(key, facts)| self.change(*table, key, facts, |path| path.merges += 1))
                     }
-                    Op::Seal { table, key } => _ = self.sealing.insert((*run, *step), (*table, key.clone())),
+                    Op::Seal { table, key } if let Run::Workflow { shard, .. } = run => {
+                        self.sealing.insert((*run, *step), (*table, key.clone()));
+                        self.fenced.insert((*table, key.clone()), *shard);
+                    }
                     _ => {}
                 }
                 self.doing.insert(*run, (*step, op.clone()));
@@ -82,11 +92,18 @@ impl Limits {
             (Op::Seal { .. }, _) => _ = self.sealing.remove(&(run, step)),
             (Op::Settle { holds }, _) => {
                 for (seal, verdict) in holds {
-                    self.sealed.extend(self.sealing.remove(&(run, seal)).filter(|_| verdict != Verdict::Release));
+                    let Some(state_key) = self.sealing.remove(&(run, seal)) else { continue };
+                    self.fenced.remove(&state_key);
+                    self.in_doubt.remove(&state_key);
+                    self.sealed.extend(Some(state_key).filter(|_| verdict != Verdict::Release));
                 }
             }
             _ => {}
         }
+    }
+
+    pub fn note_founding(&mut self, shard: Shard) {
+        self.in_doubt.extend(self.fenced.iter().filter(|it| *it.1 == shard).map(|it| it.0.clone()));
     }
 
     fn change(&mut self, table: TableId, key: &Bytes, facts: &Facts, change: impl Fn(&mut SentFact)) {
@@ -100,7 +117,7 @@ impl Limits {
         self.workflows.get(&(*step, key.clone(), identity.clone())).copied()
     }
 
-    pub fn is_exempt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
+    pub fn is_behind_a_limit(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
         let at_limit = |run: Run| self.is_at_limit(run, scenario, isolated);
         let frozen = |state_key: StateKey| {
             self.sealing.iter().any(|((sealer, _), held)| *held == state_key && at_limit(*sealer))
@@ -110,6 +127,16 @@ impl Limits {
             Some((_, Op::Once { .. })) => self.workflow_of(attempt).is_some_and(stuck),
             _ => stuck(Run::Request(attempt)),
         }
+    }
+
+    /// Whether the attempt or its workflow needs a key that may be in doubt, and that has an isolated replica.
+    pub fn is_behind_doubt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
+        let run = self.workflow_of(attempt).unwrap_or(Run::Request(attempt));
+        let sealing = self.sealing.iter().filter(|((sealer, _), _)| *sealer == run).map(|(_, key)| key.clone());
+        sealing.chain(self.state_keys(run)).filter(|state_key| self.in_doubt.contains(state_key)).any(|(table, key)| {
+            let role = scenario.variant.schema.table(table).expect("a table is a state").role;
+            scenario.layout.replicas(scenario.layout.shard_of(role, &key)).iter().any(|node| isolated.contains(node))
+        })
     }
 
     /// Whether a reachable node has sent this workflow's merge of a new path to an unsealed key that may be full, and

@@ -327,7 +327,11 @@ impl World<'_> {
             Effect::Notice(notice) if notice.contains("has forgotten a fence") => {
                 self.violation = Some(Violation::new("a committed seal is made", format!("node {id} says: {notice}")))
             }
-            Effect::Notice(notice) => self.remark(format!("node {id} says: {notice}")),
+            Effect::Notice(notice) => {
+                let founded = self.scenario.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
+                founded.into_iter().for_each(|(shard, _)| self.flows.limits.note_founding(shard));
+                self.remark(format!("node {id} says: {notice}"))
+            }
             Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
                 self.note_timekeepers(id, &trace);
