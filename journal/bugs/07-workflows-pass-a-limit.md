@@ -42,6 +42,7 @@ and the lost disk. We first took this to be beyond fixing, since the disks that 
 - A volume whose stand-in has handed over to the founder is vetted, and for that one such peer is enough. Any other volume is kept whole: its stand-in never served, so none of its facts was told `full`.
 
 Such a volume may by chance have a fact that only the stand-in and the second lost disk acknowledged, later. That is forgotten with them.
+Until it is vetted it can hold its old facts beside those that it is handed, and so more than the bound, but it shows them to nobody.
 
 **What is left.** Every disk that knew of the stand-in may be lost too, so that the old volume is all there is. An add is acknowledged as soon as two replicas have stored it, and neither is told so. So that volume has the same bytes
 whether its fact was acknowledged or refused, and no rule is right in both cases. We keep the fact. Only a second round in every merge, which told the replicas before the client, could tell the two apart.
