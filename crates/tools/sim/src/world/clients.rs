@@ -146,7 +146,7 @@ impl<'s> World<'s> {
         let (limits, scenario, isolated) = (&self.flows.limits, self.scenario, &self.isolated);
         match () {
             () if self.in_fault_phase => None,
-            () if limits.is_behind_a_limit(attempt, scenario, isolated) => Some("merges at a limit"),
+            () if limits.is_exempt(attempt, scenario, isolated) => Some("requests"),
             () => limits.is_behind_doubt(attempt, scenario, isolated).then_some("requests for a key in doubt"),
         }
     }
