@@ -635,6 +635,7 @@ Seed 6731 of Quillmart, unoptimised, failed "requests finish" once catching up h
 The operator's `cancel` reopens such a key only when all of its replicas answer, as the manual says, since a commit that was forgotten may be on any one, and would erase what is added afterwards. So the test was wrong.
 A request now waits for that replica only if it needs a key whose fence was unsettled when its sender's shard was founded, and that has an isolated replica. It must still finish once the replica is back.
 That seed passed so. In 20,000 seeds of the next schedule, 536 had a key in doubt, and none needed this.
+Someone who had not made the change read it, and found that it excuses no other request, and no request for good.
 
 ## Full carts in the audit
 The audit had exempted every request for a cart of 1,000 facts from its timed rules. It now excuses only a write to a cart that may be full, within 1.2 s of a change in the faults.

@@ -4,7 +4,7 @@ One file for each bug that was known at commit 08985fa, or has been found since:
 Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
 there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), and on [what had only been suspected](suspicions.md). Some numbers above 68 were never used.
 
-The fixes changed what nodes store and send, from format 12 to 14. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+The fixes changed what nodes store and send, from format 12 to 15. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
 
 ## Lost data and wrong answers that need no mistake by an operator
 | | Bug | State |
@@ -113,6 +113,12 @@ The fixes changed what nodes store and send, from format 12 to 14. Each format [
 | 105 | [Forced recovery of a cart's own shard let it be paid for twice](105-forced-recovery-forgets-a-seal.md) | Fixed |
 | 115 | [A failed call was not retried while first attempts kept its service busy](115-retries-starve-behind-first-attempts.md) | Fixed |
 | 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
-| 130 | [One client can keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | **Open** |
+| 130 | [One client could keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | Fixed |
 | 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | **Partly open** |
 | 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
+| 141 | [`cancel` and `resolve` reported success before anything was committed](141-decisions-reported-before-their-commit.md) | Fixed |
+| 170 | [Just after a founding, a shard of five acknowledged writes that were on two disks](170-five-acknowledge-on-two-disks.md) | Fixed |
+| 171 | [`status --ready` passed while a follower was fetching a snapshot](171-ready-while-a-snapshot-is-fetched.md) | Fixed |
+| 172 | [`status --ready` passed although an idle replica could not write](172-ready-with-an-idle-disk-that-hangs.md) | Fixed |
+| 173 | [A late heartbeat could shut a surviving disk out of a forced recovery](173-late-invitation-shuts-a-replica-out.md) | Fixed |
+| 190 | [A service's address with a space in it was accepted, and its calls were never sent](190-address-that-cannot-be-sent.md) | Fixed |

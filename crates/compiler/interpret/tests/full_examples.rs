@@ -118,13 +118,24 @@ fn runs(graph: &mut Machine, prefix: &str) -> Json {
     read(graph, &format!("GET /nodes/a/pages{query}"))["runs"].take()
 }
 
-#[test]
-fn reach_has_pages_of_a_list_that_is_too_long_for_one_reply() {
+fn with_a_long_list() -> (Machine, Vec<String>) {
     let (mut graph, all) = (reach(), Vec::from_iter((0..22_000).map(|node| format!("{node:064}"))));
     for ids in all.chunks(900) {
         assert!(write(&mut graph, &format!("POST /derive {}", json!({ "ids": ids }))) == "200 {}");
     }
-    assert_eq!(write(&mut graph, "GET /nodes/a/reaches"), "422 out_of_range");
+    (graph, all)
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "422 out_of_range")]
+fn reach_lists_all_that_a_node_reaches_in_one_reply() {
+    read(&mut with_a_long_list().0, "GET /nodes/a/reaches");
+}
+
+#[test]
+fn reach_has_pages_of_a_list_that_is_too_long_for_one_reply() {
+    let (mut graph, all) = with_a_long_list();
     assert_eq!(read(&mut graph, "GET /nodes/a/total"), json!({ "total": all.len() }));
     let last_hundred = all[21_900..].iter().map(|id| (id.clone(), json!({ "first": id, "last": id })));
     assert_eq!(runs(&mut graph, &all[21_900][..62]), Json::from_iter(last_hundred));
