@@ -28,3 +28,4 @@ run again. Two fields in a heartbeat: format 13.
 ## Review
 Someone who had not written the fix looked, by reading, for crossing intents, a late request, and a peer that is admitted between its echo and the founding, and found no flaw.
 The random schedules of [18](18-forced-recovery-destroys-logs.md#review) included shards of five that took writes during the command, and found none either.
+A later reader found [173](173-late-invitation-shuts-a-replica-out.md), in which a peer is admitted after the founding by a heartbeat from before it, and [170](170-five-acknowledge-on-two-disks.md).

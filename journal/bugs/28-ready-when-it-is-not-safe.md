@@ -19,4 +19,5 @@ The two tests named `a_cluster_is_not_ready_…` in `operate/src/status/tests.rs
 A rolling restart waits until a nearly full disk has been given room.
 
 ## Review
-Read by someone who had not written it, and not run. No flaw was found.
+Read by someone who had not written it, and not run. No flaw was found. Later readers found other ways in which it was not safe to stop a node: [86](86-ready-with-a-cut-link-or-a-stuck-checkpoint.md),
+[171](171-ready-while-a-snapshot-is-fetched.md) and [172](172-ready-with-an-idle-disk-that-hangs.md).

@@ -20,8 +20,24 @@ With 300,000 waiting, the leader's peak is now 58 MiB in each of two runs. By th
 ## Cost
 The format of the store changes.
 
+## Memory levels off
+Over a run of four minutes the leader's least resident memory had risen from 35 MiB to 51, so a run of twenty minutes was made, on a busy machine. Each node had 16 MiB, and 1,000 carts a second were checked out.
+The provider refused connections from the fourth minute to the ninth, so that 281,000 waited, and all had been paid for by the thirteenth. These are the least and the most MiB in the half minute before each time, without the binary's 9:
+
+| Minute | 1 | 4 | 9 | 12 | 14 | 17 | 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Thousands paid for | 60 | 240 | 240 | 602 | 729 | 908 | 1,088 |
+| Checkout's leader | 33–38 | 37–41 | 40–48 | 54–65 | 50–54 | 51–55 | 50–54 |
+| A follower | 21–24 | 23–28 | 27–33 | 43–53 | 29–33 | 30–33 | 30–33 |
+| A Cart replica | 15–19 | 17–20 | 23–26 | 24–28 | 24–27 | 25–27 | 24–27 |
+| A Stock replica | 13 | 14 | 20–23 | 19–23 | 20 | 19 | 18–21 |
+
+Nothing rose in the last six minutes, in which half as many checkouts again were stored.
+
 ## What is left
-About 25 MiB of the leader's resident memory is held by the allocator and is not in use. Over a run of four minutes the least resident memory rose from 35 MiB to 51, also while the backlog fell.
-The store's index, which had reached its share, is 4 MiB of that. No longer run was made, so it has not been shown where this levels off.
+The level is three times so small a budget, and about 25 MiB of the leader's is held by the allocator and is not in use. In the long run each follower fell behind while the backlog drained, and at least one fetched a snapshot.
+The leader then peaked at 74 MiB with its binary, which is over the 64 that the check allows in its shorter run.
+
+In runs of three and a half minutes, taking blocks of over 8 KiB from the system's allocator lowered the leader's peak from 56 MiB to 45. It was not kept: it is a second allocator, for a constant. Doing without the stacks of freed blocks, and collecting more often, gained 1 MiB at most.
 
 With 16 MiB the backlog took 136 s to drain, and with 32 MiB it took 79 s, both on a busy machine. The check allows 70 s, and a later run of its `rush`, which has 16 MiB again, kept that limit and the one on memory.
