@@ -17,6 +17,25 @@ fn takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
     assert_eq!(cluster.ask("pay second 1"), "Done", "a workflow that needs no counter is refused");
 }
 
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "workflows that need no counter are refused")]
+fn workflows_that_keep_coming_for_a_dead_shard_leave_room_for_others() {
+    let mut cluster = cramped(100);
+    let count_refusals = |cluster: &mut Cluster, numbers: std::ops::Range<u32>| {
+        let is_refused = |n: &u32| {
+            cluster.send(&format!("buy k{n} 1"));
+            cluster.wait(100 * MILLISECOND);
+            cluster.ask(&format!("pay j{n} 1")) != "Done"
+        };
+        numbers.filter(is_refused).count()
+    };
+    assert_eq!(count_refusals(&mut cluster, 0..100), 0, "the load is too heavy even with every shard up");
+    cluster.cut_off.extend(UNITS);
+    count_refusals(&mut cluster, 100..200);
+    assert_eq!(count_refusals(&mut cluster, 200..300), 0, "workflows that need no counter are refused");
+}
+
 #[test]
 fn a_suspended_workflow_answers_only_once_its_unit_is_released() {
     let mut cluster = stocked(1);
