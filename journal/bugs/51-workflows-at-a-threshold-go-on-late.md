@@ -16,17 +16,22 @@ and the ceiling rises only as far as keeps a round of them all to half of that t
 
 A new leader fills the table by a *survey*: one look at each suspended workflow that does not wait at a call, in the turns that reminders, clients and the woken leave (`scheduler/survey.rs`). At first it waited for their reminders.
 
-**What is left.** The survey takes a second for every 2,000 of weight, and longer while it makes way for others. And a node watches at most 2,000 keys. The others are polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that.
-Very many workflows at one key that keeps changing, and still falls short, also use up the turns of the woken, and so leave others to their reminders.
-Until it is looked at, the client of an expensive one may get 504.
-To wake any number, each would have to leave a subscription on the disks of its key's replicas, which must outlast lost disks and be reclaimed. That is possible, and has not been built.
+A node watches at most 2,000 keys, since each watch is renewed every second, and the survey takes a second for every 2,000 of weight. So a workflow that leaves memory now also *subscribes* at its key's replicas (`crdt/subscriptions.rs`).
+That is one message to each, with no answer and no renewal but the next look. A replica keeps a hash of the key and the workflow's number, and when the key changes it tells every replica of the workflow's shard.
+So the leader keeps nothing for each key, and a new leader is woken before it has looked.
+
+**What is left.** A replica keeps subscriptions in an eighth of its memory for work, and drops the oldest beyond that: by default it keeps at least the last 349,000. It loses them at a restart. A workflow with no watch, whose subscription or wake-up is lost at every replica,
+is polled: within 30 s up to a weight of 30,000, which is as many small workflows, and in proportion beyond that. Very many workflows at keys that keep changing, and still fall short, also use up the turns of the woken, and so leave others to their reminders.
+To wake any number, subscriptions would have to be on the replicas' disks, which would add a lookup to every merge, and they would have to outlast lost disks and be reclaimed. That is possible, and has not been built.
+A feed of each shard's changed keys was rejected on paper, since its traffic is the rate of all writes times the number of leaders. So was a watch for each bucket of keys, since in a busy shard every bucket changes all the time.
 
 ## Test
 In `protocols/thresholds.rs`, `suspended_workflows_go_on_within_a_minute_of_their_threshold` failed before the ceiling, and `they_are_woken_by_their_key` and one more before the watches.
-`a_new_leader_wakes_them_too` and one more failed before the survey. `they_are_woken_however_many_keys_they_wait_at` shows what is left, and is expected to fail.
+`a_new_leader_wakes_them_too` and one more failed before the survey. `they_are_woken_however_many_keys_they_wait_at` and two more fail without the subscriptions.
+`they_are_woken_however_little_memory_their_keys_replicas_have` shows what is left, and is expected to fail.
 
 ## Cost
-Each watched key takes a message a second to each of its replicas. Workflows that wait for long are looked at more often: up to about 1,300 ordinary looks a second, where it was about 100. After an election, the survey reads the group's first partition, within the time that looks may have. The format changes. These are reasoned, and not measured.
+Each watched key takes a message a second to each of its replicas, and each look that falls short takes one more. Subscriptions are outside the account of memory. Workflows that wait for long are looked at more often: up to about 1,300 ordinary looks a second, where it was about 100. After an election, the survey reads the group's first partition, within the time that looks may have. The format changes. These are reasoned, and not measured.
 
 ## Review
 Someone who had not written the watches read them, and ran 1,200 of the random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) on them. No leader panicked, and every workflow went on. How soon was not checked.

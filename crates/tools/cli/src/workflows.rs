@@ -38,6 +38,10 @@ pub fn run(args: Args) -> Result<()> {
             row["node"] = json!(leader.name);
             row["version"] = json!(format!("{:016x}", summary.version));
             row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
+            if !summary.units.is_empty() {
+                let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });
+                row["key"] = summary.units.iter().map(shown).collect();
+            }
             writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
         }
     }

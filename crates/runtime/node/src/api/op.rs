@@ -191,6 +191,21 @@ pub enum Outcome {
     HoldLost,
     /// The answer of a workflow that gave up on some seals. A gateway reopens their keys, and gives its flow an `Answer`.
     AnswerAndReopen(Box<AnswerAndReopen>),
+    /// A page of a group's holds, and where the next begins. No flow is given this.
+    Holds {
+        holds: Vec<HeldUnits>,
+        next: Option<u64>,
+    },
+}
+
+/// The units that one take holds in one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldUnits {
+    /// The numbers of the take and of its workflow.
+    pub take: u64,
+    pub workflow: u64,
+    pub table: TableId,
+    pub amounts: Vec<(Bytes, u64)>,
 }
 
 /// Turns a key's facts into the encoding of its value.

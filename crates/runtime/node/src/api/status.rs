@@ -74,6 +74,8 @@ pub struct Status {
     pub awaiting_version: Vec<u64>,
     /// Workflows that met a runtime error after an external call. Only an operator can end them.
     pub errored: Vec<u64>,
+    /// Takes that a forced recovery has left without a workflow. Only an operator can release their units.
+    pub forgotten_takes: Vec<u64>,
     /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
     pub lacks_version: Option<Version>,
     /// The counters with the most takes at this leader in the last second: table, key as hex, and takes a second.
@@ -87,7 +89,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 14] {
+    pub fn problems(&self) -> [(&'static str, u64); 15] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -100,6 +102,7 @@ impl Status {
             ("shard_full", self.full.into()),
             ("workflows_awaiting_version", self.awaiting_version.len() as u64),
             ("errored_workflows", self.errored.len() as u64),
+            ("forgotten_takes", self.forgotten_takes.len() as u64),
             ("lacks_version", self.lacks_version.is_some().into()),
             ("rules_stopped", self.rules_stopped.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
@@ -141,6 +144,9 @@ pub struct WorkflowSummary {
     pub identity: String,
     pub waits_for: WaitsFor,
     pub holds: usize,
+    /// If this is a take that a forced recovery has left without a workflow, the state, the key as hex and the amount
+    /// of the first few of its counters.
+    pub units: Vec<(String, String, u64)>,
     /// Whether the workflow has been moved from memory to the store, from which it is resumed for each retry.
     pub suspended: bool,
     /// The idempotency keys of the external calls that the workflow has begun.

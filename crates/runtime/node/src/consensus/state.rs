@@ -161,6 +161,10 @@ impl DedupTable {
         behind.map(move |(&number, dedup_record)| (OperationId { sender, number }, &dedup_record[..]))
     }
 
+    pub fn of(&self, sender: GroupId) -> impl Iterator<Item = &Bytes> {
+        self.senders.get(&sender).into_iter().flat_map(|sender| sender.dedup_records.values())
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Bytes> {
         self.senders.values().flat_map(|sender| sender.dedup_records.values())
     }

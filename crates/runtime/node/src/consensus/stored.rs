@@ -6,7 +6,7 @@ use crate::bytes::{decode, encode};
 use crate::storage::Disk;
 use crate::storage::key::{Key, Space, split};
 use crate::wire::OperationId;
-use crate::{Bytes, Fence, GroupId, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
+use crate::{Bytes, Fence, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
 /// name that key is given the partition.
@@ -40,6 +40,8 @@ pub enum Name<'a> {
     /// That a workflow of this group has sealed the key for good. A forced recovery of the key's own shard may forget that.
     /// Like the lock before it, this is in the partition of the workflow's answer.
     Sealed(#[serde(skip)] Partition, &'a Bytes),
+    /// All that a take holds while it has keys of [`Name::Hold`]. This is in the first partition, so that it can be listed.
+    StoredHold(#[serde(skip)] Partition, OperationId),
 }
 
 /// What is stored under [`Name::Answer`].
@@ -59,6 +61,7 @@ impl Name<'_> {
     pub const HOLD: u8 = 3;
     pub const JOURNAL: u8 = 4;
     pub const SUSPENDED: u8 = 6;
+    pub const STORED_HOLD: u8 = 13;
 
     pub fn key(&self, disk: &Disk, table: TableId) -> Key {
         let partition = match *self {
@@ -71,6 +74,7 @@ impl Name<'_> {
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
             | Name::Sealed(partition, _)
+            | Name::StoredHold(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)
@@ -90,6 +94,11 @@ impl Name<'_> {
     pub fn of_suspended(stored: &[u8]) -> Option<WorkflowId> {
         postcard::from_bytes(split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED])?).ok()
     }
+
+    /// The take that a stored key is for, if it is a key of [`Name::StoredHold`].
+    pub fn of_stored_hold(stored: &[u8]) -> Option<OperationId> {
+        postcard::from_bytes(split(Space::Group, stored)?.1.strip_prefix(&[Name::STORED_HOLD])?).ok()
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -103,7 +112,7 @@ pub struct Counter {
 /// What has been done for an operation id. A record names its keys, and says nothing of any other.
 #[derive(Serialize, Deserialize)]
 pub enum DedupRecord {
-    Held(TableId, Vec<(Bytes, u64)>),
+    Held(HeldUnits),
     /// The hold was committed or released. A release that overtook its take leaves this record too.
     Settled(TableId, Vec<Bytes>),
     Folded(TableId, Bytes, Outcome),

@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 
+use super::subscriptions::Subscriptions;
 use crate::caller::WAIT_LEASE;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
@@ -19,11 +20,17 @@ pub struct Waiters {
     generations: [HashMap<Key, SmallVec<[Waiter; 1]>>; 2],
     period_ends: Time,
     woken: Vec<Waiter>,
+    pub subscriptions: Subscriptions,
 }
 
 impl Waiters {
     pub fn new(env: &Env) -> Waiters {
-        Waiters { generations: [env.new_map(), env.new_map()], period_ends: env.now, woken: Vec::new() }
+        Waiters {
+            generations: [env.new_map(), env.new_map()],
+            period_ends: env.now,
+            woken: Vec::new(),
+            subscriptions: Subscriptions::default(),
+        }
     }
 
     pub fn add(&mut self, key: &Key, waiter: Waiter) {
@@ -31,12 +38,14 @@ impl Waiters {
     }
 
     pub fn wake(&mut self, key: &[u8]) {
+        self.subscriptions.wake(key);
         for generation in self.generations.iter_mut().filter(|it| !it.is_empty() && !planted(Bug::WaitersNotWoken)) {
             self.woken.extend(generation.remove(key).into_iter().flatten());
         }
     }
 
     pub fn flush(&mut self, env: &mut Env) {
+        self.subscriptions.flush(env);
         // The reply that told a caller to wait may be held for the disk, and this must not overtake it.
         for (node, correlation_id) in self.woken.drain(..) {
             env.outbox.send_durably(node, &Message::FromReplica(correlation_id, FromReplica::Changed));

@@ -242,17 +242,11 @@ impl SuspendedSet {
     /// Lists the set from a position in its directory, whose order is that of the store, so that none ever moves. Gives
     /// some workflows with their positions, and the position that follows them, if there is one.
     pub fn list(&self, cx: &Context, from: u64, bytes: usize) -> (BTreeSet<(u64, WorkflowId)>, Option<u64>) {
-        let home = hashes(&(self.home..self.home + 1));
-        if self.is_empty() || from >= 1 << BITS_IN_PARTITION {
+        if self.is_empty() {
             return (BTreeSet::new(), None);
         }
-        let (stored, end) = cx.disk.cache.scan_groups(home.start + from..home.end, bytes);
-        let keys = stored.iter().map(|(key, _)| &key[..]).chain(cx.proposer.uncommitted_keys());
-        let found = keys.filter_map(|key| {
-            let hash = Some(u64::from(hash_of(key))).filter(|hash| (home.start + from..end).contains(hash))?;
-            Some((hash - home.start, Name::of_suspended(key)?))
-        });
-        (found.collect(), (end < home.end).then_some(end - home.start))
+        let (keys, next) = scan_partition(cx, self.home, from, bytes);
+        (keys.iter().filter_map(|(position, key)| Some((*position, Name::of_suspended(key)?))).collect(), next)
     }
 
     /// The suspended workflow that has locked this key, if any. The checker sees to it that all workflows which seal a key
@@ -275,6 +269,22 @@ impl SuspendedSet {
     fn read<T: serde::de::DeserializeOwned>(&self, cx: &Context, name: Name, table: TableId) -> Option<T> {
         (!self.is_empty()).then(|| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)))?
     }
+}
+
+/// Some keys of a partition from a position on, each with its position, and the position that follows, if there is one.
+/// Those that this leader has written or removed, and not yet committed, are among them.
+pub fn scan_partition(cx: &Context, partition: Partition, from: u64, bytes: usize) -> (Vec<(u64, Key)>, Option<u64>) {
+    let all = hashes(&(partition..partition + 1));
+    if from >= 1 << BITS_IN_PARTITION {
+        return (Vec::new(), None);
+    }
+    let (stored, end) = cx.disk.cache.scan_groups(all.start + from..all.end, bytes);
+    let keys = stored.iter().map(|(key, _)| &key[..]).chain(cx.proposer.uncommitted_keys());
+    let found = keys.filter_map(|key| {
+        let hash = Some(u64::from(hash_of(key))).filter(|hash| (all.start + from..end).contains(hash))?;
+        Some((hash - all.start, key.into()))
+    });
+    (found.collect(), (end < all.end).then_some(end - all.start))
 }
 
 pub fn ends_at_a_call(journal: &[u8]) -> bool {

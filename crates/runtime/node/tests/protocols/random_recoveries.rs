@@ -137,7 +137,7 @@ impl Run {
         for leader in Vec::from_iter(FLOWS.into_iter().filter(|&node| self.cluster.status(node).leader)) {
             for listed in self.cluster.workflows(leader) {
                 if listed.waits_for == WaitsFor::Operator {
-                    if listed.identity.is_empty() {
+                    if listed.identity.is_empty() && listed.units.is_empty() {
                         self.refunded.extend(self.charges(u8::from_str_radix(&listed.key, 16).unwrap()));
                     }
                     self.cluster.input(leader, Input::Cancel { workflow: listed.workflow });

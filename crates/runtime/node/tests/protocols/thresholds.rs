@@ -2,7 +2,7 @@
 
 use becalm_node::{Cx, Flow, MILLISECOND, Program, SECOND, count_work};
 
-use crate::cluster::{Cluster, FLOWS};
+use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 use crate::edits::run;
 use crate::program::{buy, pay, role, ship};
 use crate::suspension::{begin, suspended};
@@ -80,20 +80,55 @@ fn a_new_leader_watches_their_key_once_it_has_looked_at_each() {
     assert_eq!(suspended(&cluster), 0, "workflows go on late");
 }
 
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "workflows go on late")]
-fn they_are_woken_however_many_keys_they_wait_at() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
-    for n in 0..3000 {
+/// Each of so many workflows waits at a key of its own. `meanwhile` runs just before all of their thresholds are reached.
+fn check_many_keys(mut cluster: Cluster, keys: u64, meanwhile: fn(&mut Cluster)) {
+    for n in 0..keys {
         cluster.send(&format!("ship k{n} 1"));
         cluster.wait(MILLISECOND);
     }
     cluster.wait(150 * SECOND);
-    assert_eq!(suspended(&cluster), 3000);
-    (0..3000).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
+    assert_eq!(suspended(&cluster), keys);
+    meanwhile(&mut cluster);
+    (0..keys).for_each(|n| _ = cluster.send(&format!("pay k{n}")));
     cluster.wait(3 * SECOND);
     assert_eq!(suspended(&cluster), 0, "workflows go on late");
+}
+
+#[test]
+fn they_are_woken_however_many_keys_they_wait_at() {
+    check_many_keys(Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30), 3000, |_| {});
+}
+
+#[test]
+fn they_are_woken_although_any_one_replica_has_forgotten_their_subscriptions() {
+    check_many_keys(Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30), 3000, |cluster| {
+        cluster.start(SETS[0]);
+        cluster.wait(SECOND);
+    });
+}
+
+#[test]
+fn a_new_leader_wakes_one_that_it_has_yet_to_look_at() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
+    run(&mut cluster, Some(&LABORIOUS));
+    begin(&mut cluster, (0..1200).map(|n| format!("ship k{} {n}", n % 100)));
+    cluster.wait(100 * SECOND);
+    cluster.start(cluster.leader(FLOWS));
+    cluster.wait(3 * SECOND);
+    assert_eq!(cluster.ask("pay k0"), "Done");
+    cluster.wait(3 * SECOND);
+    assert_eq!(suspended(&cluster), 1188, "workflows go on late");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "workflows go on late")]
+fn they_are_woken_however_little_memory_their_keys_replicas_have() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 18);
+    cluster.tune = Some(|tuning| tuning.flow_bytes = 1 << 30);
+    FLOWS.into_iter().chain([GATE]).for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    check_many_keys(cluster, 3000, |_| {});
 }
 
 #[test]

@@ -73,6 +73,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "`becalm workflows` lists them. Undo or accept each call with its service, or for a key, look there for a payment. \
              Then `becalm cancel`.",
         ),
+        "forgotten_takes" => (
+            "Units are held for requests that a forced recovery has forgotten",
+            "`becalm workflows` lists them. Find out whether they were sold, and release them with `becalm cancel`.",
+        ),
         "rules_stopped" => (
             "A rule is over its budget, so some derived facts are missing",
             "The node's log names the state. Give the nodes more `memory` and restart each; the rule then tries those keys again.",
@@ -127,6 +131,7 @@ mod tests {
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
+            (Status { forgotten_takes: vec![1], ..well() }, "whether they were sold"),
             (Status { errored: vec![1], ..well() }, "Undo or accept each call"),
             (Status { stuck_calls: vec![call; 3], ..well() }, "store-1: 3"),
         ];

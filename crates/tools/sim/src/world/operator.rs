@@ -22,6 +22,13 @@ impl World<'_> {
                 self.note_decision(node, workflow);
                 self.handle(node, Input::Cancel { workflow });
             }
+            // No recovery here forgets anything.
+            if let Some(take) = status.forgotten_takes.first() {
+                return Err(Violation::new(
+                    "no hold is left",
+                    format!("node {node} lists the take {take} as forgotten"),
+                ));
+            }
             if !status.awaiting_version.is_empty() || status.lacks_version.is_some() {
                 self.deploy_both_versions(node, &status)?;
             }

@@ -44,6 +44,7 @@ impl Scheduler {
     pub fn decide(&mut self, cx: &mut Context, id: WorkflowId, decision: Decision) {
         if let Decision::Cancel = decision {
             self.end_doubt(cx, id);
+            self.release_forgotten_take(cx, id);
         }
         let mut is_halted = false;
         self.with_any(cx, id, |workflow, cx, shared| is_halted = workflow.halt_for(cx, shared, &decision));

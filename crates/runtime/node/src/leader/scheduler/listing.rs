@@ -1,6 +1,6 @@
 //! What an operator is shown of a group's workflows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Scheduler;
 use crate::api::BITS_IN_PARTITION;
@@ -24,12 +24,14 @@ impl Scheduler {
         let unreadable = self.unreadable.iter().map(|id| id.0);
         status.awaiting_version.extend(waiting_for(WaitsFor::Program).chain(unreadable));
         status.errored.extend(waiting_for(WaitsFor::Operator).chain(self.thaws.in_doubt.keys().map(|token| token.0)));
+        status.forgotten_takes.extend(BTreeSet::from_iter(self.forgotten_takes.numbers()));
         let lacked = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.lacks_version = status.lacks_version.or(lacked);
         status.stuck_calls.extend(troubled.into_values().filter_map(|it| it.stuck_call));
         status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);
         status.errored.truncate(MAX_REPORTED);
+        status.forgotten_takes.truncate(MAX_REPORTED);
         status.stuck_calls.truncate(MAX_REPORTED);
     }
 
@@ -65,7 +67,8 @@ impl Scheduler {
         let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, now));
         let decided = self.decisions.uncommitted.range(WorkflowId(from)..).take(limit + 1).map(|it| it.1.clone());
         let in_doubt = self.thaws.summaries(WorkflowId(from)).take(limit + 1);
-        let mut workflows = Vec::from_iter(in_memory.chain(decided).chain(in_doubt));
+        let takes = self.forgotten_takes.summaries(cx.env, from, limit + 1);
+        let mut workflows = Vec::from_iter(in_memory.chain(decided).chain(in_doubt).chain(takes));
         workflows.sort_unstable_by_key(|summary| summary.workflow);
         workflows.dedup_by_key(|summary| summary.workflow);
         let next = workflows.get(limit).map(|summary| summary.workflow);

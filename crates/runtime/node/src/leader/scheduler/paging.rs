@@ -121,6 +121,7 @@ impl Scheduler {
         self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
         self.survey.tick(cx.env.now);
+        self.watches.tick(cx.env.now);
         self.look(cx);
         if !self.has_looks_due() {
             self.paging.refunded = 0;

@@ -14,7 +14,7 @@ use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::leader::workflow::{abridged, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WorkflowId, WorkflowSummary};
 
 /// The thaws under way, by token; and their keys.
 pub struct Thaws {
@@ -44,17 +44,8 @@ impl Thaws {
     /// The keys in doubt from this token on, as an operator is shown them.
     pub fn summaries(&self, from: WorkflowId) -> impl Iterator<Item = WorkflowSummary> {
         self.in_doubt.range(from..).map(|(token, (_, key))| WorkflowSummary {
-            workflow: token.0,
-            version: 0,
             key: abridged(key),
-            identity: String::new(),
-            waits_for: WaitsFor::Operator,
-            holds: 1,
-            suspended: false,
-            calls: Vec::new(),
-            may_be_cancelled: true,
-            stuck_call: None,
-            decision_waits_for: None,
+            ..WorkflowSummary::for_an_operator(token.0)
         })
     }
 }

@@ -1,20 +1,25 @@
 //! The keys at which suspended workflows wait for thresholds, each with one watch however many wait there.
 //!
 //! A watch that fires only brings its workflows' next looks forward. So nothing is stored, and the table may be incomplete:
-//! it is bounded, and a new leader fills it by its `survey`. Reminders serve all the same.
+//! it is bounded, and a new leader fills it by its `survey`. Each workflow also subscribes at its keys' replicas, which
+//! costs this leader nothing, and serves where it has no watch. Reminders serve all the same.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::caller::{Owner, RpcId, Work};
+use crate::env::Env;
 use crate::leader::{Context, Numbers};
 use crate::sim_hooks::covered;
-use crate::{Bytes, LastRead, Seen, TableId, WorkflowId};
+use crate::wire::{CorrelationId, KeyRef, Message, ToReplica};
+use crate::{Bytes, LastRead, SECOND, Seen, TableId, Time, WorkflowId};
 
 /// Each watch is renewed at its key's replicas once a second, so a node has at most this many.
 const MAX_WATCHES: usize = 2000;
 /// What a watch takes up beside its key, and what a workflow does at each of its keys.
 const WATCH_BYTES: usize = 800;
 const WAITER_BYTES: usize = 100;
+/// What a workflow takes up once it is woken.
+const WOKEN_BYTES: usize = 24;
 
 /// A key, and the digest of what was seen under it.
 type Sight = (TableId, Bytes, u64);
@@ -28,6 +33,9 @@ pub struct Watches {
     by_workflow: BTreeMap<WorkflowId, Vec<Number>>,
     /// The workflows whose keys have changed, and which have yet to be looked at, in that order.
     pub woken: VecDeque<WorkflowId>,
+    /// The workflows whose subscriptions have fired since those were last added to `woken`, and when they next are.
+    notified: BTreeSet<WorkflowId>,
+    notified_until: Time,
     bytes: usize,
 }
 
@@ -40,13 +48,14 @@ struct Watch {
 impl Watches {
     /// Notes a workflow that leaves memory after a `read` which fell short, as far as there is room.
     pub fn add(&mut self, cx: &mut Context, numbers: &mut Numbers, id: WorkflowId, read: &LastRead) {
+        read.seen.iter().for_each(|seen| subscribe(cx.env, id, read.table, seen));
         for seen in &read.seen {
             let sight = (read.table, seen.key.clone(), seen.digest);
             let known = self.numbers.get(&sight).copied();
-            let is_full =
-                self.bytes + self.woken.len() * WAITER_BYTES >= cx.env.share(cx.env.config.tuning.flow_bytes) / 8;
+            let is_full = self.bytes + self.woken.len() * WAITER_BYTES >= room(cx.env);
             if is_full || known.is_none() && self.watches.len() >= cx.env.share(MAX_WATCHES) {
-                return;
+                // Its subscriptions are heeded only if it has no watch at all.
+                return self.remove(cx, id);
             }
             let number = known.unwrap_or_else(|| self.begin(cx, WorkflowId(numbers.next()), sight));
             if self.watches.get_mut(&number).is_some_and(|watch| watch.workflows.insert(id)) {
@@ -65,6 +74,21 @@ impl Watches {
         self.numbers.insert(sight.clone(), number);
         self.watches.insert(number, Watch { sight, rpc, workflows: BTreeSet::new() });
         number
+    }
+
+    pub fn note_wake(&mut self, env: &Env, id: WorkflowId) {
+        if !self.has(id) && (self.notified.len() + self.woken.len()) * WOKEN_BYTES < room(env) {
+            self.notified.insert(id);
+        }
+    }
+
+    /// Wakes the notified once a second, since each replica notifies, and a key may change all the time. This needs no
+    /// timer, because Raft's ticks are frequent enough.
+    pub fn tick(&mut self, now: Time) {
+        if now >= self.notified_until {
+            self.notified_until = now + SECOND;
+            self.woken.extend(std::mem::take(&mut self.notified));
+        }
     }
 
     pub fn has(&self, id: WorkflowId) -> bool {
@@ -93,4 +117,15 @@ impl Watches {
             self.woken.push_back(id);
         }
     }
+}
+
+fn room(env: &Env) -> usize {
+    env.share(env.config.tuning.flow_bytes) / 8
+}
+
+/// This is sent once, and takes no credits: it has no answer, and follows a read of the same key that took some.
+fn subscribe(env: &mut Env, workflow: WorkflowId, table: TableId, Seen { key, digest }: &Seen) {
+    let request = ToReplica::Subscribe { digest: *digest, workflow };
+    let message = Message::ToReplica(CorrelationId::new(0, 0), KeyRef { table, key }, request);
+    env.config.layout.replicas(env.shard_of(table, key)).iter().for_each(|&node| env.outbox.send(node, &message));
 }

@@ -252,6 +252,7 @@ impl Workflow {
             identity: abridged(identity),
             waits_for,
             holds: self.obligations.holds().count(),
+            units: Vec::new(),
             calls: self
                 .obligations
                 .calls

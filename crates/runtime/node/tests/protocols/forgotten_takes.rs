@@ -1,0 +1,80 @@
+//! Units that a forced recovery leaves held, with no workflow to settle them, are listed for an operator to release.
+
+use becalm_node::{Input, NodeId, SECOND, WaitsFor};
+
+use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::stocked;
+
+fn recover(cluster: &mut Cluster, shard: [NodeId; 3]) {
+    shard[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.clear();
+    cluster.found(shard[2]);
+    cluster.wait(10 * SECOND);
+}
+
+/// Releases the takes that the status names, each of which must be listed with its one unit. Returns their number.
+fn release_what_is_listed(cluster: &mut Cluster) -> usize {
+    let mut count = 0;
+    for leader in FLOWS {
+        for workflow in cluster.status(leader).forgotten_takes {
+            let listed = cluster.workflows(leader).into_iter().find(|it| it.workflow == workflow).unwrap();
+            assert!(listed.waits_for == WaitsFor::Operator && listed.may_be_cancelled);
+            assert_eq!(listed.units, [("units".into(), "75".into(), 1)]);
+            cluster.input(leader, Input::Cancel { workflow });
+            count += 1;
+        }
+    }
+    cluster.wait(SECOND);
+    assert!(FLOWS.into_iter().all(|node| cluster.status(node).forgotten_takes.is_empty()));
+    count
+}
+
+#[test]
+fn the_units_of_forgotten_workflows_are_listed_and_those_of_others_are_not() {
+    // After the longer wait, workflows are suspended and their holds are in the store.
+    for (groups, wait) in [(1, SECOND), (1, 40 * SECOND), (3, SECOND), (3, 40 * SECOND)] {
+        let mut cluster = Cluster::with_groups(groups);
+        (0..12).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+        (0..4).for_each(|n| _ = cluster.send(&format!("book known{n} 1")));
+        cluster.wait(wait);
+        cluster.cut_off.insert(FLOWS[2]);
+        cluster.wait(3 * SECOND);
+        (0..8).for_each(|n| _ = cluster.send(&format!("book forgotten{n} 1")));
+        cluster.wait(wait);
+        recover(&mut cluster, FLOWS);
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.ask("count u"), "Units([0])");
+        assert_eq!((release_what_is_listed(&mut cluster), cluster.ask("count u")), (8, "Units([8])".into()));
+        cluster.wait(100 * SECOND);
+        assert_eq!(release_what_is_listed(&mut cluster), 0);
+    }
+}
+
+#[test]
+fn so_are_those_of_a_forgotten_take_by_a_workflow_that_is_known() {
+    let mut cluster = stocked(2);
+    cluster.disconnect(&crate::cluster::SETS, &FLOWS);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.cut_links.clear();
+    cluster.wait(2 * SECOND);
+    recover(&mut cluster, FLOWS);
+    assert_eq!(cluster.ask("count u"), "Units([0])", "it has taken a unit again");
+    assert_eq!((release_what_is_listed(&mut cluster), cluster.ask("count u")), (1, "Units([1])".into()));
+}
+
+#[test]
+fn so_are_those_whose_settlement_the_counter_has_forgotten() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.cut_off.insert(UNITS[2]);
+    cluster.stuck = None;
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("buy k 1"), "sealed ");
+    recover(&mut cluster, UNITS);
+    assert_eq!((release_what_is_listed(&mut cluster), cluster.ask("count u")), (1, "Units([1])".into()));
+}
