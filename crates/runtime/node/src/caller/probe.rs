@@ -30,7 +30,7 @@ pub enum Purpose {
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
     /// The outcome is `Sealed` if this very hold has been committed, and `HoldLost` if it is lost.
     /// A commit that is about to be made gives the digest of its `note`, since one with another note is another decision.
-    Confirm { note: Option<u128> },
+    Confirm { note: Option<u64> },
 }
 
 impl Probe {

@@ -10,7 +10,7 @@ mod judging;
 
 use std::mem::replace;
 
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::peers::Peers;
 use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
@@ -322,7 +322,7 @@ impl Quorum {
                 &Stage::Probe(Probe { purpose: Purpose::Confirm { note }, token, .. }),
             ) => {
                 let seal = SealPayload::decode(payload);
-                let is_own = seal.token == token && note.is_none_or(|note| note == xxh3_128(seal.note));
+                let is_own = seal.token == token && note.is_none_or(|note| note == xxh3_64(seal.note));
                 return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)

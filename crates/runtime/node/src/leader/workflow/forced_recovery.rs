@@ -15,7 +15,7 @@
 //!
 //! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
@@ -126,7 +126,7 @@ impl Workflow {
 
     fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState, op: Option<&Op>) -> RpcId {
         let probe = |fence: &Fence| {
-            let note = self.obligations.note_for(fence, op).map(|note| xxh3_128(note));
+            let note = self.obligations.note_for(fence, op).map(|note| xxh3_64(note));
             let probe =
                 Probe { purpose: Purpose::Confirm { note }, token: fence.token, doubted_below: shared.doubted_below };
             (fence.table, fence.key.clone(), probe)
