@@ -248,6 +248,24 @@ fn workflows_are_listed_and_only_those_that_made_no_call_can_be_cancelled() {
     wait_for(|| printed(&fleet.becalm("workflows .")).contains("no leader answers for desk-1").then_some(()));
 }
 
+#[test]
+fn a_cancellation_names_the_replica_that_it_waits_for() {
+    let fleet = Fleet::running();
+    let queue = r#"POST /desks/front/queue {"id": 0}"#;
+    fleet.client(1).assert_waits(queue);
+    let listed = || serde_json::from_slice::<Value>(&fleet.becalm("workflows . --json").stdout).ok();
+    let workflow = wait_for(|| listed().filter(|it| it["may_be_cancelled"] == true));
+    fleet.stop(3);
+    wait_for(|| listed().filter(|it| it["node"] != "desk-3" && it["may_be_cancelled"] == true));
+    let command = format!("cancel . desk-1 {}", workflow["workflow"]);
+    assert!(fleet.fails(&command).contains("It waits for `desk-3`"));
+
+    fleet.start_prepared(3);
+    // The command must be repeated if the lead has moved meanwhile.
+    wait_for(|| (fleet.becalm(&command).status.success() || fleet.status()["healthy"] == true).then_some(()));
+    assert_eq!(fleet.client(1).send(queue).1["code"], "cancelled");
+}
+
 fn assert_no_secret_shows(fleet: &Fleet) {
     let read = |name: &str| fs::read_to_string(fleet.path(name)).unwrap();
     let mut shown = vec![read("cluster.toml"), printed(&fleet.becalm("status .")), fleet.status().to_string()];
