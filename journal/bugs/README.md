@@ -87,7 +87,7 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 64 | [One large key took its replicas to many times its size](64-large-key-exhausts-its-replicas.md) | Fixed |
 | 65 | [Anyone could make `poll`, `ledger` and `chat` answer 422 for ever](65-examples-answer-422-for-ever.md) | **Partly open** |
 | 66 | [A gateway that can serve says for 15 s that it cannot](66-gateway-is-unhealthy-while-a-shard-is-down.md) | Fixed |
-| 67 | [A draining gateway closes idle connections unread](67-draining-gateway-breaks-requests.md) | Fixed |
+| 67 | [A draining gateway closes idle connections unread](67-draining-gateway-breaks-requests.md) | **Partly open** |
 | 68 | [A gateway with room for four requests finishes almost none](68-small-gateway-finishes-nothing.md) | Fixed |
 
 ## Found while those were being fixed
@@ -113,12 +113,22 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 105 | [Forced recovery of a cart's own shard let it be paid for twice](105-forced-recovery-forgets-a-seal.md) | Fixed |
 | 115 | [A failed call was not retried while first attempts kept its service busy](115-retries-starve-behind-first-attempts.md) | Fixed |
 | 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
-| 130 | [One client could keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | Fixed |
+| 130 | [One client could keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | **Partly open** |
 | 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | **Partly open** |
 | 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
 | 141 | [`cancel` and `resolve` reported success before anything was committed](141-decisions-reported-before-their-commit.md) | Fixed |
+| 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | Fixed |
+| 160 | [A drain cut off answers and requests that were under way](160-drain-cuts-off-what-is-under-way.md) | Fixed |
+| 161 | [Strangers who kept connecting to the peer port stopped a node](161-strangers-stall-a-node.md) | Fixed |
+| 162 | [External calls left connections behind, beyond the node's files](162-calls-leave-connections-behind.md) | Fixed |
+| 163 | [A connection to a service kept the memory of its longest response](163-connections-keep-long-buffers.md) | Fixed |
+| 164 | [A target that began with `https://` was not found](164-https-target-is-not-found.md) | Fixed |
+| 165 | [Behind the manual's HAProxy, a client that read nothing stopped all the others](165-one-client-stalls-all-behind-haproxy.md) | Fixed |
+| 166 | [A service whose name could not be looked up held up the calls to every other](166-one-name-stops-all-lookups.md) | Fixed |
+| 167 | [Behind the manual's HAProxy, a rolling restart failed requests](167-haproxy-refuses-in-a-rolling-restart.md) | Fixed |
 | 170 | [Just after a founding, a shard of five acknowledged writes that were on two disks](170-five-acknowledge-on-two-disks.md) | Fixed |
 | 171 | [`status --ready` passed while a follower was fetching a snapshot](171-ready-while-a-snapshot-is-fetched.md) | Fixed |
 | 172 | [`status --ready` passed although an idle replica could not write](172-ready-with-an-idle-disk-that-hangs.md) | Fixed |
 | 173 | [A late heartbeat could shut a surviving disk out of a forced recovery](173-late-invitation-shuts-a-replica-out.md) | Fixed |
+| 174 | [Workflows that keep coming for a dead shard take the room of all others](174-dead-shard-takes-the-room-of-others.md) | **Open** |
 | 190 | [A service's address with a space in it was accepted, and its calls were never sent](190-address-that-cannot-be-sent.md) | Fixed |
