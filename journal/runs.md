@@ -8,6 +8,59 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### e512c12
+The runs that bear most on the changes to founding, readiness and operators' commands, five at a time on eight cores of their own. This was not the whole check.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `deck` | 30005 | 126,005 | Held |  |
+| `volumes` | 30018 | 45,093 | Held |  |
+| `recovery` | 30026 | 59,539 | Held |  |
+| `recovery-groups` | 30027 | 41,805 | Held |  |
+| `recovery-five` | 30028 | 46,124 | Held |  |
+| `stale-survivors` | 30031 | 60,260 | Held |  |
+| `backups` | 30035 | 54,814 | Held |  |
+| `bare-mounts` | 30036 | 8,854 | Held |  |
+| `cut-link` | 30051 | 15,115 | Held |  |
+| `second-payments-groups` | 30055 | 133,851 | Held |  |
+
+### e37b904
+Likewise, for the changes to operators' commands and forced recoveries, and to long answers.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `deck` | 29005 | 128,151 | Held |  |
+| `hostile` | 29019 | 82,995 | Held |  |
+| `recovery-groups` | 29027 | 44,252 | Held |  |
+| `stale-checkouts` | 29029 | 54,458 | Held |  |
+| `stale-checkouts-groups` | 29030 | 49,882 | Held |  |
+| `stale-survivors` | 29031 | 68,781 | Held |  |
+| `stale-commands` | 29052 | 186,938 | Held |  |
+| `stale-commands-groups` | 29053 | 194,591 | Held |  |
+| `second-payments` | 29054 | 133,647 | Held |  |
+| `backup-payments-groups` | 29059 | 115,145 | Held |  |
+
+### 0306771
+Likewise, for the fix of [bug 131](bugs/131-forced-recovery-forgets-a-resolve.md). Commands now fail while a replica is away, so only `backup-payments` and its twin, which ran on busy cores, forget a decision that had taken effect.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-groups` | 28002 | 190,849 | Held |  |
+| `upgrades` | 28017 | 114,558 | Held |  |
+| `recovery` | 28026 | 59,728 | Held |  |
+| `recovery-groups` | 28027 | 43,783 | Held |  |
+| `recovery-five` | 28028 | 40,081 | Held |  |
+| `stale-checkouts` | 28029 | 50,417 | Held |  |
+| `stale-checkouts-groups` | 28030 | 60,112 | Held |  |
+| `stale-survivors` | 28031 | 62,151 | Held |  |
+| `new-provider` | 28034 | 47,691 | Held |  |
+| `stale-commands` | 28052 | 195,386 | Held |  |
+| `stale-commands-groups` | 28053 | 181,667 | Held |  |
+| `second-payments` | 28054 | 126,587 | Held |  |
+| `second-payments-groups` | 28055 | 128,026 | Held |  |
+| `backup-payments` | 28058 | 101,229 | Held |  |
+| `backup-payments-groups` | 28059 | 105,333 | Held |  |
+
 ### e0987a7
 The whole check ran once, by `verify/check 27000 11` on 16 cores of its own, with `rush` afterwards. It made 4,291,189 attempts.
 51 of the 52 runs held, and none found a wrong answer.
