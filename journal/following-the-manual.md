@@ -37,6 +37,8 @@ Here the manual says that something is forgotten, and the checker rightly finds 
 - For a key in doubt, `workflows` shows only hex without `--program`. And a request that is sent again gets the service's old answer, even after a refund or with another total, so the operator must look once more.
 - `status` told the operator to delete data that was set aside without waiting until it was not the only copy, to mend a service whose calls were only withheld, and to run `init` on a shard that was lost whole.
 
+After the fixes of [170](bugs/170-five-acknowledge-on-two-disks.md) to [173](bugs/173-late-invitation-shuts-a-replica-out.md), a majority's lost disks (with three replicas and five), its lost anchors (with five) and a rolling restart were followed again, with no finding.
+
 ## A kill at any step
 Real processes cannot be killed at a chosen packet, so `node/tests/protocols/recovery_under_traffic.rs` does that on the scripted cluster. It recovers each role, with three replicas and five and with three groups, from lost disks and from lost anchors,
 while adds, increments and rival checkouts keep coming. A node is killed at each of the first 50 packets, and then at every seventeenth, sometimes with an unsynced log. Nothing may be forgotten, or be charged twice.

@@ -34,6 +34,16 @@ The provider refused connections from the fourth minute to the ninth, so that 28
 
 Nothing rose in the last six minutes, in which half as many checkouts again were stored.
 
+Five more runs had 500 checkouts a second for ten minutes, with one fault from the second minute to the eighth. Each ended healthy, with no workflow left and no operator. These are the most MiB of any node, again without the binary:
+
+| Fault | Minute 2 | 4 | 6 | 8 | 10 | Paid for, each second of the fault |
+| --- | --- | --- | --- | --- | --- | --- |
+| One of two shards of Checkout down | 27 | 26 | 28 | 28 | 28 | 250 |
+| One of two shards of Cart down | 33 | 36 | 36 | 34 | 37 | 117, which is [a bug](174-dead-shard-takes-the-room-of-others.md) |
+| One of two shards of Stock down | 33 | 34 | 33 | 34 | 37 | 122, likewise |
+| One disk of each shard takes 200 ms to sync | 29 | 30 | 35 | 34 | 36 | 495 |
+| The link between the two leaders cut | 34 | 36 | 34 | 35 | 35 | 495 |
+
 ## What is left
 The level is three times so small a budget, and about 25 MiB of the leader's is held by the allocator and is not in use. In the long run each follower fell behind while the backlog drained, and at least one fetched a snapshot.
 The leader then peaked at 74 MiB with its binary, which is over the 64 that the check allows in its shorter run.
