@@ -95,3 +95,24 @@ fn each_role_is_built_under_the_name_that_its_nodes_look_for() {
         assert!(dir.path().join("bin").join(node.binary()).exists(), "nothing was built for {}", node.name);
     }
 }
+
+/// With its usual stack, `rustc` crashes on this.
+#[test]
+fn a_workflow_that_starts_with_many_hundreds_of_values_is_built() {
+    let each = |part: &str| String::from_iter((0..250).map(|index| part.replace('#', &index.to_string())));
+    let text = format!(
+        r#"role Desk by key: Int, replicas 3 {} request add({}) = POST "/"
+        add {} |> once p0 at Desk[p1] ordered "first" |> reply [sum([{}]), sum([{}]), sum([{}])]"#,
+        each("setting s#: Int = 1\n"),
+        each("p#: Int,"),
+        each("|> let q# = p#\n"),
+        each("p#,"),
+        each("q#,"),
+        each("s#,"),
+    );
+    let dir = tempdir().unwrap();
+    std::fs::write(dir.path().join("hundreds.calm"), text).unwrap();
+    let mut becalm = Command::new(env!("CARGO_BIN_EXE_becalm"));
+    becalm.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache")).env_remove("RUST_MIN_STACK");
+    assert!(becalm.args(["build", ".", "--dir", "."]).current_dir(&dir).status().unwrap().success());
+}

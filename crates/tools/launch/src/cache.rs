@@ -25,6 +25,10 @@ use crate::group::Group;
 /// Our workspace, less the crates that emitted code has no use for.
 const RUNTIME: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/runtime.rs"));
 
+/// The stack for each of `rustc`'s threads, of which only the part that is used takes memory. Its usual stack is
+/// too small for a workflow that starts with many hundreds of values.
+const RUSTC_STACK: usize = 256 << 20;
+
 /// A cargo package, less its manifest.
 pub struct Package<'a> {
     /// Packages of one name take turns in one folder, so the cache does not grow with every edit.
@@ -76,6 +80,7 @@ impl Cache {
         let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
         cargo.args(["build", "--release", "--message-format=json-render-diagnostics", "--target-dir"]).arg(&target);
         cargo.current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::piped());
+        cargo.env("RUST_MIN_STACK", std::env::var_os("RUST_MIN_STACK").unwrap_or(RUSTC_STACK.to_string().into()));
         let group = Group::new()?;
         let output = group.spawn(&mut cargo).context("is Rust installed? See https://rustup.rs")?.wait_with_output()?;
         ensure!(output.status.success(), "cargo could not build {}", folder.display());
