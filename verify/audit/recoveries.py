@@ -79,7 +79,7 @@ class Recoveries(Backups):
             return await asyncio.gather(*(send_through(shop, spare, op, cart, body, **options) for cart, body in bodies.items()))
 
         async def work(shop, rng):
-            # The units that a forgotten checkout held stay held, as the manual says. So this item is never counted.
+            # The units that a forgotten checkout held are released only as the operator comes to them. So this item is never counted.
             carts = await filled_carts(shop, rng, 40)
             orders, _ = new_orders(shop, rng, carts), shop.staples.pop(0)
             self.provider.withhold(0.3, 5, 25, 45)

@@ -58,12 +58,17 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
     assert_eq!(wait_for(errored)["calls"], json!([key]));
     assert_eq!(send(&fleet, "GET /desks/front/tickets"), 0);
 
-    fleet.ok(&format!("cancel . desk-1 {}", listed["workflow"]));
+    // A cancellation needs every replica. It is repeated if the lead moves back to this one meanwhile.
+    assert!(fleet.start(leader).status.success());
+    wait_for(|| {
+        let has_ended = |listing: std::process::Output| listing.status.success() && listing.stdout.is_empty();
+        let is_cancelled = fleet.becalm(&format!("cancel . desk-1 {}", listed["workflow"])).status.success();
+        (is_cancelled || has_ended(fleet.becalm("workflows . --json"))).then_some(())
+    });
     let (status, body) = fleet.client(leader % 3 + 1).send(RAFFLE);
     assert_eq!((status, &body["code"]), (500, &json!("abandoned")));
     assert_eq!(send(&fleet, "GET /desks/front/tickets"), 1);
     assert!(keys.try_iter().all(|again| again == key));
-    assert!(fleet.start(leader).status.success());
     fleet.await_health();
 }
 
