@@ -213,6 +213,13 @@ impl Caller {
         unfinished.any(|it| it.sending.tries >= ENOUGH_TRIES || self.windows.of(it.target).is_silent())
     }
 
+    /// Whether some part of an RPC waits for a receiver that has answered nobody in this span of time, up to `now`.
+    pub fn awaits_a_receiver_failing_for(&mut self, rpc: RpcId, span: Micros, now: Time) -> bool {
+        let all = self.rpcs.get(rpc).into_iter().flat_map(|rpc| &rpc.work.sub_requests);
+        let mut unfinished = all.filter(|it| !matches!(it.exchange, Exchange::Done(_)));
+        unfinished.any(|it| self.windows.of(it.target).has_failed_for(span, now))
+    }
+
     /// Moves an RPC's queued sub-requests ahead of all ordinary work. A standing queue may otherwise never come to them.
     pub fn hurry(&mut self, now: Time, rpc: RpcId) {
         let all = self.rpcs.get(rpc).into_iter().flat_map(|it| it.work.sub_requests.iter().zip(0..));

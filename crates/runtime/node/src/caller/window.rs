@@ -4,12 +4,12 @@
 //! are independent, so a slow shard holds up only what is meant for it.
 
 use super::peers::Need;
-use super::{ENOUGH_TRIES, RESEND_DELAY, Target};
+use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, Shard, Time};
+use crate::{Credits, MAX_GROUPS, Micros, Shard, Time};
 
 /// The class of ordinary work. Only settlements and overdue steps come before it, since others wait for what they hold.
 pub const ORDINARY: usize = 1;
@@ -31,6 +31,8 @@ pub struct Window {
     newest: (Time, Time),
     /// How many rounds of timeouts there have been since the last answer, and when the last began.
     timeouts: (u8, Time),
+    /// Since when those rounds have followed each other without a break.
+    failing_since: Time,
 }
 
 impl Windows {
@@ -104,9 +106,22 @@ impl Window {
 
     /// Timeouts that come together count once, since one pause of this node's own can cause any number.
     pub fn timed_out(&mut self, now: Time) {
+        if !self.is_failing(now) {
+            self.failing_since = now;
+        }
         if now >= self.timeouts.1 + RESEND_DELAY {
             self.timeouts = (self.timeouts.0.saturating_add(1), now);
         }
+    }
+
+    /// Whether the receiver has been tried throughout this span of time, up to `now`, and has answered nothing.
+    pub fn has_failed_for(&self, span: Micros, now: Time) -> bool {
+        self.is_failing(now) && now >= self.failing_since + span
+    }
+
+    /// A receiver that nobody has tried lately may be back.
+    fn is_failing(&self, now: Time) -> bool {
+        self.timeouts.0 > 0 && now < self.timeouts.1 + WAIT_LEASE
     }
 
     pub fn is_silent(&self) -> bool {
@@ -124,7 +139,7 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MILLISECOND, Micros};
+    use crate::MILLISECOND;
 
     /// In milliseconds: sub-requests that began and finished at these times, and when one begun at 1000 may be resent.
     fn resend_not_before(finished: &[(Micros, Micros)]) -> Micros {

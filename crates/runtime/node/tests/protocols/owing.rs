@@ -17,9 +17,7 @@ fn takes_that_gave_up_on_a_dead_shard_leave_room_for_other_workflows() {
     assert_eq!(cluster.ask("pay second 1"), "Done", "a workflow that needs no counter is refused");
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "workflows that need no counter are refused")]
 fn workflows_that_keep_coming_for_a_dead_shard_leave_room_for_others() {
     let mut cluster = cramped(100);
     let count_refusals = |cluster: &mut Cluster, numbers: std::ops::Range<u32>| {
@@ -34,6 +32,10 @@ fn workflows_that_keep_coming_for_a_dead_shard_leave_room_for_others() {
     cluster.cut_off.extend(UNITS);
     count_refusals(&mut cluster, 100..200);
     assert_eq!(count_refusals(&mut cluster, 200..300), 0, "workflows that need no counter are refused");
+    cluster.cut_off.clear();
+    cluster.wait(SECOND);
+    assert_eq!(["increment u more", "buy later 1"].map(|it| cluster.ask(it)), ["Done", "sealed "]);
+    cluster.quiesce();
 }
 
 #[test]

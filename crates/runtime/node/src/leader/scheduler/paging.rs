@@ -2,6 +2,8 @@
 //! keep no other out. Each is brought back for a *look* when its reminder is due, when its key changes,
 //! or when its client asks.
 
+use std::collections::BTreeSet;
+
 use super::{Act, Scheduler};
 use crate::caller::{Owner, WAIT_LEASE};
 use crate::consensus::{Answer, Resident};
@@ -145,6 +147,9 @@ impl Scheduler {
         let is_short = self.is_short(cx.env);
         if now >= self.paging.search_at {
             self.paging.search_at = now + SEARCH_EVERY;
+            if is_short {
+                self.stop_waiting_for_dead_shards(cx);
+            }
             let waiting = self.running.values().filter(|it| it.should_be_suspended(now, suspend_after, is_short));
             self.paging.waiting = waiting.map(|workflow| (workflow.footprint().memory, workflow.id)).collect();
             self.paging.waiting.sort_unstable();
@@ -165,6 +170,14 @@ impl Scheduler {
                 self.page_out(cx, id, Some(journal));
                 cx.proposer.may_end_entry(cx.env);
             }
+        }
+    }
+
+    /// Workflows that kept coming for a dead shard would otherwise fill the group, with seconds of waiting each.
+    fn stop_waiting_for_dead_shards(&mut self, cx: &mut Context) {
+        let in_vain = self.running.values().filter(|it| it.awaits_a_dead_shard(cx));
+        for id in BTreeSet::from_iter(in_vain.map(|workflow| workflow.id)) {
+            self.with(cx, id, Workflow::lose_patience);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
+use super::steps::GIVE_UP;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::bytes::encode;
 use crate::consensus::Answer;
@@ -18,6 +19,8 @@ pub struct WaitHistory {
     pub since: Time,
     /// The number of attempts that have failed since then.
     failures: u32,
+    /// Whether it waits for a shard that has been found dead, and so is given no time to answer.
+    is_in_vain: bool,
 }
 
 /// A number of failures that is enough to take any backoff to its limit.
@@ -25,12 +28,14 @@ const MANY_FAILURES: u32 = 16;
 /// What takes longer than this is waiting for a frozen key or an operator, or for a shard that is down.
 pub const TIME_TO_ANSWER: Micros = 3 * SECOND;
 
+const ONE_TRY: Micros = SECOND / 10;
+
 const MOST_BYTES_LISTED: usize = 1000;
 
 impl WaitHistory {
     pub(super) fn new(now: Time, is_long: bool) -> WaitHistory {
         let failures = if is_long { MANY_FAILURES } else { 0 };
-        WaitHistory { since: now, failures }
+        WaitHistory { since: now, failures, is_in_vain: false }
     }
 
     /// Counts a failure, and returns the pause before the next attempt, by exponential backoff.
@@ -74,7 +79,29 @@ impl Workflow {
     /// A shard is given time to answer, or a slow one never could.
     fn may_be_suspended(&self, now: Time) -> bool {
         let will_give_up = matches!(self.state, State::Working { give_up_at: Some(_), .. });
-        self.can_be_dropped() && !will_give_up && (!self.awaits_a_shard() || now >= self.wait.since + TIME_TO_ANSWER)
+        let has_had_time = self.wait.is_in_vain || now >= self.wait.since + TIME_TO_ANSWER;
+        self.can_be_dropped() && !will_give_up && (!self.awaits_a_shard() || has_had_time)
+    }
+
+    /// Whether the workflow waits for a shard that has answered nobody for as long as a step would wait for it. A step gets
+    /// one try of its own first.
+    pub fn awaits_a_dead_shard(&self, cx: &mut Context) -> bool {
+        let now = cx.env.now;
+        let rpcs = match &self.state {
+            State::Working { rpc, .. } if now >= self.wait.since + ONE_TRY => std::slice::from_ref(rpc),
+            State::Settling { .. } | State::Answering(_) | State::Answered => &self.settlement_rpcs,
+            _ => &[],
+        };
+        !self.journal.suspended && rpcs.iter().any(|&rpc| cx.caller.awaits_a_receiver_failing_for(rpc, GIVE_UP, now))
+    }
+
+    /// Gives up the step that waits for a dead shard if it may, and otherwise lets the workflow be suspended.
+    pub fn lose_patience(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        covered("no time given to a dead shard");
+        match self.state {
+            State::Working { give_up_at: Some(_), .. } => self.give_up(cx, shared),
+            _ => self.wait.is_in_vain = true,
+        }
     }
 
     /// Whether what the workflow has asked of other shards is getting done, however slowly. A look begins that afresh, so if
