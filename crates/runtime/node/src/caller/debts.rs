@@ -3,15 +3,14 @@
 //! A key runs up a debt when it is expensive, or asks while there is a queue. Debts halve every second. Other keys have
 //! no entry, so an ordinary request pays only for a look into an empty table.
 
-use super::window::ORDINARY;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
 use crate::{Credits, SECOND, Time};
 
-/// Work that costs less than this is ordinary. Each doubling beyond it is one class further back in the queue.
+/// Work that costs less than this is ordinary. Each doubling beyond it is one step further back in the queue.
 pub const EXPENSIVE: Credits = 32;
 
-/// A hash of a key, with its role and whether it is a workflow's.
+/// A hash of a key, with its role and what is asked of it.
 pub type Account = u64;
 
 pub struct Debts {
@@ -24,6 +23,14 @@ pub struct Debt {
     pub owed: Credits,
     /// What the key's last expensive request cost, which is the estimate for its next.
     pub last_cost: Credits,
+}
+
+impl Debt {
+    /// The debt by which a request of this rank is queued. A key that owes twice as much as another then has half as many
+    /// ranks ahead of any point in the queue, so the two are served equally. By debt alone, it would get nothing.
+    pub fn at_rank(self, rank: usize) -> Credits {
+        if self.owed < EXPENSIVE { self.owed } else { self.owed.saturating_mul(1 + rank as Credits) }
+    }
 }
 
 impl Debts {
@@ -56,7 +63,18 @@ impl Debts {
     }
 }
 
-/// The class in a queue of work that costs or owes this much.
-pub fn class_of(credits: Credits) -> usize {
-    ORDINARY + (credits / EXPENSIVE).checked_ilog2().map_or(0, |doublings| 1 + doublings as usize)
+/// The class in a queue of work that costs this much, at a key that owes this much. Each step back has two classes: an
+/// even one for expensive work, and an odd one for cheap work.
+pub fn class_of(cost: Credits, owed: Credits) -> usize {
+    let steps = (cost.saturating_add(owed) / EXPENSIVE).checked_ilog2().map_or(0, |doublings| 1 + doublings as usize);
+    2 * steps + usize::from(cost < EXPENSIVE)
+}
+
+/// How many steps behind ordinary work a class is.
+pub fn steps_back(class: usize) -> usize {
+    class / 2
+}
+
+pub fn is_cheap(class: usize) -> bool {
+    class % 2 == 1
 }

@@ -5,12 +5,13 @@
 
 use super::debts::{EXPENSIVE, class_of};
 use super::peers::Need;
+use super::window::URGENT;
 use super::work::{Exchange, SubRequest};
 use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, Micros, Outcome, Shard, Time};
+use crate::{Credits, Micros, Outcome, RequestId, Shard, Time};
 
 /// Resends back off to this.
 const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;
@@ -35,6 +36,11 @@ impl Sending {
         Sending { credits: 0, sent_at: None, due: Time::MAX, is_queued: false, backoff: RESEND_DELAY, tries: 0 };
 }
 
+/// A request's rank in the queue of every window. Ids are spread evenly over 16 ranks, by Fibonacci hashing.
+fn rank_of(request: RequestId) -> usize {
+    (request.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 60) as usize
+}
+
 impl Caller {
     /// Sends a sub-request if its window has room, and otherwise queues it.
     pub(super) fn offer(&mut self, env: &mut Env, id: CorrelationId) {
@@ -50,12 +56,12 @@ impl Caller {
         let class = match rpc.owner {
             // A coordinator works under its owner's credits.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
-            Some(Owner::Settlement { .. } | Owner::Thaw(_)) => 0,
+            Some(Owner::Settlement { .. } | Owner::Thaw(_)) => URGENT,
             // Nobody waits for these, and there may be thousands at a shard that is down.
-            Some(Owner::Watch(_)) => class_of(EXPENSIVE),
-            Some(Owner::Request(_)) => class_of(rpc.cost.max(debt.last_cost).saturating_add(debt.owed)),
+            Some(Owner::Watch(_)) => class_of(EXPENSIVE, 0),
+            Some(Owner::Request(request)) => class_of(rpc.cost.max(debt.last_cost), debt.at_rank(rank_of(request))),
             // Work that has begun is not held to account for a key, since others made that key popular.
-            _ => class_of(rpc.cost.max(debt.last_cost)),
+            _ => class_of(rpc.cost.max(debt.last_cost), 0),
         };
         if window.admits(class) {
             return self.send(env, id);
@@ -67,7 +73,12 @@ impl Caller {
             // All ordinary work counts alike here, or in a surge every workflow would fall behind every read.
             self.debts.charge(sub_request.account, if sub_request.cost < EXPENSIVE { 1 } else { sub_request.cost });
         }
-        self.windows.enqueue(since, sub_request.target, class, id);
+        let rank = match rpc.owner {
+            // What has been sent has been admitted here, so its rank has no say in its resends.
+            Some(Owner::Request(request)) if sub_request.sending.sent_at.is_none() => Some(rank_of(request)),
+            _ => None,
+        };
+        self.windows.enqueue(since, sub_request.target, class, rank, id);
     }
 
     fn send(&mut self, env: &mut Env, id: CorrelationId) {
@@ -217,7 +228,7 @@ impl Caller {
     pub fn hurry(&mut self, now: Time, rpc: RpcId) {
         let all = self.rpcs.get(rpc).into_iter().flat_map(|it| it.work.sub_requests.iter().zip(0..));
         for (sub_request, index) in all.filter(|it| it.0.sending.is_queued) {
-            self.windows.enqueue(now, sub_request.target, 0, CorrelationId::new(rpc, index));
+            self.windows.enqueue(now, sub_request.target, URGENT, None, CorrelationId::new(rpc, index));
         }
     }
 

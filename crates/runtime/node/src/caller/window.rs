@@ -3,16 +3,17 @@
 //! Every send takes credits from its window, and a sub-request that finds too few waits in that window's queue. Windows
 //! are independent, so a slow shard holds up only what is meant for it.
 
+use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target};
 use crate::env::Env;
-use crate::flow_control::{LONGEST_WAIT, Queue};
+use crate::flow_control::{LONGEST_WAIT, Queue, STANDING};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, Shard, Time};
+use crate::{Credits, MAX_GROUPS, Micros, Shard, Time};
 
-/// The class of ordinary work. Only settlements and overdue steps come before it, since others wait for what they hold.
-pub const ORDINARY: usize = 1;
+/// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
+pub const URGENT: usize = 0;
 
 pub struct Windows {
     /// The windows of each shard, by role and shard: that of its replicas, and then those of its groups' leaders.
@@ -26,6 +27,8 @@ pub struct Window {
     /// The credits that the receiver has granted, and those that are in use.
     pub size: Credits,
     used: Credits,
+    /// The most that a receiver grants.
+    greatest: Credits,
     pub queue: Queue<CorrelationId>,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
@@ -35,7 +38,8 @@ pub struct Window {
 
 impl Windows {
     pub fn new(env: &Env) -> Windows {
-        let shard = |_| std::array::from_fn(|_| Window { size: *env.config.tuning.credits.end(), ..Window::default() });
+        let greatest = *env.config.tuning.credits.end();
+        let shard = |_| std::array::from_fn(|_| Window { size: greatest, greatest, ..Window::default() });
         let all = env.config.layout.roles.iter().map(|shards| (0..shards.len()).map(shard).collect()).collect();
         Windows { all, backlogged: Vec::new() }
     }
@@ -44,12 +48,12 @@ impl Windows {
         &mut self.all[shard.role as usize][shard.index as usize][index(need)]
     }
 
-    pub fn enqueue(&mut self, now: Time, target: Target, class: usize, id: CorrelationId) {
+    pub fn enqueue(&mut self, now: Time, target: Target, class: usize, rank: Option<usize>, id: CorrelationId) {
         let is_same = |other: &(Shard, Need)| other.0 == target.0 && index(other.1) == index(target.1);
         if self.of(target).queue.is_empty() && !self.backlogged.iter().any(is_same) {
             self.backlogged.push(target);
         }
-        self.of(target).queue.push(now, class, id);
+        self.of(target).queue.push_ranked(now, class, rank, id);
     }
 
     /// When some queue next has an entry to send or to expire.
@@ -82,8 +86,24 @@ impl Window {
     /// Expensive work may only begin in the first half of the window. With [`Window::take`], that leaves ordinary work
     /// a quarter of it. The dearest may begin only in the first eighth: the grant shrinks until the receiver keeps up with
     /// such work, and must then still be enough for a leader's requests, which take several round trips.
+    ///
+    /// The cheap work of keys in debt is held back like that only as far as the receiver is short. A busy key would
+    /// otherwise queue because of its debt, and so stay in debt.
     fn has_room(&self, class: usize) -> bool {
-        self.used < self.size.div_ceil(1 << class.saturating_sub(ORDINARY).min(3)) || planted(Bug::NoCredits)
+        let share = if is_cheap(class) { self.ease().max(0.5) } else { 0.5 };
+        let room = (0..steps_back(class).min(3)).fold(f64::from(self.size), |room, _| room * share);
+        f64::from(self.used) < room || planted(Bug::NoCredits)
+    }
+
+    /// This is 1 while the receiver grants all that it can and answers promptly, and falls to 0 as it does not. A
+    /// receiver that waits for its disk, or leaves some sub-requests unanswered, has no reason to shrink its grant.
+    fn ease(&self) -> f64 {
+        let (sent_at, answered_at) = self.newest;
+        if self.timeouts.1 > Time::MIN && answered_at < self.timeouts.1 + LONGEST_WAIT {
+            return 0.0;
+        }
+        let round_trip: Micros = answered_at - sent_at;
+        (f64::from(self.size) / f64::from(self.greatest)).min(STANDING as f64 / round_trip.max(STANDING) as f64)
     }
 
     /// Takes credits for work of this cost, and returns how many.
@@ -124,7 +144,10 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{MILLISECOND, Micros};
+    use crate::MILLISECOND;
+    use crate::caller::debts::class_of;
+
+    const ORDINARY: usize = 1;
 
     /// In milliseconds: sub-requests that began and finished at these times, and when one begun at 1000 may be resent.
     fn resend_not_before(finished: &[(Micros, Micros)]) -> Micros {
@@ -148,6 +171,35 @@ mod tests {
     #[test]
     fn nor_is_one_whose_shard_has_stopped() {
         assert_eq!(resend_not_before(&[(600, 900)]), 1000);
+    }
+
+    /// The credits that work of this class can take, one at a time.
+    fn room(mut window: Window, class: usize) -> Credits {
+        while window.admits(class) {
+            window.take(1);
+        }
+        window.used
+    }
+
+    /// A window that has been granted `size` of 64 credits, and whose last answer took so many milliseconds.
+    fn granted(size: Credits, round_trip: Micros) -> Window {
+        let newest = (Time(1000 * MILLISECOND), Time((1000 + round_trip) * MILLISECOND));
+        Window { size, greatest: 64, newest, ..Window::default() }
+    }
+
+    #[test]
+    fn a_key_in_debt_is_held_back_only_as_far_as_its_receiver_is_short() {
+        let in_debt = class_of(1, 1000);
+        assert_eq!([64, 48, 32, 16].map(|size| room(granted(size, 1), in_debt)), [64, 21, 4, 2]);
+        assert_eq!([50, 75, 100, 500].map(|round_trip| room(granted(64, round_trip), in_debt)), [64, 19, 8, 8]);
+        let mut after_a_timeout = granted(64, 1);
+        after_a_timeout.timed_out(Time(500 * MILLISECOND));
+        assert_eq!(room(after_a_timeout, in_debt), 8);
+    }
+
+    #[test]
+    fn expensive_work_is_held_back_even_if_its_receiver_is_not_short() {
+        assert_eq!([32, 64, 1000].map(|cost| room(granted(64, 1), class_of(cost, 0))), [32, 16, 8]);
     }
 
     #[test]

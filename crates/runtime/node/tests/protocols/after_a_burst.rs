@@ -9,16 +9,16 @@ use crate::edits::run;
 use crate::program::role;
 use crate::suspension::suspended;
 
-/// A key is read 20 times in each round trip of 10 ms, which takes a third of the credits, and once `burst` times more.
+/// A key is read `rate` times in each round trip of 10 ms, for which there are 64 credits, and once `burst` times more.
 /// Returns how many requests are in flight after ten seconds.
-fn backlog_of_a_busy_key(burst: usize) -> u64 {
+fn backlog_of_a_busy_key(rate: usize, burst: usize) -> u64 {
     let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
     cluster.ask("count u");
     let leader = cluster.leader(UNITS);
     cluster.disconnect(&[leader], &[GATE]);
     (0..burst).for_each(|_| _ = cluster.send("count u"));
     for _ in 0..1000 {
-        (0..20).for_each(|_| _ = cluster.send("count u"));
+        (0..rate).for_each(|_| _ = cluster.send("count u"));
         cluster.wait(10 * MILLISECOND);
         cluster.deliver_lost(leader, GATE);
     }
@@ -27,14 +27,14 @@ fn backlog_of_a_busy_key(burst: usize) -> u64 {
 
 #[test]
 fn a_busy_key_may_use_a_third_of_the_credits() {
-    assert_eq!(backlog_of_a_busy_key(0), 0);
+    assert_eq!(backlog_of_a_busy_key(20, 0), 0);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a key is still held back ten seconds after its burst")]
 fn a_busy_key_is_served_as_before_once_its_burst_is_over() {
-    assert_eq!(backlog_of_a_busy_key(300), 0, "a key is still held back ten seconds after its burst");
+    for rate in [20, 60] {
+        assert_eq!(backlog_of_a_busy_key(rate, 300), 0, "a key is still held back ten seconds after its burst");
+    }
 }
 
 const BUDGET: usize = 2_000_000;
