@@ -6,7 +6,8 @@
 //!
 //! Work that passes through several queues would lose in each, and little of it would come to its end. So it can have a
 //! *rank*, which is the same in all of them, as in DAGOR (Zhou et al., SoCC 2018). A standing queue gives the turn of a
-//! ranked entry to the best rank. Whatever has got through one queue then gets through any that is no more overloaded.
+//! ranked entry to the best rank among the recent ones. What has got through one queue then gets through any that is no
+//! more overloaded. Older entries have missed their turn, or the backlog of an overload would hold up those that come after.
 
 use std::collections::VecDeque;
 
@@ -129,9 +130,9 @@ impl<T> Class<T> {
         }
         let arrival = |entries: &VecDeque<(Time, T)>| entries.back().map(|newest| newest.0);
         let (unranked, ranked) = self.lists.split_first_mut().expect("the class has an entry");
-        match arrival(unranked) >= ranked.iter().filter_map(arrival).max() {
-            true => unranked.pop_back(),
-            false => ranked.iter_mut().find_map(VecDeque::pop_back),
+        match ranked.iter().filter_map(arrival).max().filter(|&newest| Some(newest) > arrival(unranked)) {
+            Some(newest) => ranked.iter_mut().find_map(|it| it.pop_back_if(|entry| entry.0 + STANDING >= newest)),
+            None => unranked.pop_back(),
         }
     }
 
@@ -176,6 +177,11 @@ mod tests {
         let entries = [(1, Some(5)), (2, Some(0)), (3, Some(0)), (4, Some(2))];
         assert_eq!(served_by_rank(&entries, 10), [1, 2, 3, 4]);
         assert_eq!(served_by_rank(&entries, 100), [3, 2, 4, 1]);
+    }
+
+    #[test]
+    fn a_backlog_of_good_ranks_does_not_hold_up_a_newcomer() {
+        assert_eq!(served_by_rank(&[(1, Some(0)), (2, Some(0)), (99, Some(5))], 100), [99, 2, 1]);
     }
 
     #[test]
