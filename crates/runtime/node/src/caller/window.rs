@@ -32,6 +32,8 @@ pub struct Window {
     pub queue: Queue<CorrelationId>,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
+    /// The longest of the recent round trips, and until when it counts as recent.
+    slowest: (Micros, Time),
     /// How many rounds of timeouts there have been since the last answer, and when the last began.
     timeouts: (u8, Time),
 }
@@ -88,22 +90,23 @@ impl Window {
     /// such work, and must then still be enough for a leader's requests, which take several round trips.
     ///
     /// The cheap work of keys in debt is held back like that only as far as the receiver is short. A busy key would
-    /// otherwise queue because of its debt, and so stay in debt.
+    /// otherwise queue because of its debt, and so stay in debt. It always leaves a sixteenth for others to begin in.
     fn has_room(&self, class: usize) -> bool {
-        let share = if is_cheap(class) { self.ease().max(0.5) } else { 0.5 };
-        let room = (0..steps_back(class).min(3)).fold(f64::from(self.size), |room, _| room * share);
-        f64::from(self.used) < room || planted(Bug::NoCredits)
+        let share = match steps_back(class).min(3) {
+            0 => 1.0,
+            steps => {
+                let for_each = if is_cheap(class) { self.ease().max(0.5) } else { 0.5 };
+                std::iter::repeat_n(for_each, steps).product::<f64>().min(15.0 / 16.0)
+            }
+        };
+        f64::from(self.used) < share * f64::from(self.size) || planted(Bug::NoCredits)
     }
 
     /// This is 1 while the receiver grants all that it can and answers promptly, and falls to 0 as it does not. A
     /// receiver that waits for its disk, or leaves some sub-requests unanswered, has no reason to shrink its grant.
     fn ease(&self) -> f64 {
-        let (sent_at, answered_at) = self.newest;
-        if self.timeouts.1 > Time::MIN && answered_at < self.timeouts.1 + LONGEST_WAIT {
-            return 0.0;
-        }
-        let round_trip: Micros = answered_at - sent_at;
-        (f64::from(self.size) / f64::from(self.greatest)).min(STANDING as f64 / round_trip.max(STANDING) as f64)
+        let promptness = STANDING as f64 / self.slowest.0.max(STANDING) as f64;
+        (f64::from(self.size) / f64::from(self.greatest)).min(promptness)
     }
 
     /// Takes credits for work of this cost, and returns how many.
@@ -120,10 +123,15 @@ impl Window {
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
         self.timeouts.0 = 0;
+        let round_trip = now - sent_at;
+        if round_trip >= self.slowest.0 || now >= self.slowest.1 {
+            self.slowest = (round_trip, now + 2 * round_trip);
+        }
     }
 
     /// Timeouts that come together count once, since one pause of this node's own can cause any number.
     pub fn timed_out(&mut self, now: Time) {
+        self.slowest = (LONGEST_WAIT, now + LONGEST_WAIT);
         if now >= self.timeouts.1 + RESEND_DELAY {
             self.timeouts = (self.timeouts.0.saturating_add(1), now);
         }
@@ -183,18 +191,29 @@ mod tests {
 
     /// A window that has been granted `size` of 64 credits, and whose last answer took so many milliseconds.
     fn granted(size: Credits, round_trip: Micros) -> Window {
-        let newest = (Time(1000 * MILLISECOND), Time((1000 + round_trip) * MILLISECOND));
-        Window { size, greatest: 64, newest, ..Window::default() }
+        let mut window = Window { size, greatest: 64, ..Window::default() };
+        window.answered(Time(0), Time(round_trip * MILLISECOND));
+        window
     }
 
     #[test]
     fn a_key_in_debt_is_held_back_only_as_far_as_its_receiver_is_short() {
         let in_debt = class_of(1, 1000);
-        assert_eq!([64, 48, 32, 16].map(|size| room(granted(size, 1), in_debt)), [64, 21, 4, 2]);
-        assert_eq!([50, 75, 100, 500].map(|round_trip| room(granted(64, round_trip), in_debt)), [64, 19, 8, 8]);
+        assert_eq!([64, 48, 32, 16].map(|size| room(granted(size, 1), in_debt)), [60, 21, 4, 2]);
+        assert_eq!([50, 75, 100, 500].map(|round_trip| room(granted(64, round_trip), in_debt)), [60, 19, 8, 8]);
         let mut after_a_timeout = granted(64, 1);
         after_a_timeout.timed_out(Time(500 * MILLISECOND));
         assert_eq!(room(after_a_timeout, in_debt), 8);
+    }
+
+    #[test]
+    fn a_slow_answer_counts_for_twice_as_long_as_it_took_whatever_is_answered_meanwhile() {
+        let after_a_quick_answer = |at: Micros| {
+            let mut window = granted(64, 100);
+            window.answered(Time(at * MILLISECOND), Time(at * MILLISECOND));
+            room(window, class_of(1, 1000))
+        };
+        assert_eq!([299, 300].map(after_a_quick_answer), [8, 60]);
     }
 
     #[test]

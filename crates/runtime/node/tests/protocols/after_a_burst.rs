@@ -37,6 +37,31 @@ fn a_busy_key_is_served_as_before_once_its_burst_is_over() {
     }
 }
 
+/// The shard's disks sync every 80 ms. A read of a key that has not changed needs no sync.
+#[test]
+fn a_greedy_key_whose_writes_wait_for_the_disk_holds_up_no_reads_of_others() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.credits, tuning.log_bytes) = (64..=64, 1 << 30));
+    SETS.into_iter().for_each(|node| _ = cluster.hung_logs.insert(node, Default::default()));
+    let (mut reads, mut waits) = (Vec::new(), Vec::new());
+    for tick in 0..1000 {
+        (0..10).for_each(|n| _ = cluster.send(&format!("raise greedy a{tick:04}{n}")));
+        reads.push((tick, cluster.send(&format!("read k{tick}"))));
+        cluster.drain();
+        cluster.now += 5 * MILLISECOND;
+        (0..=GATE).for_each(|node| cluster.flush(node));
+        cluster.drain();
+        for node in SETS.into_iter().filter(|_| tick % 16 == 15) {
+            let batches = cluster.hung_logs[&node].len();
+            cluster.sync_together(node, batches);
+        }
+        let answered = reads.extract_if(.., |read| cluster.answer_so_far(read.1).is_some());
+        waits.extend(answered.filter(|read| read.0 >= 400).map(|read| 5 * (tick - read.0)));
+    }
+    waits.sort();
+    let (median, tail) = (waits[waits.len() / 2], waits[waits.len() * 9 / 10]);
+    assert!(tail < 20, "half of the reads wait for {median} ms, and a tenth for {tail} ms");
+}
+
 const BUDGET: usize = 2_000_000;
 
 /// The node has as many places for calls as a real one with this budget, and each workflow has an identity of 50 KB.
