@@ -113,6 +113,9 @@ impl Caller {
         if let Some(sent_at) = sending.sent_at.filter(|_| sending.credits > 0) {
             self.windows.of(*target).give_back(sending.credits);
             self.windows.of(*target).answered(sent_at, now);
+            if sending.tries == 1 {
+                self.windows.of(*target).measured(now - sent_at, now);
+            }
         }
         *sending = Sending { sent_at: sending.sent_at, ..Sending::NEW };
     }

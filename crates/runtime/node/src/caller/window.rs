@@ -7,7 +7,7 @@ use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target};
 use crate::env::Env;
-use crate::flow_control::{LONGEST_WAIT, Queue, STANDING};
+use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
 use crate::{Credits, MAX_GROUPS, Micros, Shard, Time};
@@ -32,6 +32,8 @@ pub struct Window {
     pub queue: Queue<CorrelationId>,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
+    /// The shortest round trip so far, which is what the network takes.
+    quickest: Option<Micros>,
     /// The longest of the recent round trips, and until when it counts as recent.
     slowest: (Micros, Time),
     /// How many rounds of timeouts there have been since the last answer, and when the last began.
@@ -105,7 +107,8 @@ impl Window {
     /// This is 1 while the receiver grants all that it can and answers promptly, and falls to 0 as it does not. A
     /// receiver that waits for its disk, or leaves some sub-requests unanswered, has no reason to shrink its grant.
     fn ease(&self) -> f64 {
-        let promptness = STANDING as f64 / self.slowest.0.max(STANDING) as f64;
+        let prompt = self.quickest.unwrap_or(0) + RESEND_DELAY;
+        let promptness = prompt as f64 / self.slowest.0.max(prompt) as f64;
         (f64::from(self.size) / f64::from(self.greatest)).min(promptness)
     }
 
@@ -123,7 +126,11 @@ impl Window {
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
         self.timeouts.0 = 0;
-        let round_trip = now - sent_at;
+    }
+
+    /// Notes the round trip of a sub-request that was sent only once. Any other's answer may be to an earlier copy.
+    pub fn measured(&mut self, round_trip: Micros, now: Time) {
+        self.quickest = Some(round_trip.min(self.quickest.unwrap_or(round_trip)));
         if round_trip >= self.slowest.0 || now >= self.slowest.1 {
             self.slowest = (round_trip, now + 2 * round_trip);
         }
@@ -189,10 +196,11 @@ mod tests {
         window.used
     }
 
-    /// A window that has been granted `size` of 64 credits, and whose last answer took so many milliseconds.
+    /// A window that has been granted `size` of 64 credits, and whose last answer took so many milliseconds longer than its first.
     fn granted(size: Credits, round_trip: Micros) -> Window {
         let mut window = Window { size, greatest: 64, ..Window::default() };
-        window.answered(Time(0), Time(round_trip * MILLISECOND));
+        window.measured(0, Time(0));
+        window.measured(round_trip * MILLISECOND, Time(round_trip * MILLISECOND));
         window
     }
 
@@ -200,7 +208,7 @@ mod tests {
     fn a_key_in_debt_is_held_back_only_as_far_as_its_receiver_is_short() {
         let in_debt = class_of(1, 1000);
         assert_eq!([64, 48, 32, 16].map(|size| room(granted(size, 1), in_debt)), [60, 21, 4, 2]);
-        assert_eq!([50, 75, 100, 500].map(|round_trip| room(granted(64, round_trip), in_debt)), [60, 19, 8, 8]);
+        assert_eq!([100, 150, 200, 500].map(|round_trip| room(granted(64, round_trip), in_debt)), [60, 19, 8, 8]);
         let mut after_a_timeout = granted(64, 1);
         after_a_timeout.timed_out(Time(500 * MILLISECOND));
         assert_eq!(room(after_a_timeout, in_debt), 8);
@@ -209,11 +217,18 @@ mod tests {
     #[test]
     fn a_slow_answer_counts_for_twice_as_long_as_it_took_whatever_is_answered_meanwhile() {
         let after_a_quick_answer = |at: Micros| {
-            let mut window = granted(64, 100);
-            window.answered(Time(at * MILLISECOND), Time(at * MILLISECOND));
+            let mut window = granted(64, 200);
+            window.measured(0, Time(at * MILLISECOND));
             room(window, class_of(1, 1000))
         };
-        assert_eq!([299, 300].map(after_a_quick_answer), [8, 60]);
+        assert_eq!([599, 600].map(after_a_quick_answer), [8, 60]);
+    }
+
+    #[test]
+    fn a_receiver_is_not_slow_for_being_far_away() {
+        let mut window = Window { size: 64, greatest: 64, ..Window::default() };
+        [200, 290].into_iter().for_each(|round_trip| window.measured(round_trip * MILLISECOND, Time(0)));
+        assert_eq!(room(window, class_of(1, 1000)), 60);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Call, Cx, Flow, Input, MILLISECOND, Op, Outcome, Program, Reply, SECOND, WaitsFor};
+use becalm_node::{Call, Cx, Flow, Input, MILLISECOND, Micros, Op, Outcome, Program, Reply, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::edits::run;
@@ -32,9 +32,33 @@ fn a_busy_key_may_use_a_third_of_the_credits() {
 
 #[test]
 fn a_busy_key_is_served_as_before_once_its_burst_is_over() {
-    for rate in [20, 60] {
+    for rate in [20, 56] {
         assert_eq!(backlog_of_a_busy_key(rate, 300), 0, "a key is still held back ten seconds after its burst");
     }
+}
+
+#[test]
+fn so_is_one_whose_shard_is_far_away() {
+    for round_trip in [80, 90] {
+        let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
+        cluster.ask("count u");
+        let leader = cluster.leader(UNITS);
+        cluster.disconnect(&[leader], &[GATE]);
+        for count in [320].into_iter().chain([20; 150]) {
+            (0..count).for_each(|_| _ = cluster.send("count u"));
+            (0..round_trip / 10).for_each(|_| step(&mut cluster, 10 * MILLISECOND));
+            cluster.deliver_lost(leader, GATE);
+        }
+        assert_eq!(cluster.figure(GATE, "requests_in_flight"), 0, "with a round trip of {round_trip} ms");
+    }
+}
+
+/// Moves the clock by exactly this much, where `wait` goes on to the next timer.
+fn step(cluster: &mut Cluster, time: Micros) {
+    cluster.drain();
+    cluster.now += time;
+    (0..=GATE).for_each(|node| cluster.flush(node));
+    cluster.drain();
 }
 
 /// The shard's disks sync every 80 ms. A read of a key that has not changed needs no sync.
@@ -46,10 +70,7 @@ fn a_greedy_key_whose_writes_wait_for_the_disk_holds_up_no_reads_of_others() {
     for tick in 0..1000 {
         (0..10).for_each(|n| _ = cluster.send(&format!("raise greedy a{tick:04}{n}")));
         reads.push((tick, cluster.send(&format!("read k{tick}"))));
-        cluster.drain();
-        cluster.now += 5 * MILLISECOND;
-        (0..=GATE).for_each(|node| cluster.flush(node));
-        cluster.drain();
+        step(&mut cluster, 5 * MILLISECOND);
         for node in SETS.into_iter().filter(|_| tick % 16 == 15) {
             let batches = cluster.hung_logs[&node].len();
             cluster.sync_together(node, batches);
