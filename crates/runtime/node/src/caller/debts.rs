@@ -10,6 +10,9 @@ use crate::{Credits, SECOND, Time};
 /// Work that costs less than this is ordinary. Each doubling beyond it is one step further back in the queue.
 pub const EXPENSIVE: Credits = 32;
 
+/// A key that owes this much has the least share of a window. A deeper debt only puts it further back in the queue.
+const DEEP: Credits = 4 * EXPENSIVE;
+
 /// A hash of a key, with its role and what is asked of it.
 pub type Account = u64;
 
@@ -26,10 +29,10 @@ pub struct Debt {
 }
 
 impl Debt {
-    /// The debt by which a request of this rank is queued. A key that owes twice as much as another then has half as many
-    /// ranks ahead of any point in the queue, so the two are served equally. By debt alone, it would get nothing.
+    /// The debt by which a request of this rank is queued. Of two keys that are deep in debt, one that owes twice as much
+    /// has half as many ranks ahead of any point in the queue, so they are served equally. By debt alone, it would get nothing.
     pub fn at_rank(self, rank: usize) -> Credits {
-        if self.owed < EXPENSIVE { self.owed } else { self.owed.saturating_mul(1 + rank as Credits) }
+        if self.owed < DEEP { self.owed } else { self.owed.saturating_mul(1 + rank as Credits) }
     }
 }
 
