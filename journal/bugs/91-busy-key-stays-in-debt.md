@@ -1,17 +1,29 @@
 # 91. A busy key stays in debt after its burst is over
 
-**This is still open.** No answer is wrong, and other keys are not held up.
-
 ## How it showed
 Random program 900073, at overload seed 900073, has three keys that most requests use. A greedy client kept its gateway busy for 4 s, without using any key. Four seconds later a quarter of all requests were still late,
 while every shard granted all its credits. With debts turned off (`--plant NoDebts`), all are prompt.
 
 ## Cause
-A key runs up a debt whenever one of its requests queues, and a key that is deep in debt may use only an eighth of the credits. If its usual traffic needs more than that, it queues because of its debt, and so stays in debt.
-On a real node that takes over 512 requests of one key in flight at one gateway.
+A key runs up a debt whenever one of its requests queues, and a key that was deep in debt could use only an eighth of the credits. If its usual traffic needed more than that, it queued because of its debt, and so stayed in debt.
+On a real node that took over 512 requests of one key in flight at one gateway.
 
-## What was tried
-Letting debtors have half of the window while the grant is at its greatest only moved the boundary: 84% were prompt, and not 77%. A key that is busy cannot be told from one that is greedy, except by what its shard can bear.
+## Fix
+A debt always decides the order of the queue, but it limits a key's share of the window only as far as the receiver is short (`Window::has_room`). Each of the first three steps of debt used to halve that share.
+It now multiplies it by the part of the greatest grant that is still granted, and by a half at worst. So a key that its shard can bear stops queueing, and its debt drains, while a greedy one shrinks the grant and is soon back at an eighth.
+
+A receiver also counts as short while its answers take over 100 ms longer than its quickest, and for 0.9 s after a timeout. Debtors always leave a sixteenth of the window. Expensive requests are limited as before.
+
+An earlier attempt let debtors have half of the window while the grant was at its greatest. That only moved the boundary: 84% were prompt, and not 77%.
 
 ## Test
-`a_busy_key_is_served_as_before_once_its_burst_is_over`, in `node/tests/protocols/after_a_burst.rs`, is expected to fail. The test before it shows that the same traffic is served if there was no burst.
+`a_busy_key_is_served_as_before_once_its_burst_is_over`, in `node/tests/protocols/after_a_burst.rs`, was expected to fail. It now passes, and also with a key that needs seven eighths of the credits. The tests of greedy clients and of expensive keys are unchanged.
+
+## Cost
+A greedy key now uses whatever its shard can do in an iteration of 8 ms, so others can wait that long there. At a shard that is bound by its disk they can wait 100 ms longer before the key is held back. Both are reasoned, and not measured.
+A key can still stay in debt if it needs over fifteen sixteenths of the credits, or for as long as its shard's answers keep timing out. No format changes.
+
+## Review
+An independent review found two flaws in the first version, which judged a receiver by its newest answer, against 50 ms, and kept none of the window back.
+- A greedy key whose writes waited for slow syncs took every credit, and other keys' reads waited up to 85 ms for one (`a_greedy_key_whose_writes_wait_for_the_disk_holds_up_no_reads_of_others`).
+- A key stayed in debt at a healthy shard that was 80 ms away (`so_is_one_whose_shard_is_far_away`).

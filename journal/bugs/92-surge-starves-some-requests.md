@@ -1,6 +1,6 @@
 # 92. A surge leaves some kinds of request far less than their share
 
-**This is still open.** No answer is wrong, and the shards stay fully used.
+**Part of this is still open**: workflows can take a shard from requests. No answer is wrong, and the shards stay fully used.
 
 ## How it showed
 In the simulator's surges, each kind of request must keep 30% of its rate, and all together 70%, counting none for more than its rate before.
@@ -12,11 +12,26 @@ In the simulator's surges, each kind of request must keep 30% of its rate, and a
 | `limits.calm` 11 and 59 | 65 to 69% in all, although more requests are answered than before the surge. |
 
 ## Cause
-A request queues anew at each step, and a surge lets only some through at each. In `limits.calm`, workflows take three times their share of a shard: their leader has credits of its own there, and their steps never expire.
+There were three.
+- A request queued anew at each step, and a surge lets only some through at each.
+- A key had one debt for its replicas and for its leader. The first three steps of `mark` put its key in debt, and its fourth then waited behind every new workflow at that leader.
+- A shard grants the same credits to each caller. In `limits.calm`, workflows take three times their share of a shard: their leader has credits of its own there, and their steps never expire. **This one is open.**
+
+## Fix
+Each request has one of 16 ranks, the same at all of its steps, as in DAGOR. Where a standing queue would serve its newest entry, it serves the best rank that came within 50 ms of that one (`flow_control/queue.rs`).
+Resends, workflows' steps and rules have no rank, and are served as before. What a key asks of its leader now has a debt of its own.
+
+In Quillmart's seed 24, `item` keeps 65% of its rate, and not 33%. In `oddments` 0, 12 and 18, `mark` keeps all of its rate.
 
 ## What was tried
-Putting every later step first starves the requests that have only that step ([an earlier attempt](../simulating-overload.md#a-wrong-guess)). So does putting every second one first: `restock` fell to 11%.
-With one in eight, the worst kind kept 46% in seventeen of Quillmart's surges. That number only suits that traffic, so it was not kept. One random rank for all of a request's steps, as in DAGOR, has not been tried.
+- Putting every later step first starves the requests that have only that step ([an earlier attempt](../simulating-overload.md#a-wrong-guess)). So does putting every second one first: `restock` fell to 11%.
+- Ranks alone left `mark` with a third of its rate, and separate debts alone left `item` with 30%.
+- When ranks counted among all entries, the backlog of a surge held up the newcomers after it, and `seeds_that_once_collapsed` failed.
+- Ranks do nothing for `limits.calm`, since each caller has a queue of its own. DAGOR has the receiver tell all its callers one worst rank, which needs a change of protocol, and a workflow would have to be refused for a shard that it has yet to use. That has not been tried.
 
 ## Test
-`a_request_of_several_steps_keeps_its_share_in_a_surge`, in `sim-tests/tests/overload.rs`, is expected to fail.
+These are in `sim-tests/tests/overload.rs`. `a_request_of_several_steps_keeps_its_share_in_a_surge` was expected to fail, and now passes. `a_request_that_has_passed_one_queue_is_not_lost_in_the_next` asks that `item` keep half of its rate.
+`requests_keep_their_share_of_a_shard_that_workflows_use_too` is expected to fail.
+
+## Cost
+What a request of several steps gains, those of one step lose: in seed 24, `restock` keeps 55% and not 80%. No format changes.

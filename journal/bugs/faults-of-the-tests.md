@@ -15,7 +15,7 @@ Seeds that failed at 08985fa were each traced to a cause. Four of those causes w
 | The fuzz target `log` | Its damage copied a segment over the anchor, and after a recovery copied it back, which restores a backup. | Such a copy is not used again. |
 
 ## Overloads that still fail, and why
-These programs are not run with `--overload` by `cargo test`, and the scenarios were not changed for them.
+The scenarios were not changed for these programs. The first two rows are now the known issues [151](151-waiting-workflows-fill-a-shard.md) and [150](150-less-busy-keys-take-a-shard.md).
 
 | Program | Cause |
 | --- | --- |

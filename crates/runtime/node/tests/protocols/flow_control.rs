@@ -258,6 +258,19 @@ fn keys_whose_workflows_were_expensive_take_turns_while_there_are_ordinary_ones(
     pays.into_iter().for_each(|pay| assert_eq!(cluster.answer(pay), "Done"));
 }
 
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a first wave of expensive keys is admitted all at once")]
+fn so_do_keys_whose_first_workflows_are_expensive() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
+    cluster.ask("pay ordinary");
+    cluster.disconnect(&FLOWS, &SETS);
+    (0..5).for_each(|key| _ = cluster.send(&format!("pay k{key} {}", "x".repeat(100_000))));
+    cluster.wait(SECOND / 2);
+    let admitted = cluster.figure(cluster.leader(FLOWS), "workflows_in_flight");
+    assert!(admitted <= 1, "a first wave of expensive keys is admitted all at once");
+}
+
 /// The counters' leader lacks the version of the folds, so it never answers them, and they fill the window to it.
 #[test]
 fn requests_that_are_resent_for_ever_do_not_keep_the_window_from_others() {
