@@ -2,23 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Call, Cx, Flow, Input, MILLISECOND, Op, Outcome, Program, Reply, SECOND, WaitsFor};
+use becalm_node::{Call, Cx, Flow, Input, MILLISECOND, Micros, Op, Outcome, Program, Reply, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::edits::run;
 use crate::program::role;
 use crate::suspension::suspended;
 
-/// A key is read 20 times in each round trip of 10 ms, which takes a third of the credits, and once `burst` times more.
+/// A key is read `rate` times in each round trip of 10 ms, for which there are 64 credits, and once `burst` times more.
 /// Returns how many requests are in flight after ten seconds.
-fn backlog_of_a_busy_key(burst: usize) -> u64 {
+fn backlog_of_a_busy_key(rate: usize, burst: usize) -> u64 {
     let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
     cluster.ask("count u");
     let leader = cluster.leader(UNITS);
     cluster.disconnect(&[leader], &[GATE]);
     (0..burst).for_each(|_| _ = cluster.send("count u"));
     for _ in 0..1000 {
-        (0..20).for_each(|_| _ = cluster.send("count u"));
+        (0..rate).for_each(|_| _ = cluster.send("count u"));
         cluster.wait(10 * MILLISECOND);
         cluster.deliver_lost(leader, GATE);
     }
@@ -27,14 +27,60 @@ fn backlog_of_a_busy_key(burst: usize) -> u64 {
 
 #[test]
 fn a_busy_key_may_use_a_third_of_the_credits() {
-    assert_eq!(backlog_of_a_busy_key(0), 0);
+    assert_eq!(backlog_of_a_busy_key(20, 0), 0);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a key is still held back ten seconds after its burst")]
 fn a_busy_key_is_served_as_before_once_its_burst_is_over() {
-    assert_eq!(backlog_of_a_busy_key(300), 0, "a key is still held back ten seconds after its burst");
+    for rate in [20, 56] {
+        assert_eq!(backlog_of_a_busy_key(rate, 300), 0, "a key is still held back ten seconds after its burst");
+    }
+}
+
+#[test]
+fn so_is_one_whose_shard_is_far_away() {
+    for round_trip in [80, 90] {
+        let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
+        cluster.ask("count u");
+        let leader = cluster.leader(UNITS);
+        cluster.disconnect(&[leader], &[GATE]);
+        for count in [320].into_iter().chain([20; 150]) {
+            (0..count).for_each(|_| _ = cluster.send("count u"));
+            (0..round_trip / 10).for_each(|_| step(&mut cluster, 10 * MILLISECOND));
+            cluster.deliver_lost(leader, GATE);
+        }
+        assert_eq!(cluster.figure(GATE, "requests_in_flight"), 0, "with a round trip of {round_trip} ms");
+    }
+}
+
+/// Moves the clock by exactly this much, where `wait` goes on to the next timer.
+fn step(cluster: &mut Cluster, time: Micros) {
+    cluster.drain();
+    cluster.now += time;
+    (0..=GATE).for_each(|node| cluster.flush(node));
+    cluster.drain();
+}
+
+/// The shard's disks sync every 80 ms. A read of a key that has not changed needs no sync.
+#[test]
+fn a_greedy_key_whose_writes_wait_for_the_disk_holds_up_no_reads_of_others() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.credits, tuning.log_bytes) = (64..=64, 1 << 30));
+    SETS.into_iter().for_each(|node| _ = cluster.hung_logs.insert(node, Default::default()));
+    let (mut reads, mut waits) = (Vec::new(), Vec::new());
+    for tick in 0..1000 {
+        (0..10).for_each(|n| _ = cluster.send(&format!("raise greedy a{tick:04}{n}")));
+        reads.push((tick, cluster.send(&format!("read k{tick}"))));
+        step(&mut cluster, 5 * MILLISECOND);
+        for node in SETS.into_iter().filter(|_| tick % 16 == 15) {
+            let batches = cluster.hung_logs[&node].len();
+            cluster.sync_together(node, batches);
+        }
+        let answered = reads.extract_if(.., |read| cluster.answer_so_far(read.1).is_some());
+        waits.extend(answered.filter(|read| read.0 >= 400).map(|read| 5 * (tick - read.0)));
+    }
+    waits.sort();
+    let (median, tail) = (waits[waits.len() / 2], waits[waits.len() * 9 / 10]);
+    assert!(tail < 20, "half of the reads wait for {median} ms, and a tenth for {tail} ms");
 }
 
 const BUDGET: usize = 2_000_000;
