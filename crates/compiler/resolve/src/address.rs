@@ -28,6 +28,9 @@ impl Resolver {
         if let Some(stray) = written(parts, "").chars().find(|&it| cannot_be_sent(it)) {
             return self.fail(has_a_stray_character(span, stray));
         }
+        if let Some(stray) = host(&written(parts, "")).chars().find(|&it| !it.is_ascii() || r"\^{|}".contains(it)) {
+            return self.fail(has_a_stray_character_in_its_host(span, stray));
+        }
         for part in parts.iter_mut().filter(|part| matches!(part.ty, Type::Text(_)) && has_parameter(part)) {
             part.kind = ExprKind::Builtin(Builtin::Escaped, vec![part.clone()]);
         }
@@ -58,6 +61,12 @@ fn cannot_be_sent(character: char) -> bool {
     character.is_ascii_control() || " \"<>`".contains(character)
 }
 
+/// The host and port of an address, or nothing if its scheme is not written out.
+fn host(address: &str) -> &str {
+    let rest = address.strip_prefix("https://").or(address.strip_prefix("http://")).unwrap_or("");
+    rest.find(['/', '?', '#']).map_or(rest, |end| &rest[..end])
+}
+
 /// The text of these parts, with `blank` for each that is computed.
 fn written(parts: &[Expr], blank: &str) -> String {
     parts.iter().map(|part| if let ExprKind::Text(text) = &part.kind { text } else { blank }).collect()
@@ -73,6 +82,12 @@ fn has_a_stray_character(address: Span, stray: char) -> Diagnostic {
     Diagnostic::new(format!("an address cannot have the character {stray:?}"), address, "this one has")
         .explain("The call could never be sent, and its event would keep its holds until an operator ended it.")
         .hint(format!("write it as `%{:02X}`", u32::from(stray)))
+}
+
+fn has_a_stray_character_in_its_host(address: Span, stray: char) -> Diagnostic {
+    Diagnostic::new(format!("a host cannot have the character {stray:?}"), address, "this one has")
+        .explain("The call could never be sent, and its event would keep its holds until an operator ended it.")
+        .hint("write an international name in its ASCII form, which begins with `xn--`")
 }
 
 fn chooses_the_host(part: &Expr) -> Diagnostic {

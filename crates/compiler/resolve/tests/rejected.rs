@@ -191,6 +191,18 @@ fn an_address_with_a_character_that_cannot_be_sent() {
 }
 
 #[test]
+fn a_host_with_a_character_that_cannot_be_sent() {
+    let resolves = |address: &str| becalm_resolve::resolve(&(service_at(address) + DECLARATIONS)).is_ok();
+    for address in ["https://é.test/", "https://a|b.test", "https://{greeting}^.test?q", r"https://a.test\\b/"] {
+        assert!(!resolves(address), "{address}");
+    }
+    for address in ["https://[::1]:8/é", "https://a.test?é", "{greeting}/to/https://é", "{greeting}?to=https://é"] {
+        assert!(resolves(address), "{address}");
+    }
+    rejected("a_host_with_a_character_that_cannot_be_sent", &service_at("https://bücher.test/{name}"));
+}
+
+#[test]
 fn streams() {
     rejected_pipelines(
         "streams",
