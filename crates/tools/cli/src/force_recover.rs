@@ -29,7 +29,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (admin, id) = (Admin::new(&cluster, TIMEOUT)?, cluster.node_id(&args.node)?);
     force_recovery(&admin, id, Duration::from_secs(args.wait.into()))?;
     println!(
-        "The shard goes on from {}. `becalm status --ready --wait 600` shows when the others have caught up.",
+        "The shard goes on from {}. `becalm status --ready --wait 600` shows when the others have caught up.\n\
+         Then deal with all that `becalm status` lists, until it has been healthy for a minute. It cannot list all that \
+         was forgotten: see docs/operations/recovery.md.",
         args.node
     );
     Ok(())

@@ -13,6 +13,8 @@ use crate::admin::Admin;
 /// How long to wait for a decision to reach every replica, and for a cancelled workflow to release its holds.
 const ENDING_LIMIT: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const IF_INTERRUPTED: &str = "your decision may not have taken effect. When `becalm status --ready` passes, repeat it for \
+                              whatever `becalm workflows` still lists. This command was interrupted";
 
 pub struct Leaders<'a> {
     /// Each leader, with the indexes of the groups that it leads.
@@ -69,9 +71,9 @@ impl<'a> Admin<'a> {
         for (leader, groups) in self.leaders().nodes {
             let Some(WorkflowSummary { workflow, .. }) = find(leader, &groups)? else { continue };
             let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
-            self.tell(leader, "/resolve", &command.to_string())?;
+            self.tell(leader, "/resolve", &command.to_string()).context(IF_INTERRUPTED)?;
             let deadline = Instant::now() + ENDING_LIMIT;
-            while let Some(listed) = look_twice(|| find(leader, &[group_of(workflow)]))? {
+            while let Some(listed) = look_twice(|| find(leader, &[group_of(workflow)])).context(IF_INTERRUPTED)? {
                 ensure!(
                     listed.decision_waits_for.is_some(),
                     "the call is still stuck: that status and body match no `answer` of the program's service"
@@ -81,7 +83,7 @@ impl<'a> Admin<'a> {
             }
             return Ok(leader);
         }
-        bail!("no node that answers has a stuck call with the key {key}")
+        bail!("no node that answers has a stuck call with the key {key}. It may have ended, or not be stuck yet")
     }
 
     /// Cancels these workflows of the shard that `replica` is in, and waits for them to end. None is cancelled unless
@@ -98,15 +100,13 @@ impl<'a> Admin<'a> {
             );
         }
         for (number, (leader, _)) in &listed {
-            self.tell(leader, "/cancel", &json!({ "workflow": number }).to_string())?;
+            self.tell(leader, "/cancel", &json!({ "workflow": number }).to_string()).context(IF_INTERRUPTED)?;
         }
 
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
-            let Some((_, listed)) = look_twice(|| Ok(self.workflows_among(replica, numbers)?.into_values().next()))?
-            else {
-                return Ok(());
-            };
+            let first = || Ok(self.workflows_among(replica, numbers)?.into_values().next());
+            let Some((_, listed)) = look_twice(first).context(IF_INTERRUPTED)? else { return Ok(()) };
             ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
             std::thread::sleep(BETWEEN_LOOKS);
         }
@@ -116,7 +116,7 @@ impl<'a> Admin<'a> {
         let name = |&node| format!("`{}`", self.cluster.nodes[node as usize].name);
         let awaited = Vec::from_iter(decision_waits_for.iter().flatten().map(name)).join(" and ");
         if awaited.is_empty() {
-            return format!("workflow {workflow} has not ended yet: see `becalm workflows`");
+            return format!("workflow {workflow} has not ended yet: see `becalm status` and `becalm workflows`");
         }
         format!(
             "workflow {workflow} is halted, and your decision takes effect once every replica has logged that. It waits \

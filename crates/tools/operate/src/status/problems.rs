@@ -69,13 +69,14 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Build with `--keep` and the version that admitted them, or end them with `becalm workflows` and `cancel`.",
         ),
         "errored_workflows" => (
-            "Workflows have errored after an external call, or keys are in doubt after a forced recovery",
+            "Workflows have errored after an external call or are halted, or keys are in doubt after a forced recovery",
             "`becalm workflows` lists them. Undo or accept each call with its service, or for a key, look there for a payment. \
              Then `becalm cancel`.",
         ),
         "forgotten_takes" => (
             "Units are held for requests that a forced recovery has forgotten",
-            "`becalm workflows` lists them. Find out whether they were sold, and release them with `becalm cancel`.",
+            "`becalm workflows` lists them. Find out whether they were sold, as the manual says, since any that you release \
+             with `becalm cancel` can be sold again.",
         ),
         "rules_stopped" => (
             "A rule is over its budget, so some derived facts are missing",
@@ -87,7 +88,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Fix the external service. For one that is withheld or no longer retried, find out its fate and use `becalm resolve`.",
+            "Fix the external service. For one that is withheld or no longer retried, find out its fate, and that of any \
+             calls that are named with it, and use `becalm resolve`.",
         ),
         _ => unreachable!("`{name}` has no advice"),
     }
