@@ -1,7 +1,7 @@
 """Forced recoveries that forget what an operator has told a workflow. Each fault is dealt only when named, and shows that it took effect.
 
 Such a recovery may change a checkout's answer, so these carts are kept apart from the shoppers' records. They are held to what no
-recovery may change: a cart has one charge if it has an order, and none otherwise."""
+recovery may change: a cart has one charge if it has an order, and none otherwise; and each order takes one unit."""
 
 import asyncio
 import json
@@ -15,6 +15,7 @@ from client import NOT_FINAL, Client
 from faults import wipe
 from history import APART, read_lines
 from recoveries import Recoveries
+from shoppers import OPENING_STOCK
 
 CARTS = 24
 DECLINED = 402, {"error": {"type": "card_error"}}
@@ -67,7 +68,7 @@ class Commands(Recoveries):
         self.soon(lambda: not c.workflows(), "the shoppers' checkouts end", 60)
         carts = [f"{APART}-cart{next(self.numbers)}" for _ in range(CARTS)]
         self.ask("price", [sku], {"price_cents": 100, "version": 0})
-        self.ask("restock", [sku], {"id": "opening", "qty": 10**9})
+        self.ask("restock", [sku], {"id": "opening", "qty": OPENING_STOCK})
         self.ask("add", carts, {"id": "a0", "sku": sku, "qty": 1})
         return carts
 
@@ -112,6 +113,7 @@ class Commands(Recoveries):
         self.end_every_workflow(carts)
         self.check_out(carts, "last")
         self.expect_one_charge_each(carts)
+        self.expect_one_unit_each(carts)
 
     def end_every_workflow(self, carts):
         """As the manual says. The clients ask too, since a suspended workflow may otherwise wait for a minute."""
@@ -135,6 +137,11 @@ class Commands(Recoveries):
         wrong = {cart: ids for cart, ids in charges.items() if ids != orders.get(cart, [])}
         self.expect(not wrong, f"each cart has just its order's charge after a forgotten command: {len(wrong)} have not, {wrong}")
         self.expect(len(orders) == CARTS, f"all {CARTS} carts can be bought after a forgotten command, as {len(orders)} were")
+
+    def expect_one_unit_each(self, carts):
+        sku = self.ask("view", carts[:1], {})[0]["reply"]["lines"][0]["sku"]
+        self.soon(lambda: self.ask("item", [sku], {})[0]["reply"].get("available") == OPENING_STOCK - len(carts),
+                  "the stock is exact after a forgotten command", 5)
 
     def resolve(self, row):
         """Gives a call the provider's answer, or the fault's own refusal if the provider never took the payment."""

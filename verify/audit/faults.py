@@ -396,7 +396,7 @@ class Faults:
             self.heal(2.2)
 
     def reopen_keys_in_doubt(self, meanwhile=lambda row: None, keeps_at_it=False):
-        """Carts that were frozen at a forced recovery wait for an operator, who has 15 s. After a recovery that forgets payments, one may
+        """A forced recovery's frozen carts and forgotten takes wait for an operator, who has 15 s. If it forgets payments, a cart may
         be listed only when its payment is declined, so the operator `keeps_at_it` until every workflow that was there at first has ended."""
         c, start, inherited = self.cluster, time.monotonic(), set()
         with c.change("carts in doubt reopened"):

@@ -8,6 +8,7 @@ import ctypes.util
 import io
 import re
 import time
+from collections import Counter
 from pathlib import Path
 
 from backups import Backups
@@ -16,6 +17,7 @@ from cluster import ROLES
 from faults import wipe
 from large_carts import filled_carts, outcomes, send_through
 from outages import buy, new_orders
+from shoppers import OPENING_STOCK
 
 
 def with_checksum(line):
@@ -69,6 +71,21 @@ class Recoveries(Backups):
         self.check_founders(survivors, lost)
         self.found_from(survivors)
 
+    def expect_forgotten_takes(self, sku, missing):
+        """Just the units that are missing must be listed, within half a minute. The stock's rules judge their release."""
+        c = self.cluster
+
+        def listed():
+            units = Counter()
+            for _, key, amount in (held for row in c.workflows(tries=3) for held in row["units"]):
+                units[bytes.fromhex(key).rstrip(b"\0").decode()] += amount
+            return units
+
+        self.expect(missing, f"{missing} units are held for forgotten checkouts")
+        if not self.soon(lambda: listed() == {sku: missing}, f"just those {missing} units are listed as forgotten takes", 35):
+            c.notes.append(f"the forgotten takes are {dict(listed())}")
+        self.expect("forgotten_takes" in c.status()["problems"], "`status` fails because of them")
+
     def forgotten_payments(self):
         """Payments are open when two checkout columns are lost. The third was down, and knows nothing of ours. It knows that the
         shoppers' had begun, and some of those are declined long afterwards. No cart of ours may open until the operator says so."""
@@ -79,9 +96,8 @@ class Recoveries(Backups):
             return await asyncio.gather(*(send_through(shop, spare, op, cart, body, **options) for cart, body in bodies.items()))
 
         async def work(shop, rng):
-            # The units that a forgotten checkout held stay held, as the manual says. So this item is never counted.
             carts = await filled_carts(shop, rng, 40)
-            orders, _ = new_orders(shop, rng, carts), shop.staples.pop(0)
+            orders = new_orders(shop, rng, carts)
             self.provider.withhold(0.3, 5, 25, 45)
             await asyncio.sleep(3)
             with c.change("the gateways killed, and then a checkout column"):
@@ -105,6 +121,8 @@ class Recoveries(Backups):
             rivals = {cart: shop.order(rng, declines=1) for cart in carts[:20]}
             said = outcomes(await through_spare(shop, "checkout", {**orders, **rivals}))
             self.expect(said.keys() <= set(NOT_FINAL), f"their checkouts wait for the operator: {said}")
+            item = await shop.insist(rng, "item", shop.staples[0], {})
+            await asyncio.to_thread(self.expect_forgotten_takes, shop.staples[0], OPENING_STOCK - item["reply"]["available"])
             await asyncio.to_thread(self.reopen_keys_in_doubt, self.resolve_if_expired, keeps_at_it=True)
             await buy(shop, rng, rivals, tries=6)
             said = await buy(shop, rng, orders, tries=6)

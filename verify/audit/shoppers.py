@@ -9,6 +9,7 @@ from client import NOT_FINAL, UNKNOWN, Client, Session
 
 MOST_VISITS = 500  # At once. It keeps the open files within bounds during a long outage.
 FULL = 1024  # Facts in a cart.
+OPENING_STOCK = 10**9  # Units of each staple.
 
 
 class Shoppers:
@@ -259,7 +260,7 @@ class Shoppers:
     async def open_shop(self, rng):
         for sku in self.staples:
             await self.insist(rng, "price", sku, {"price_cents": rng.randint(1, 9999), "version": 0})
-            await self.insist(rng, "restock", sku, {"id": "opening", "qty": 10**9})
+            await self.insist(rng, "restock", sku, {"id": "opening", "qty": OPENING_STOCK})
 
     async def shop(self, rate, stop):
         visits = {self.lone_shopper: 25, self.family: 6, self.rush: 2, self.walk_away: 4, self.probe: 35,
