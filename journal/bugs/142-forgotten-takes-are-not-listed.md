@@ -15,7 +15,11 @@ every 30 s until none is left. One whose workflow is gone, or lacks that take, i
 
 ## Test
 `protocols/forgotten_takes.rs`, with one group and three, and with suspended workflows. Its three tests fail if no leader asks. The simulator, whose forced recoveries forget nothing, fails a run in which its operator finds such a take listed.
-No run on real processes has been checked for this.
+On real processes, the audit's `forgotten_payments` requires that just the missing units are listed, and that the stock is exact once they are released.
+
+## Review
+Someone who had not written the fix [followed the manual](../runs.md#following-the-manual-at-d96dc09) after losing checkout shards in part and whole, and the stock was exact each time. After a stock shard was recovered, it was 23 units too high,
+of which at most 5 were listed, since a take that the counter has forgotten whole cannot be. The manual also asked whether a take's units were sold, which cannot be looked up, since a take has no identity. It now has the operator check each counter.
 
 ## Cost
 The format changes. A take's message and its record are some 20 bytes longer, and the hold of a suspended workflow takes one more write to store, and one more to end. After a forced recovery, each new leader of that shard sends one request to every group with counters,
