@@ -8,6 +8,49 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### f776c0e
+Some of the runs that force a recovery, with the audit as it is described for d96dc09, on eight cores of their own.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `recovery-groups` | 34027 | 41,079 | Held |  |
+| `stale-checkouts` | 34029 | 59,036 | Held |  |
+| `stale-checkouts-groups` | 34030 | 52,089 | Held |  |
+| `second-payments` | 34054 | 122,844 | Held |  |
+| `backup-payments` | 34058 | 105,140 | Held |  |
+
+### d96dc09
+The runs that force a recovery or catch a replica up, by a second checker who wrote none of the fixes. They shared eight cores with [the clusters on which the manual was followed](#following-the-manual-at-d96dc09). This was not the whole check.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `volumes` | 28018 | 46,603 | Held |  |
+| `recovery` | 28026 | 59,785 | Held |  |
+| `recovery-groups` | 28027 | 45,078 | Held |  |
+| `recovery-five` | 28028 | 40,565 | Held |  |
+| `stale-checkouts` | 28029 | 50,378 | Held |  |
+| `stale-checkouts-groups` | 28030 | 63,140 | Held |  |
+| `stale-survivors` | 28031 | 54,720 | Held |  |
+| `backups` | 28035 | 57,261 | Held |  |
+| `stale-commands` | 28052 | 186,267 | Held |  |
+| `second-payments` | 28054 | 127,123 | Held |  |
+| `backup-payments` | 28058 | 97,927 | Held |  |
+
+The audit's operator released [forgotten takes](bugs/142-forgotten-takes-are-not-listed.md) already, but their item was never counted. Now just the missing units must be listed, and the stock must be exact afterwards, also after a forgotten command.
+From seed 32024 on, the compiler also had new messages for the operator. The two runs with large carts went side by side, as `verify/check` now has them on eight cores.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `stale-checkouts` | 31029 | 53,586 | Held | 40 units were missing, and 40 listed |
+| `stale-checkouts-groups` | 31030 | 62,978 | Held | 40 units were missing, and 40 listed |
+| `large-carts` | 32024 | 118,310 | Held |  |
+| `large-carts-five` | 32025 | 107,928 | Held |  |
+| `stale-commands` | 32052 | 192,459 | Held |  |
+| `stale-commands-groups` | 32053 | 183,556 | Held |  |
+| `second-payments-groups` | 32055 | 125,081 | Held |  |
+| `backup-payments-groups` | 32059 | 102,508 | Held |  |
+| `stale-checkouts` | 33029 | 169,950 | **Broken** on purpose: 1 *leak*, 3 troubles | The audit's operator was made to release no take, to see that the audit notices |
+
 ### e512c12
 The runs that bear most on the changes to founding, readiness and operators' commands, five at a time on eight cores of their own. This was not the whole check.
 
@@ -800,6 +843,32 @@ The other eleven were not repeated. No test in `cargo test` can stop the clock, 
 | The default deck, with groups and fronts | After a column was replaced, one charged checkout stayed a stuck call, and held its cart | It fits the rule that a replaced replica's clock gave no age. The system was changed in d7aa007 |
 | `wrong_leaders`, with groups | From the fifth election on, a replica did not get its groups back in 20 s | The system: the wait doubled after handovers that succeeded. Fixed in c1083c8 |
 | `new_program` | Not healthy within a minute | [The test](test-changes.md#the-audits-new_program-was-wrong) |
+
+## Following the manual at d96dc09
+Someone who wrote none of the code followed the procedures for operators' commands and forced recoveries again, on four clusters of 12 processes on loopback. One had three groups, and one a Quillmart with two ways to pay.
+A throwaway script typed the commands. Four carts a second were filled and bought throughout, 4,108 in all, by clients that retried until they were answered. After each procedure, every cart was compared with the provider's charges,
+and the stock with the sales. **No cart was charged twice, and `status` always came back to healthy.** Volumes were folders, and time limits were not judged.
+
+| Procedure | What happened |
+| --- | --- |
+| `resolve` and `cancel` with a replica away | Each failed after 10 s and named it, and took effect when it came back. If the leader was killed meanwhile, the workflow stayed listed, and the repeated command worked. |
+| A rolling restart, with another node killed in it | `status --ready` failed until that node was started. Nothing was lost. |
+| An old volume mounted again, in each role, with a peer killed just afterwards | It waited for that peer, and caught up. Nothing was lost. |
+| Checkouts recovered from a stale replica, three times, with the leader killed in step 4 | Up to 25 keys in doubt and 24 takes were listed, and the new leader listed them again. Once they were released, no unit was missing or spare. |
+| All of the checkouts' shard lost | Likewise, with 15 of each. |
+| Checkouts recovered from a backup, after five had been paid in the second way | All 14 calls were halted, and named the other call. Each cart ended with at most one charge. |
+| Carts recovered from a stale replica, and then all lost | 446 paid carts were open again, and only two were listed. A new checkout of each got 409. |
+| The stock recovered from a stale replica | Five takes were listed. Once they were released, **the stock was 23 units too high, and `status` was healthy**. The manual allows that, but gave no step that would find it. |
+| All of the stock lost | It started empty, and checkouts were refused as out of stock. |
+
+No fault was found in the nodes. These were in the manual and the messages, and have been mended:
+
+- The operator was to find out whether a forgotten take was sold, but a take has no identity. The manual now has each counter checked as a whole, and `status` warns that released units can be sold again.
+- Step 4 read as one pass, but takes appear some seconds after the recovery, and 7 of the 14 halted calls did too. The manual and `force-recover` now say to go on until `status` has been healthy for a minute.
+- A command whose leader died gave only the error of the connection. It now says that it may have to be repeated.
+- `status` reported a workflow that was halted to be cancelled as one that had errored after a call.
+- The manual said that a key whose shard has forgotten its seal is listed. That is so only if it is still frozen.
+- By reading: to refund the other call and then repeat the old answer, as the manual allowed, would confirm an order whose payment was refunded. And a `resolve` should not be repeated without asking the service again.
 
 ## Following the manual at ba87e58
 Someone new to the code followed `docs/operations` and the section on edits in `docs/up.md`, with Quillmart as 12 processes on

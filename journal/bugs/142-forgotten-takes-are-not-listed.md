@@ -18,7 +18,7 @@ every 30 s until none is left. One whose workflow is gone, or lacks that take, i
 On real processes, the audit's `forgotten_payments` requires that just the missing units are listed, and that the stock is exact once they are released.
 
 ## Review
-Someone who had not written the fix [followed the manual](../runs.md#following-the-manual-at-d96dc09) after losing checkout shards in part and whole, and the stock was exact each time. After a stock shard was recovered, it was 23 units too high,
+Someone who had not written the fix [followed the manual](../runs.md#following-the-manual-at-d96dc09) after losing checkout shards in part and whole, and no unit was missing or spare afterwards. After a stock shard was recovered, it was 23 units too high,
 of which at most 5 were listed, since a take that the counter has forgotten whole cannot be. The manual also asked whether a take's units were sold, which cannot be looked up, since a take has no identity. It now has the operator check each counter.
 
 ## Cost
