@@ -126,11 +126,18 @@ impl CallsState {
         if let Some(token) = call.bearer {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
-        let mut request = request.body(Full::from(call.body.0))?;
-        let (_lease, (_in_progress, progress)) = (Lease::of(&mut request), watch::channel(()));
+        let request = request.body(Full::from(call.body.0))?;
+        let (_in_progress, progress) = watch::channel(());
         let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
         let client = if is_local { &self.local } else { &self.remote };
-        let response = CALL.scope(progress, client.request(request)).await?;
+        let (response, _lease) = loop {
+            let mut request = request.clone();
+            let lease = Lease::of(&mut request);
+            match CALL.scope(progress.clone(), client.request(request)).await {
+                Err(_) if lease.was_cut() => {}
+                response => break (response?, lease),
+            }
+        };
         Ok((response.status().as_u16(), self.responses.receive(call.service, response.into_body()).await?))
     }
 

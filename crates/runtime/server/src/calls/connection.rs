@@ -51,6 +51,12 @@ impl Lease {
     pub fn of<B>(request: &mut hyper::Request<B>) -> Lease {
         Lease(capture_connection(request))
     }
+
+    /// Whether the connection was cut for being idle just as the call took it, so that nothing has been sent.
+    pub fn was_cut(&self) -> bool {
+        let switch = self.0.connection_metadata().as_ref().and_then(Switch::of);
+        switch.is_some_and(|switch| switch.lock().activity == Activity::Cut)
+    }
 }
 
 impl Drop for Lease {
@@ -62,9 +68,7 @@ impl Drop for Lease {
 /// Notes that no call is using a connection. If that is still waiting to write, it is cut. The library would go on
 /// waiting, with the whole body and a socket, for as long as the service does not read.
 pub fn release(connected: &Connected) {
-    let mut extras = http::Extensions::new();
-    connected.get_extras(&mut extras);
-    if let Some(mut state) = extras.get().map(Switch::lock) {
+    if let Some(mut state) = Switch::of(connected).as_ref().map(Switch::lock) {
         state.cut_if(Activity::Blocked);
         if state.activity == Activity::Busy {
             state.activity = Activity::Idle;
@@ -77,21 +81,27 @@ impl Connections {
         Arc::new(Connections { most, all: Mutex::default() })
     }
 
-    /// Counts a new connection. If it is one too many, those that are idle are cut.
+    /// Counts a new connection. If it is one too many, the oldest that is idle is cut.
     pub fn add(&self) -> Switch {
         let (switch, mut all) = (Switch::default(), self.all.lock().expect("no holder panics"));
         if all.len() >= self.most {
             all.retain(|state| state.strong_count() > 0);
         }
-        if all.len() >= self.most {
-            all.retain(|state| state.upgrade().is_some_and(|state| !Switch(state).lock().cut_if(Activity::Idle)));
-        }
+        let excess = (all.len() + 1).saturating_sub(self.most);
+        let cut = |state: &mut Weak<_>| state.upgrade().is_some_and(|it| Switch(it).lock().cut_if(Activity::Idle));
+        all.extract_if(.., cut).take(excess).for_each(drop);
         all.push(Arc::downgrade(&switch.0));
         switch
     }
 }
 
 impl Switch {
+    fn of(connected: &Connected) -> Option<Switch> {
+        let mut extras = http::Extensions::new();
+        connected.get_extras(&mut extras);
+        extras.remove()
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("no holder panics")
     }

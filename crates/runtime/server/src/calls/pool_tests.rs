@@ -112,3 +112,30 @@ fn idle_connections_to_one_service_give_their_files_to_calls_to_another() {
     assert!(is_soon(|| idle.iter().all(is_closed)), "there are more connections than calls may be");
     finish(&busy);
 }
+
+/// A service that answers every request at once.
+fn prompt_service() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let serve = |mut stream: TcpStream| {
+        while stream.peek(&mut [0]).is_ok_and(|length| length > 0) {
+            read_request(&mut stream);
+            _ = stream.write_all(ANSWER);
+        }
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| _ = std::thread::spawn(move || serve(it))));
+    url
+}
+
+/// Calls come in waves, to one service after another, so connections are cut just as calls take them.
+#[test]
+fn calls_at_the_limit_are_all_answered_while_connections_are_cut() {
+    let (mut calls, reports) = calls(8, Verifier::for_public_services());
+    let services = [(); 3].map(|()| prompt_service());
+    let mut start = |id: CallId| calls.start(id, "key".into(), call_to(services[id as usize / 5 % 3].clone())).unwrap();
+    (0..8).for_each(&mut start);
+    for id in 8..3000 {
+        assert!(matches!(reports.recv(), Ok(Report::Called(_, Some(_)))), "a call to a healthy service got no answer");
+        start(id);
+    }
+}
