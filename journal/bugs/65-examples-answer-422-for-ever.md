@@ -49,3 +49,7 @@ A node whose pages nobody reads stores nothing more, but two more rules look at 
 
 ## Review
 An independent review read the states of the examples for another that strangers can grow past the budget, and found none but the one in `reach`. It ran nothing.
+
+Someone who had not written the pages of `reach` then asked for many at one node, on real processes. No route failed for good, and no rule stopped. But the prefixes are kept in the node's own key, so every read of that node carries them, for ever.
+After 330,000 prefixes, its reads took from 0.5 s to several seconds, and some needed a retry. 310,000 edges into a node also made its reads take 0.5 s. Larger numbers were not tried.
+With 48,000 prefixes and 3,000 ids, a restart delayed that node's new pages by over a minute, while its other routes answered.
