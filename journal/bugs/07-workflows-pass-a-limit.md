@@ -90,3 +90,5 @@ That disk then claimed to have everything, and the only real copy was vetted aga
 
 A second reader found one way round the vetting. A machine that was resumed from an image of its memory could be in the middle of a repair, and a late answer then made it send its facts before they were vetted.
 A replica that is catching up now ignores such an answer. `a_machine_that_is_resumed_does_not_finish_a_repair_…` failed before.
+
+On the mended code, 800 random schedules made 697 forced recoveries, and lost nothing that a present volume had acknowledged. Such schedules had not found the flaw in the handing, so only the scripted tests guard that.

@@ -36,3 +36,5 @@ Each that it rejects gets advice. Some of those are sound, such as the `sum` of 
 A later reading found that the fix had broken the compiler's own limits in two ways. Neither gave a wrong answer. `cli/tests/hostile` has a case for each, which fails without its fix.
 - The new analysis went through the clauses of a `tally` twice, so its time doubled with each `tally` inside another. With 28 in a rule, `becalm check` was stopped after 20 s. It now goes through them once.
 - The `if`s of a flattened list did not count towards a rule's 64 steps, so a rule could nest 900 tests. It was accepted, and `rustc` overflowed its stack on it. They now count.
+
+Someone who had not written those two repairs gave the checker thirteen shapes of nested comprehension, at depths of 14 and 28. Each took a few hundredths of a second.

@@ -17,3 +17,6 @@ Both fail without the fix.
 
 ## Cost
 `resolve` takes about 0.1 s longer, which is its pause between looks. That is reasoned, and not measured.
+
+## Review
+Someone who had not written the fix read it, and found no way for a listing to drop a workflow before its decision is committed. Another [ran the commands](../runs.md#following-the-manual-at-d96dc09) with a replica away and the leader killed.

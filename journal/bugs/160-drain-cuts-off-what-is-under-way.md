@@ -16,3 +16,6 @@ A drain does not close a connection that is part of the way through a record, or
 
 ## Cost
 Reasoned: one more system call for each idle connection in a drain. A client that never reads its answer, or never finishes its record, keeps the drain to its full 15 s.
+
+## Review
+Someone who had not written the fix drained a server with 24 kinds of client, which had answers unread over each version of HTTP and TLS. Every client that stayed got its whole answer. One that vanishes without a reset was not tried.

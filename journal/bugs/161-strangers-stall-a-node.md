@@ -15,3 +15,6 @@ An iteration accepts at most 64.
 
 ## Cost
 Reasoned: a node that 600 others dial at once takes ten iterations to accept them. Such a flood can still crowd out a peer's attempt to connect, as any flood of connections can. Links that are open, and those that the node dials, are not affected.
+
+## Review
+Someone who had not written the fix sent twelve crowds of up to 192 strangers, many at the edges of a batch. All were accepted, and the listener was quiet afterwards.

@@ -14,3 +14,6 @@ The buffer is at most 32 KiB.
 
 ## Cost
 A response whose head is over 32 KiB can now count as no answer. A long response takes more reads, which was not measured. A connection that has had one still keeps up to about twice what a call is reckoned at.
+
+## Review
+Someone who had not written the fix had a service answer with heads of 16, 30, 40 and 100 KB. The first three were received, and the last counted as no answer.

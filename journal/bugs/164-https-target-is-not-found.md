@@ -15,3 +15,6 @@ Either scheme is dropped, in any case of letters.
 
 ## Cost
 None.
+
+## Review
+Someone who had not written the fix gave the parser eleven odd targets, such as a bare scheme. None made it panic, or was given a wrong path.

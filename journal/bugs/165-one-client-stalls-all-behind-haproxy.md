@@ -27,3 +27,6 @@ and [the bad headers and trailers](54-one-header-fails-all-behind-a-balancer.md)
 ## Cost
 Behind HAProxy 2.6, gateways lose what [HTTP/2 saves](../http2.md), which is up to half of their CPU when they run flat out, and have a connection for each request in flight. That was not measured again.
 A request can also [cross the close of an idle connection](67-draining-gateway-breaks-requests.md#what-is-left) in a drain, though none did in [three runs](167-haproxy-refuses-in-a-rolling-restart.md).
+
+## Review
+Nobody else has run HAProxy with this change.

@@ -14,3 +14,6 @@ Each name has at most one lookup under way, on a thread of its own, and all who 
 
 ## Cost
 Reasoned: one lost answer from a name server now delays all the new connections to that service, until the system asks again, where it delayed one.
+
+## Review
+Someone who had not written the fix made 2,000 calls by name, to a healthy service, a closed port and a name that cannot be found, and abandoned half. Each was reported, and no threads or sockets piled up.

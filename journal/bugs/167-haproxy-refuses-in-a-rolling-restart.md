@@ -15,3 +15,6 @@ With it, none of 95,000 requests failed in three runs over HTTP/1.1, nor any of 
 
 ## Cost
 None.
+
+## Review
+Nobody else has run HAProxy with this change.

@@ -16,3 +16,7 @@ At other times a shard of five never has fewer, because a successor is added bef
 
 ## Cost
 By reasoning: after `init` or `force-recover`, a shard of five begins to serve its workflows and counters a tenth of a second later. No format changes.
+
+## Review
+Someone who had not written the fix ran 600 random schedules on shards of three and five, with cuts, restarts, lost anchors, repeated old packets and 2,304 foundings. Half ended by losing a minority of the disks.
+No acknowledged increment was lost or doubled, and no replica was shut out. It was not checked that those schedules fail without the fix.

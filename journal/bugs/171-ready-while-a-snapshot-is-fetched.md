@@ -16,3 +16,7 @@ The test of the 10,000 entries now keeps its whole log, since it used to expect 
 
 ## Cost
 A rolling restart waits for such a snapshot. No format changes.
+
+## Review
+Someone who had not written the fix looked at a scripted shard every millisecond while a follower fetched a snapshot, with a restart of either side, a hung store or a cut link in the middle. It never passed as ready.
+Another found the changed test as strict as before.

@@ -15,3 +15,6 @@ The roll call begins with an empty record in each replica's log, and its questio
 
 ## Cost
 By reasoning: one sync at each replica for each roll call. No format changes.
+
+## Review
+Someone who had not written the fix hung the disk of each of nine scripted replicas in turn, just after a roll call that it had passed. It failed the next one each time.

@@ -16,3 +16,7 @@ Every replica that obeys a request to stop draws a new offer, once for each requ
 
 ## Cost
 By reasoning: none. The new offer travels with the answer to the request. No format changes.
+
+## Review
+Someone who had not written the fix ran 600 random schedules on shards of three and five, with cuts, restarts, lost anchors, repeated old packets and 2,304 foundings. Half ended by losing a minority of the disks.
+No acknowledged increment was lost or doubled, and no replica was shut out. It was not checked that those schedules fail without the fix.

@@ -16,3 +16,6 @@ Two attempts failed, and were dropped: writing the event's encoding as statement
 
 ## Cost
 Address space while building. The test takes some 20 s of one core.
+
+## Review
+Someone who had not written the fix read it, and found no fault.

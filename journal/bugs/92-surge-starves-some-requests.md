@@ -35,3 +35,7 @@ These are in `sim-tests/tests/overload.rs`. `a_request_of_several_steps_keeps_it
 
 ## Cost
 What a request of several steps gains, those of one step lose: in seed 24, `restock` keeps 55% and not 80%. No format changes.
+
+## Review
+Someone who had not written the ranks ran a scripted overload of twice a window's capacity for 20 s, with 100 clients that retried. Each was served at least six times.
+By reading, a workflow's step at a node that also serves HTTP now has a smaller chance in a standing queue, until it is overdue.
