@@ -50,4 +50,8 @@ Two people who had not written the fix attacked it with scripts, and found three
 
 A third found what is left. None tried several groups.
 
+A fourth showed that **a backup could still forget a `resolve` as paid, and then make the call,** although the key was sealed by that very hold. If the operator had taken the money by hand, that was a second charge, also with only one call.
+After a recovery with no intact replica, such a call is now left to the operator. `a_call_that_an_operator_has_resolved_as_paid_is_not_made_after_its_seal_was_committed` failed before.
+A workflow with one call and no seal leaves no such evidence, and its call is made again if every remaining disk is from before the `resolve`.
+
 The two rules were attacked on paper. That found that a workflow which has errored must be halted too, since another build may not err; that half a snapshot can lose a halted workflow; and that the operator must be told the other calls' keys.

@@ -1,5 +1,7 @@
 # 142. Units that a forced recovery left held were listed nowhere
 
+**Part of this is still open.**
+
 ## How it showed
 It was found by reading the manual, and then scripted. A workflow held units when its shard was recovered from a replica that had missed its take. The units stayed held for ever, `status` was healthy, and no command listed or released them.
 The same followed if the counter's own shard was recovered, and forgot a settlement.
@@ -13,9 +15,12 @@ every 30 s until none is left. One whose workflow is gone, or lacks that take, i
 
 `becalm status` fails meanwhile, and `cancel` releases the units. Nothing releases them unasked, because they may have been sold. There is no command that commits them.
 
+**What is left.** A founder that was fetching a snapshot may have copied a counter that counts a hold, while its records of holds are from before that take. No record then names those units, so they stay held and are not listed.
+The cure is to count each counter's holds afresh from the records after such a recovery, which takes a walk of all of the group's keys. That has not been tried. Until then an operator can only add as many units again.
+
 ## Test
 `protocols/forgotten_takes.rs`, with one group and three, and with suspended workflows. Its three tests fail if no leader asks. The simulator, whose forced recoveries forget nothing, fails a run in which its operator finds such a take listed.
-No run on real processes has been checked for this.
+`so_are_those_of_a_take_that_only_half_a_snapshot_has` shows what is left, and is expected to fail. No run on real processes has been checked for this.
 
 ## Cost
 The format changes. A take's message and its record are some 20 bytes longer, and the hold of a suspended workflow takes one more write to store, and one more to end. After a forced recovery, each new leader of that shard sends one request to every group with counters,

@@ -58,12 +58,15 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **Of two seals that were confirmed together, one that was committed hid one that was lost.** A lost hold now has an outcome of its own, which outranks all others. This was found by reading, and has only a unit test, in `caller/work.rs`.
 - **A paid and confirmed checkout was afterwards told `unavailable`.** The survivor's journal ended at the take, which gave up the second time, and the release took the key's seal for an acknowledgement.
   A release is now confirmed too, and a workflow that finds its own commit waits for an operator. `a_workflow_that_finds_its_own_seal_committed_does_not_answer_that_it_has_released_it` failed before.
-  Its takes are therefore released only once all of the key's replicas have answered. If the operator cancels it, its answer is 409, although it may have paid.
+  Its takes are therefore released only once all of the key's replicas have answered. When the operator cancelled it, its answer was at first 409, although it may have paid.
+  What it has found is now journalled, and the answer is 500 `abandoned`. `nor_is_it_answered_as_if_it_had_done_nothing_when_an_operator_ends_it` failed before.
+  It is still 409 if the workflow is cancelled before its keys have answered, or finds that the forgotten commit was not the one that it is about to make.
 - **A seal that waited for a key in doubt did give up,** if the key's shard was away for 3 s, and so told a request that had paid that it had not. The doubt is now journalled, and such a seal, or one from before the recovery,
   waits for that shard without limit. The two tests in `forgotten_holds.rs` whose names end in `while_the_keys_shard_is_away` failed before.
 - **A commit that only a deposed leader had logged took another commit of its own workflow for itself.** A confirmation now compares the seal's note too.
-  `a_decision_that_was_never_committed_does_not_claim_another_decision_of_its_own_workflow` failed before. Two decisions with the same note, and different takes, still pass for each other.
-  The reviewer who found these three wrote their tests and their fixes.
+  `a_decision_that_was_never_committed_does_not_claim_another_decision_of_its_own_workflow` failed before. The reviewer who found these three wrote their tests and their fixes.
+- **Two commits with the same note, and different takes, still passed for each other,** so a request was told that it had a unit which was still on sale. A seal now keeps a digest of its whole commit, in eight more bytes,
+  and a confirmation compares that. `nor_does_it_if_both_have_the_same_note` failed before. Another reviewer wrote that test and the fix.
 - A recovery of the key's own shard alone is bug [105](105-forced-recovery-forgets-a-seal.md).
 
 The random schedules of [bug 35's review](35-dead-shard-stops-all-checkouts.md#review) were also run with forced recoveries of all three shards, for 1,500 seeds, looking only for panics and for workflows that never end. They led to bug [116](116-half-a-snapshot-strands-suspended-workflows.md), and to no panic.

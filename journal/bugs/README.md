@@ -112,12 +112,12 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 99 | [Folds of a large value took several times a node's memory](99-fold-records-hold-large-values.md) | Fixed |
 | 105 | [Forced recovery of a cart's own shard let it be paid for twice](105-forced-recovery-forgets-a-seal.md) | Fixed |
 | 115 | [A failed call was not retried while first attempts kept its service busy](115-retries-starve-behind-first-attempts.md) | Fixed |
-| 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
+| 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | **Partly open** |
 | 130 | [One client could keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | **Partly open** |
 | 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | **Partly open** |
 | 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
 | 141 | [`cancel` and `resolve` reported success before anything was committed](141-decisions-reported-before-their-commit.md) | Fixed |
-| 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | Fixed |
+| 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | **Partly open** |
 | 150 | [In a surge at a few keys, the less busy ones take the shard](150-less-busy-keys-take-a-shard.md) | **Partly open** |
 | 151 | [Workflows that only wait can fill a slow shard](151-waiting-workflows-fill-a-shard.md) | **Open** |
 | 152 | [A shard with rules is still slow three seconds after it was dead](152-revived-shard-stays-slow.md) | **Open** |

@@ -29,8 +29,8 @@ pub enum Purpose {
     Fence,
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
     /// The outcome is `Sealed` if this very hold has been committed, and `HoldLost` if it is lost.
-    /// A commit that is about to be made gives the digest of its `note`, since one with another note is another decision.
-    Confirm { note: Option<u64> },
+    /// A commit that is about to be made gives the digest of its `decision`, since the hold may have been committed by another.
+    Confirm { decision: Option<u64> },
 }
 
 impl Probe {

@@ -10,8 +10,6 @@ mod judging;
 
 use std::mem::replace;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::peers::Peers;
 use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
 use crate::env::Env;
@@ -319,10 +317,10 @@ impl Quorum {
             }
             (
                 FromReplica::Final(_, payload),
-                &Stage::Probe(Probe { purpose: Purpose::Confirm { note }, token, .. }),
+                &Stage::Probe(Probe { purpose: Purpose::Confirm { decision }, token, .. }),
             ) => {
                 let seal = SealPayload::decode(payload);
-                let is_own = seal.token == token && note.is_none_or(|note| note == xxh3_64(seal.note));
+                let is_own = seal.token == token && decision.is_none_or(|it| it == seal.decision);
                 return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)

@@ -30,6 +30,8 @@ pub enum JournalEntry {
     Readmitted,
     /// The pending seal has found its key in doubt, and so never gives up.
     FoundDoubt,
+    /// The workflow has found that it committed a seal, and so may have made calls, in what a forced recovery forgot.
+    FoundCommit,
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
@@ -63,6 +65,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::TimerRestarted(_)
                 | JournalEntry::Halted
                 | JournalEntry::FoundDoubt
+                | JournalEntry::FoundCommit
                 | JournalEntry::Readmitted => {}
             }
         }

@@ -183,6 +183,18 @@ fn a_workflow_that_finds_its_own_seal_committed_does_not_answer_that_it_has_rele
     assert_ne!(cluster.ask("buy k 1"), "Unavailable", "a request that has paid is told that it has not");
 }
 
+#[test]
+fn nor_is_it_answered_as_if_it_had_done_nothing_when_an_operator_ends_it() {
+    let mut cluster = with_a_journal_that_ends_at_the_take(1);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    recover(&mut cluster);
+    cluster.wait(40 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    assert_eq!(cluster.ask("buy k 1"), "500", "a request that has paid is told that it was cancelled");
+}
+
 /// Each of the shard's commits takes a second or more.
 #[test]
 fn a_seal_that_is_queued_behind_a_key_in_doubt_gives_up_although_its_own_shard_stays_slow() {

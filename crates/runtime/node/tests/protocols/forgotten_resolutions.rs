@@ -227,3 +227,28 @@ fn a_release_that_reached_one_replica_stops_the_call_even_if_that_is_away() {
         assert!(call.expired);
     }
 }
+
+/// The operator has taken the money by hand, so the service has never heard of the call's key.
+#[test]
+fn a_call_that_an_operator_has_resolved_as_paid_is_not_made_after_its_seal_was_committed() {
+    let mut cluster = running(&DECLINABLE);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.wait(70 * SECOND);
+    let pay_by_hand = |cluster: &mut Cluster| {
+        let leader = cluster.leader(FLOWS);
+        let call = cluster.status(leader).stuck_calls.remove(0);
+        cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+        assert_eq!(cluster.ask("buy k 1"), "sealed a");
+    };
+    let backup = cluster.data(FLOWS[2]);
+    pay_by_hand(&mut cluster);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.restart_with(FLOWS[2], backup);
+    (cluster.stuck, cluster.calls) = (None, Vec::new());
+    recover(&mut cluster);
+    cluster.wait(100 * SECOND);
+    assert!(cluster.calls.is_empty(), "the key is paid for twice");
+    pay_by_hand(&mut cluster);
+    cluster.quiesce();
+}

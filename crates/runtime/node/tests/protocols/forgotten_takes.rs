@@ -78,3 +78,43 @@ fn so_are_those_whose_settlement_the_counter_has_forgotten() {
     recover(&mut cluster, UNITS);
     assert_eq!((release_what_is_listed(&mut cluster), cluster.ask("count u")), (1, "Units([1])".into()));
 }
+
+#[test]
+fn a_forgotten_take_that_arrives_after_the_audit_is_refused_or_listed() {
+    let mut cluster = stocked(1);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.wait(3 * SECOND);
+    cluster.disconnect(&FLOWS, &UNITS);
+    cluster.send("book k 1");
+    cluster.wait(SECOND / 2);
+    cluster.start(crate::cluster::GATE);
+    let late = std::mem::take(&mut cluster.lost);
+    cluster.cut_links.clear();
+    recover(&mut cluster, FLOWS);
+    cluster.deliver_again(late);
+    cluster.wait(100 * SECOND);
+    release_what_is_listed(&mut cluster);
+    assert_eq!(cluster.ask("count u"), "Units([1])", "a unit is held, and nothing lists it");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a unit is held and nothing lists it")]
+fn so_are_those_of_a_take_that_only_half_a_snapshot_has() {
+    for packets in 1..40 {
+        let mut cluster = stocked(1);
+        cluster.cut_off.insert(UNITS[2]);
+        cluster.stuck = Some("k");
+        assert_eq!(cluster.ask("buy k 1"), "504");
+        (0..40).for_each(|n| assert_eq!(cluster.ask(&format!("increment v{n} 1")), "Done"));
+        cluster.cut_off.clear();
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.packets(&UNITS, &UNITS[2..]).len() >= packets);
+        // The founder may have copied the counter with the hold, while its records are from before the take.
+        recover(&mut cluster, UNITS);
+        cluster.stuck = None;
+        cluster.wait(100 * SECOND);
+        release_what_is_listed(&mut cluster);
+        assert_ne!(cluster.ask("buy j 1"), "Busy", "after {packets} packets, a unit is held and nothing lists it");
+    }
+}

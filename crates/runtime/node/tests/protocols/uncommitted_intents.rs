@@ -175,3 +175,34 @@ fn a_decision_that_was_never_committed_does_not_claim_another_decision_of_its_ow
     assert_eq!(cluster.ask("count u"), "Units([2])");
     assert_ne!(cluster.ask("buy k 1"), "Done", "the answer contradicts the seal, and no unit was taken");
 }
+
+/// Does what `order_or_backorder` does, but its seal does not say whether it has a unit.
+fn order_with_no_note(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        cx.perform(1, Op::Seal { table: 0, key }).await;
+        let taken = cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        let commit = |&step| (step, Verdict::Commit { payload: Bytes::default() });
+        let holds = if taken == Outcome::Done { &[1, 2][..] } else { &[1] }.iter().map(commit).collect();
+        cx.perform(3, Op::Settle { holds }).await;
+        show(taken)
+    })
+}
+
+#[test]
+fn nor_does_it_if_both_have_the_same_note() {
+    static NO_NOTE: Program = role(1, &[(0, 1, order_with_no_note)]);
+    let mut cluster = crate::steps_after_a_call::running(&NO_NOTE);
+    cluster.disconnect(&FLOWS, &UNITS);
+    let buy = cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cut_off_from_its_peers(&mut cluster);
+    cluster.deliver_lost(DEPOSED, cluster.leader(UNITS));
+    cluster.kill(DEPOSED);
+    cluster.wait(5 * SECOND);
+    cluster.cut_links.clear();
+    assert_eq!([cluster.answer(buy), cluster.ask("read k")], ["Unavailable", "sealed a"]);
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(cluster.ask("count u"), "Units([2])");
+    assert_ne!(cluster.ask("buy k 1"), "Done", "the request is told that it has a unit, which is still on sale");
+}

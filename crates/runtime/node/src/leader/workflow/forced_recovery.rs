@@ -15,8 +15,6 @@
 //!
 //! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
 use crate::bytes::encode;
@@ -113,7 +111,7 @@ impl Workflow {
     fn relies_on_holds(&self, op: &Op) -> bool {
         match op {
             Op::Settle { .. } if self.obligations.pending.is_some() => {
-                self.obligations.deciding().any(|(_, note)| note.is_some())
+                self.obligations.deciding().any(|(_, is_commit)| is_commit)
                     || self.obligations.frozen().next().is_some()
             }
             Op::Settle { holds } => holds.iter().any(|(step, verdict)| {
@@ -126,9 +124,8 @@ impl Workflow {
 
     fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState, op: Option<&Op>) -> RpcId {
         let probe = |fence: &Fence| {
-            let note = self.obligations.note_for(fence, op).map(|note| xxh3_64(note));
-            let probe =
-                Probe { purpose: Purpose::Confirm { note }, token: fence.token, doubted_below: shared.doubted_below };
+            let purpose = Purpose::Confirm { decision: op.and_then(|op| self.obligations.commit_of(fence, op)) };
+            let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below };
             (fence.table, fence.key.clone(), probe)
         };
         let work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
@@ -152,7 +149,9 @@ impl Workflow {
 
     /// Goes on with the attempt, or else leaves the call for an operator to resolve.
     pub(super) fn probed_before_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
-        let was_released = outcome == Outcome::HoldLost;
+        // An operator's word may have ended the hold with a commit too, although the service has never heard of the call.
+        let may_be_resolved = outcome == Outcome::Sealed && self.may_have_forgotten_decisions(shared);
+        let was_released = outcome == Outcome::HoldLost || may_be_resolved;
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
         (self.was_released, calling.is_left_to_operator, calling.attempt) =
             (Some(was_released), was_released, Attempt::Inherited);
@@ -186,6 +185,9 @@ impl Workflow {
         }
         covered("hold lost in a forced recovery");
         self.unsuspend(cx, shared);
+        if outcome == Outcome::Sealed && !std::mem::replace(&mut self.obligations.has_found_commit, true) {
+            self.log(cx, shared, &encode(&JournalEntry::FoundCommit));
+        }
         self.obligations.withdraw_settlement(&mut shared.locks);
         (self.body, self.has_lost_a_hold) = (Body::Errored, true);
         self.perform(cx, shared, None);

@@ -97,7 +97,7 @@ impl Workflow {
         }
     }
 
-    fn may_have_forgotten_decisions(&self, shared: &SchedulerState) -> bool {
+    pub(super) fn may_have_forgotten_decisions(&self, shared: &SchedulerState) -> bool {
         self.id < shared.decisions_doubted_below || self.obligations.is_readmitted
     }
 
