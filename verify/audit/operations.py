@@ -197,6 +197,16 @@ class Operations(Faults):
                 self.heal(0)
             time.sleep(8)
 
+    def shards_cut_off_whole(self):
+        """Every replica of a shard is well and hears its peers, but no other node can reach them."""
+        c = self.cluster
+        for role in ROLES:
+            shard = c.shards[role][0]
+            with c.change(f"a shard of {role} cut off whole", 4):
+                c.cut((shard, self.others(shard)))
+            self.expect(not c.healthy(), f"`status` fails while a shard of {role} serves nobody")
+            self.heal(8)
+
     def ready_with_a_cut_link(self):
         """One node cannot reach one replica of another shard. It would have no majority if another of those were stopped."""
         c = self.cluster
@@ -518,4 +528,4 @@ class Operations(Faults):
             c.wait_until_healthy()
 
     ALL = [*Faults.ALL, new_settings, new_program, stuck_payments, wrong_leaders, wrong_followers, no_volumes,
-           silent_rollback, long_partitions, full_disks, status_tells, ready_with_a_cut_link, damage_told]
+           silent_rollback, long_partitions, full_disks, status_tells, ready_with_a_cut_link, shards_cut_off_whole, damage_told]

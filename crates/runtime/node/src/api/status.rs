@@ -68,6 +68,8 @@ pub struct Status {
     /// The nodes that have not answered this replica since it began to serve, or since the last
     /// [roll call](crate::Node::call_the_roll).
     pub unheard: Vec<NodeId>,
+    /// How many shards this node has needed in the last few seconds, and has had no answer from a majority of.
+    pub unreachable_shards: u64,
     /// The stuck external calls. Like `awaiting_version`, the list stops at 1,000.
     pub stuck_calls: Vec<StuckCall>,
     /// Workflows whose version this leader lacks.
@@ -89,7 +91,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 15] {
+    pub fn problems(&self) -> [(&'static str, u64); 16] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -99,6 +101,7 @@ impl Status {
             ("another_history", self.another_history.into()),
             ("snapshot_restarts", self.snapshot_restarts),
             ("clock_is_slow", self.clock_is_slow.into()),
+            ("unreachable_shards", self.unreachable_shards),
             ("shard_full", self.full.into()),
             ("workflows_awaiting_version", self.awaiting_version.len() as u64),
             ("errored_workflows", self.errored.len() as u64),

@@ -59,6 +59,9 @@ impl LeaderExchange {
             }
             None => {
                 let is_forwarded = self.may_forward && self.unanswered_attempts > 2;
+                if self.unanswered_attempts > 2 {
+                    peers.ping_the_silent(env, self.group.shard);
+                }
                 self.send_to(env, correlation_id, if is_news { known } else { live }, is_forwarded);
             }
         }

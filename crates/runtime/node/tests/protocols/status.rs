@@ -137,3 +137,40 @@ fn members_that_agree_have_one_digest_which_changes_with_their_state() {
     });
     assert!(one == [one[0]; 3] && two == [two[0]; 3] && one[0].1 != two[0].1);
 }
+
+#[test]
+fn a_node_that_needs_a_shard_and_cannot_reach_it_says_so_until_it_can_or_has_stopped_trying() {
+    let has_problems = |cluster: &Cluster, node| cluster.status(node).problems().iter().any(|it| it.1 > 0);
+    for (shard, request) in [(SETS, "add k a"), (SETS, "read k"), (FLOWS, "buy k 1"), (UNITS, "count u")] {
+        for is_mended in [true, false] {
+            let mut cluster = stocked(1);
+            let others = Vec::from_iter((0..=GATE).filter(|node| !shard.contains(node)));
+            cluster.disconnect(&others, &shard);
+            cluster.disconnect(&shard, &others);
+            for _ in 0..6 {
+                cluster.send(request);
+                cluster.wait(500 * MILLISECOND);
+            }
+            assert!(shard.iter().all(|&node| cluster.status(node).ready));
+            assert!(has_problems(&cluster, GATE), "nobody says that the shard cannot serve `{request}`");
+            if is_mended {
+                cluster.cut_links.clear();
+                cluster.ask(request);
+            } else {
+                cluster.wait(15 * SECOND);
+            }
+            assert!(!has_problems(&cluster, GATE));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_a_majority_of_each_shard_reports_none() {
+    let mut cluster = stocked(1);
+    cluster.cut_from_gateway.extend([SETS[0], FLOWS[0], UNITS[0]]);
+    for request in ["add k a", "read k", "count u", "pay k 1"].repeat(10) {
+        cluster.ask(request);
+        cluster.wait(100 * MILLISECOND);
+        assert!(cluster.status(GATE).problems().iter().all(|it| it.1 == 0));
+    }
+}

@@ -60,6 +60,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         "clock_is_slow" => {
             ("A clock has all but stopped", "Fix that machine's clock. The node does not lead meanwhile.")
         }
+        "unreachable_shards" => (
+            "A node needs a shard, and cannot reach a majority of its replicas",
+            "If those are up, mend the network between their peer ports. `becalm status --ready` names the links.",
+        ),
         "shard_full" => (
             "A shard has no capacity for new workflows",
             "See with `becalm workflows` what they wait for, and fix that, or give the nodes more `memory`.",
@@ -129,6 +133,7 @@ mod tests {
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
+            (Status { unreachable_shards: 1, ..well() }, "mend the network"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { forgotten_takes: vec![1], ..well() }, "whether they were sold"),
