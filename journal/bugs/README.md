@@ -102,8 +102,8 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 85 | [A start deleted what may have been the only copy](85-a-start-deletes-what-may-be-the-only-copy.md) | Fixed |
 | 86 | [`status --ready` passed with a cut link or a stuck checkpoint](86-ready-with-a-cut-link-or-a-stuck-checkpoint.md) | Fixed |
 | 90 | [A gateway whose program has no roles says that it is not ready](90-gateway-with-no-roles-is-never-ready.md) | Fixed |
-| 91 | [A busy key stays in debt after its burst is over](91-busy-key-stays-in-debt.md) | **Open** |
-| 92 | [A surge leaves some kinds of request far less than their share](92-surge-starves-some-requests.md) | **Open** |
+| 91 | [A busy key stays in debt after its burst is over](91-busy-key-stays-in-debt.md) | Fixed |
+| 92 | [A surge leaves some kinds of request far less than their share](92-surge-starves-some-requests.md) | **Partly open** |
 | 93 | [Responses bring more workflows into memory than the budget allows](93-responses-exceed-memory.md) | Fixed |
 | 95 | [Rules never derived again what a forced recovery had forgotten](95-derived-facts-lost-by-a-forced-recovery.md) | Fixed |
 | 96 | [One wrong clock stopped every call over HTTPS](96-one-wrong-clock-stops-https-calls.md) | Fixed |
@@ -118,6 +118,11 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
 | 141 | [`cancel` and `resolve` reported success before anything was committed](141-decisions-reported-before-their-commit.md) | Fixed |
 | 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | Fixed |
+| 150 | [In a surge at a few keys, the less busy ones take the shard](150-less-busy-keys-take-a-shard.md) | **Partly open** |
+| 151 | [Workflows that only wait can fill a slow shard](151-waiting-workflows-fill-a-shard.md) | **Open** |
+| 152 | [A shard with rules is still slow three seconds after it was dead](152-revived-shard-stays-slow.md) | **Open** |
+| 153 | [Latency can still be over its target three seconds after a surge](153-latency-after-a-surge.md) | **Open** |
+| 154 | [A first wave of expensive keys holds up other workflows](154-first-wave-of-expensive-keys.md) | **Open** |
 | 160 | [A drain cut off answers and requests that were under way](160-drain-cuts-off-what-is-under-way.md) | Fixed |
 | 161 | [Strangers who kept connecting to the peer port stopped a node](161-strangers-stall-a-node.md) | Fixed |
 | 162 | [External calls left connections behind, beyond the node's files](162-calls-leave-connections-behind.md) | Fixed |
@@ -130,5 +135,6 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 171 | [`status --ready` passed while a follower was fetching a snapshot](171-ready-while-a-snapshot-is-fetched.md) | Fixed |
 | 172 | [`status --ready` passed although an idle replica could not write](172-ready-with-an-idle-disk-that-hangs.md) | Fixed |
 | 173 | [A late heartbeat could shut a surviving disk out of a forced recovery](173-late-invitation-shuts-a-replica-out.md) | Fixed |
-| 174 | [Workflows that keep coming for a dead shard take the room of all others](174-dead-shard-takes-the-room-of-others.md) | **Open** |
+| 174 | [Workflows that keep coming for a dead shard take the room of all others](174-dead-shard-takes-the-room-of-others.md) | Fixed |
 | 190 | [A service's address with a space in it was accepted, and its calls were never sent](190-address-that-cannot-be-sent.md) | Fixed |
+| 191 | [`rustc` overflowed its stack on a program that was within every limit](191-rustc-overflows-its-stack.md) | Fixed |
