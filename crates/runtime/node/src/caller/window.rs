@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, Micros, Shard, Time};
+use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
 
 /// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
 pub const URGENT: usize = 0;
@@ -36,6 +36,8 @@ pub struct Window {
     quickest: Option<Micros>,
     /// The longest of the recent round trips, and until when it counts as recent.
     slowest: (Micros, Time),
+    /// How many credits ordinary work has lately had to queue for, and when that number is next halved.
+    lacked: (Credits, Time),
     /// How many rounds of timeouts there have been since the last answer, and when the last began.
     timeouts: (u8, Time),
 }
@@ -57,7 +59,11 @@ impl Windows {
         if self.of(target).queue.is_empty() && !self.backlogged.iter().any(is_same) {
             self.backlogged.push(target);
         }
-        self.of(target).queue.push_ranked(now, class, rank, id);
+        let window = self.of(target);
+        window.queue.push_ranked(now, class, rank, id);
+        if steps_back(class) == 0 {
+            window.lacked.0 = window.greatest.min(window.lacked.0 + 1);
+        }
     }
 
     /// When some queue next has an entry to send or to expire.
@@ -91,17 +97,17 @@ impl Window {
     /// a quarter of it. The dearest may begin only in the first eighth: the grant shrinks until the receiver keeps up with
     /// such work, and must then still be enough for a leader's requests, which take several round trips.
     ///
-    /// The cheap work of keys in debt is held back like that only as far as the receiver is short. A busy key would
-    /// otherwise queue because of its debt, and so stay in debt. It always leaves a sixteenth for others to begin in.
+    /// The cheap work of keys in debt is held back like that only as far as the receiver is short, or ordinary work has
+    /// lacked credits. A busy key would otherwise queue because of its debt, and so stay in debt. It always leaves a
+    /// sixteenth for others to begin in.
     fn has_room(&self, class: usize) -> bool {
-        let share = match steps_back(class).min(3) {
-            0 => 1.0,
-            steps => {
-                let for_each = if is_cheap(class) { self.ease().max(0.5) } else { 0.5 };
-                std::iter::repeat_n(for_each, steps).product::<f64>().min(15.0 / 16.0)
-            }
-        };
-        f64::from(self.used) < share * f64::from(self.size) || planted(Bug::NoCredits)
+        let (steps, size) = (steps_back(class).min(3), f64::from(self.size));
+        let mut room = size / f64::from(1 << steps);
+        if steps > 0 && is_cheap(class) {
+            let eased = size * std::iter::repeat_n(self.ease(), steps).product::<f64>();
+            room = room.max(eased.min(size - size / 16.0 - f64::from(self.lacked.0)));
+        }
+        f64::from(self.used) < room || planted(Bug::NoCredits)
     }
 
     /// This is 1 while the receiver grants all that it can and answers promptly, and falls to 0 as it does not. A
@@ -126,6 +132,9 @@ impl Window {
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
         self.timeouts.0 = 0;
+        if now >= self.lacked.1 {
+            self.lacked = (self.lacked.0 / 2, now + SECOND);
+        }
     }
 
     /// Notes the round trip of a sub-request that was sent only once. Any other's answer may be to an earlier copy.

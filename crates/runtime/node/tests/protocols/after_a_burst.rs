@@ -61,14 +61,40 @@ fn step(cluster: &mut Cluster, time: Micros) {
     cluster.drain();
 }
 
-/// The shard's disks sync every 80 ms. A read of a key that has not changed needs no sync.
+#[test]
+fn so_is_one_that_shares_its_shard_with_ordinary_keys() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
+    cluster.ask("count u");
+    let leader = cluster.leader(UNITS);
+    cluster.disconnect(&[leader], &[GATE]);
+    for (round, count) in [320].into_iter().chain([20; 1000]).enumerate() {
+        (0..count).for_each(|_| _ = cluster.send("count u"));
+        (0..16).for_each(|n| _ = cluster.send(&format!("count other{round}-{n}")));
+        step(&mut cluster, 10 * MILLISECOND);
+        cluster.deliver_lost(leader, GATE);
+    }
+    assert_eq!(cluster.figure(GATE, "requests_in_flight"), 0);
+}
+
 #[test]
 fn a_greedy_key_whose_writes_wait_for_the_disk_holds_up_no_reads_of_others() {
+    assert_reads_are_prompt_beside_greedy_writes(0);
+}
+
+#[test]
+fn nor_does_it_if_others_write_too() {
+    assert_reads_are_prompt_beside_greedy_writes(1);
+}
+
+/// The shard's disks sync every 80 ms. A read of a key that has not changed needs no sync. Every 5 ms, the greedy key
+/// gets ten writes, and other keys get one read and this many `writes`.
+fn assert_reads_are_prompt_beside_greedy_writes(writes: usize) {
     let mut cluster = Cluster::tuned(|tuning| (tuning.credits, tuning.log_bytes) = (64..=64, 1 << 30));
     SETS.into_iter().for_each(|node| _ = cluster.hung_logs.insert(node, Default::default()));
     let (mut reads, mut waits) = (Vec::new(), Vec::new());
     for tick in 0..1000 {
         (0..10).for_each(|n| _ = cluster.send(&format!("raise greedy a{tick:04}{n}")));
+        (0..writes).for_each(|_| _ = cluster.send(&format!("raise w{tick} a")));
         reads.push((tick, cluster.send(&format!("read k{tick}"))));
         step(&mut cluster, 5 * MILLISECOND);
         for node in SETS.into_iter().filter(|_| tick % 16 == 15) {
