@@ -5,7 +5,7 @@
 
 use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
-use super::{ENOUGH_TRIES, RESEND_DELAY, Target};
+use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
@@ -40,6 +40,8 @@ pub struct Window {
     lacked: (Credits, Time),
     /// How many rounds of timeouts there have been since the last answer, and when the last began.
     timeouts: (u8, Time),
+    /// Since when those rounds have followed each other without a break.
+    failing_since: Time,
 }
 
 impl Windows {
@@ -147,10 +149,23 @@ impl Window {
 
     /// Timeouts that come together count once, since one pause of this node's own can cause any number.
     pub fn timed_out(&mut self, now: Time) {
+        if !self.is_failing(now) {
+            self.failing_since = now;
+        }
         self.slowest = (LONGEST_WAIT, now + LONGEST_WAIT);
         if now >= self.timeouts.1 + RESEND_DELAY {
             self.timeouts = (self.timeouts.0.saturating_add(1), now);
         }
+    }
+
+    /// Whether the receiver has been tried throughout this span of time, up to `now`, and has answered nothing.
+    pub fn has_failed_for(&self, span: Micros, now: Time) -> bool {
+        self.is_failing(now) && now >= self.failing_since + span
+    }
+
+    /// A receiver that nobody has tried lately may be back.
+    fn is_failing(&self, now: Time) -> bool {
+        self.timeouts.0 > 0 && now < self.timeouts.1 + WAIT_LEASE
     }
 
     pub fn is_silent(&self) -> bool {
