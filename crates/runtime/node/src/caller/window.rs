@@ -63,7 +63,8 @@ impl Windows {
         }
         let window = self.of(target);
         window.queue.push_ranked(now, class, rank, id);
-        if steps_back(class) == 0 {
+        // A smaller grant holds debtors back by itself.
+        if steps_back(class) == 0 && window.size == window.greatest {
             window.lacked.0 = window.greatest.min(window.lacked.0 + 1);
         }
     }
