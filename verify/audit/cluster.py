@@ -206,8 +206,8 @@ class Cluster:
     def healthy(self):
         return self.status()["healthy"]
 
-    def is_safe_to_stop(self, wait=0):
-        return self.command("status", "--ready", *(["--wait", wait] if wait else []))
+    def is_safe_to_stop(self, *options, wait=0):
+        return self.command("status", "--ready", *options, *(["--wait", wait] if wait else []))
 
     def watch_status(self, stop):
         while not stop.wait(1):

@@ -68,7 +68,7 @@ class Operations(Faults):
             self.restart(why, column + c.gateways[n::3] + c.hubs[n::3], meanwhile, only_a_delay=True, **marks)
             if loses_version:
                 self.soon(lambda: len(self.raised("becalm_ready", c.nodes)) == len(c.nodes), "every node is ready again")
-                self.expect(c.is_safe_to_stop(wait=20), "`status --ready` does not wait for a missing version")
+                self.expect(c.is_safe_to_stop("--despite-versions", wait=20), "`status --ready --despite-versions` does not wait for a missing version")
             else:
                 c.wait_until_healthy()
 
@@ -173,6 +173,8 @@ class Operations(Faults):
         """The lead passes to and fro between the editions, as when nodes fail in the middle of a rolling restart."""
         column = self.columns()[0]
         self.restart("one column on the first edition", column, self.edition(1))
+        self.expect(self.cluster.is_safe_to_stop("--despite-versions", wait=20) and not self.cluster.is_safe_to_stop(),
+                    "`status --ready` fails while a replica lacks the served version")
         self.provider.withhold(0.05, 6)
         for to_lead in True, False, True, False:
             self.expect(self.elect(column, to_lead), f"the {'first' if to_lead else 'second'} edition took the lead")

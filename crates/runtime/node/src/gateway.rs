@@ -14,7 +14,7 @@ use crate::reopenings::Reopenings;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,
-    Run, SECOND, Settings, StepId, Time, Trace,
+    Run, SECOND, Settings, StepId, Time, Trace, Version,
 };
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
@@ -27,6 +27,7 @@ const TICK: Micros = 25 * MILLISECOND;
 const START_LIMIT: Micros = 500 * MILLISECOND;
 
 pub struct Gateway {
+    pub version: Version,
     route: RouteFn,
     settings: Rc<Settings>,
     /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
@@ -70,11 +71,13 @@ impl Gateway {
         let is_selected =
             |program: &Program| env.config.version.is_none_or(|version| version == program.schema.version);
         let selected = program.versions().zip(&env.settings).find(|(program, _)| is_selected(program));
-        let Some((&Program { part: Part::Gateway { route } | Part::Role { route, .. }, .. }, settings)) = selected
+        let Some((&Program { schema, part: Part::Gateway { route } | Part::Role { route, .. }, .. }, settings)) =
+            selected
         else {
             panic!("the host selects only a version that the gateway carries")
         };
         Gateway {
+            version: schema.version,
             route,
             settings: settings.clone(),
             tasks: env.new_map(),

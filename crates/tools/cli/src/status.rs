@@ -31,6 +31,9 @@ pub struct Args {
     /// every replica, and every leader is elected. Stuck calls and the like are shown, but do not count
     #[arg(long)]
     ready: bool,
+    /// With --ready, pass although replicas lack a version that is served, as in the restart that gives it to them
+    #[arg(long, requires = "ready")]
+    despite_versions: bool,
     /// A node that takes longer to answer is down
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     timeout: u32,
@@ -46,6 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     let passes = |report: &Report| if args.ready { report.ready } else { report.healthy };
     let report_of = |answers: &[Answer], baseline: Option<&Baseline>, was_roll_called| {
         let report = Report::new(&cluster, answers, baseline, program.as_ref());
+        let report = if args.despite_versions { report.despite_versions() } else { report };
         if was_roll_called { report.with_roll_call(answers) } else { report }
     };
     let (asked, mut answers, was_roll_called) = loop {
@@ -73,7 +77,8 @@ pub fn run(args: Args) -> Result<()> {
     std::io::stdout().write_all(printable(&text).as_bytes())?;
     ensure!(passes(&report), "the cluster is not {}", if args.ready { "ready" } else { "healthy" });
     if args.ready && !args.json {
-        println!("\nIt is safe to stop one replica of each shard.");
+        let unless = if args.despite_versions { ", but for requests that need a missing version" } else { "" };
+        println!("\nIt is safe to stop one replica of each shard{unless}.");
     }
     Ok(())
 }

@@ -78,6 +78,10 @@ pub struct Status {
     pub forgotten_takes: Vec<u64>,
     /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
     pub lacks_version: Option<Version>,
+    /// The version of each program that this replica's build carries.
+    pub carries: Vec<Version>,
+    /// The version of the program whose routes this gateway or front serves.
+    pub serves: Option<Version>,
     /// The counters with the most takes at this leader in the last second: table, key as hex, and takes a second.
     pub hot_keys: Vec<(String, String, u64)>,
     /// Totals since the start, by name.

@@ -67,6 +67,7 @@ impl StorageNode {
         ];
         status.gauges.extend(gauges.map(|(name, size)| (name.to_string(), size as u64)));
         status.shard = env.replicas(self.lifecycle.shard).to_vec();
+        status.carries = self.program.versions().map(|program| program.schema.version).collect();
         status.rules_stopped = replica.evaluator.is_stalled();
         status.disk_unreadable = self.disk.is_unreadable;
         status.disk_low = self.disk.is_low;

@@ -68,6 +68,27 @@ fn roll_out_and_back(fleet: Fleet) {
     assert_eq!((bonus(), queue(last)), (0, json!(last + 100)));
 }
 
+/// No client asks for the workflow meanwhile, so no leader has anything to report.
+#[test]
+fn status_names_each_replica_that_lacks_a_served_version_and_a_restart_can_cure_that() {
+    let (fleet, built) = (Fleet::plan(), tempfile::tempdir().unwrap());
+    build(built.path(), |text| text.replace("is_open |> reply id", "is_open |> reply id + 1"));
+    fleet.launch();
+    fs::remove_file(fleet.path("bin")).unwrap();
+    std::os::unix::fs::symlink(built.path().join("bin"), fleet.path("bin")).unwrap();
+    for (machine, lacking) in [(1, json!([["desk-2", 1], ["desk-3", 1]])), (2, json!([["desk-3", 1]]))] {
+        fleet.stop(machine);
+        assert!(fleet.start(machine).status.success());
+        fleet.ok("status . --ready --despite-versions --wait 60");
+        assert!(fleet.fails("status .").contains("Replicas lack a version"));
+        assert_eq!(fleet.status()["problems"][0]["nodes"], lacking);
+        assert!(fleet.fails("status . --ready").contains("--despite-versions"));
+    }
+    fleet.stop(3);
+    assert!(fleet.start(3).status.success());
+    fleet.await_health();
+}
+
 #[test]
 fn a_build_that_could_not_run_on_the_data_is_refused_by_name() {
     let built = tempfile::tempdir().unwrap();

@@ -7,6 +7,7 @@ mod readiness;
 #[cfg(test)]
 pub(crate) mod tests;
 mod text;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,9 +32,12 @@ type Numbers = BTreeMap<String, u64>;
 pub struct Report {
     pub cluster: String,
     /// Every node is ready, every Raft group has a leader, no replica lags, each shard has room to write
-    /// without any one replica, and all nodes have the same layout and addresses. After a roll call, every node must
-    /// also have answered every replica. It is then safe to stop one replica of each shard.
+    /// without any one replica, and all nodes have the same layout and addresses. Every replica that may lead has every version that
+    /// is served. After a roll call, every node must also have answered every replica. It is then safe to stop one replica
+    /// of each shard.
     pub ready: bool,
+    #[serde(skip)]
+    ready_despite_versions: bool,
     /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
     pub problems: Vec<Problem>,
@@ -163,12 +167,15 @@ impl Report {
             && shards.iter().all(Shard::is_healthy)
             && mixture.is_none();
         // If another replica were stopped, and lost its disk, it could not catch up from one that cannot be read.
-        let ready = ready && answered().all(|(_, status)| !status.disk_unreadable);
+        let ready_despite_versions = ready && answered().all(|(_, status)| !status.disk_unreadable);
+        let missing_version = versions::find(&nodes, answers);
+        let ready = ready_despite_versions && missing_version.is_none();
         let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
-        problems.extend(mixture);
+        problems.extend(mixture.into_iter().chain(missing_version));
         Report {
             cluster: cluster.name.clone(),
             ready,
+            ready_despite_versions,
             healthy: ready && problems.is_empty(),
             problems,
             wrong_clocks: clocks::find(&nodes),

@@ -71,6 +71,21 @@ fn a_cluster_is_ready_for_a_restart_whatever_waits_for_an_operator() {
 }
 
 #[test]
+fn a_follower_that_lacks_a_served_version_is_named_unless_its_role_never_leads() {
+    let front =
+        |groups, carries: &[u64]| Status { groups, carries: carries.into(), serves: Some(carries[0]), ..well() };
+    let of = |groups| {
+        let leader = Status { leads: (0..groups).collect(), ..front(groups, &[2, 1]) };
+        report([Ok(leader), Ok(front(groups, &[1])), Ok(front(groups, &[2, 1]))])
+    };
+    let mixed = of(1);
+    assert!(!mixed.healthy && !mixed.ready && mixed.problems[0].nodes == [("store-2".into(), 1)], "{mixed}");
+    let mixed = mixed.despite_versions();
+    assert!(mixed.ready && !mixed.healthy && of(0).healthy);
+    assert!(!report([Err("down".into()), Ok(well()), Ok(well())]).despite_versions().ready);
+}
+
+#[test]
 fn each_group_needs_a_leader() {
     let leading = |leads: &[u8]| Ok(Status { groups: 4, leads: leads.to_vec(), ..well() });
     let whole = report([leading(&[0, 3]), leading(&[1]), leading(&[2])]);
