@@ -31,11 +31,14 @@ impl Group {
     ) -> Group {
         let former_term = saved.former.as_ref().map_or(0, |former| former.log.hard_state.term);
         let term = saved.log.hard_state.term.max(former_term).max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
+        let had_a_log = saved.has_log();
+        if !had_a_log {
+            saved.undo.forget_unfetched_holds(disk, &mut saved.resident);
+        }
         let mut log = |saved: &mut Saved, record: GroupRecord| {
             disk.log(&Record::Group(index, record.clone()));
             saved.replay(disk, record);
         };
-        let had_a_log = saved.former.is_some() || saved.log.end().1 > 0;
         if saved.former.is_some() {
             covered("group founded from a former log");
             log(&mut saved, GroupRecord::Restore);
@@ -76,7 +79,12 @@ impl Group {
 
     /// Stops Raft, and gives what it had made durable or applied.
     pub fn into_saved(mut self) -> Saved {
-        Saved { log: std::mem::take(self.raft.mut_store()), resident: self.resident, former: self.former }
+        Saved {
+            log: std::mem::take(self.raft.mut_store()),
+            resident: self.resident,
+            former: self.former,
+            undo: self.undo,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use super::log::Log;
 use super::{Group, Resident};
 use crate::bytes::{decode, encode};
-use crate::storage::{Disk, GroupRecord, Meta};
+use crate::storage::{Disk, GroupRecord, Meta, UndoState};
 use crate::wire::{LogEnd, RaftEntry, SnapshotMeta};
 use crate::{Bytes, Term};
 
@@ -15,6 +15,8 @@ pub struct Saved {
     /// What an earlier incarnation had, for as long as `log` is empty. Raft never runs on it, but it may be the last copy
     /// if the other replicas are lost before this one has a snapshot.
     pub(super) former: Option<Box<Saved>>,
+    /// This goes with the stored keys, so a former member's is not used.
+    pub(super) undo: UndoState,
 }
 
 impl Saved {
@@ -28,11 +30,14 @@ impl Saved {
 
     pub fn replay(&mut self, disk: &mut Disk, record: GroupRecord) {
         match record {
+            GroupRecord::Reset if self.former.is_some() || self.log.end().1 == 0 => self.log = Log::default(),
             GroupRecord::Reset => {
-                let mut old = std::mem::take(self);
-                self.former = old.former.take().or_else(|| (old.log.end().1 > 0).then(|| Box::new(old)));
+                let old = std::mem::take(self);
+                (self.undo, self.former) = (old.undo, Some(Box::new(old)));
             }
-            GroupRecord::Restore => *self = *self.former.take().expect("only a former log is restored"),
+            GroupRecord::Restore => {
+                *self = Saved { undo: self.undo, ..*self.former.take().expect("only a former log is restored") }
+            }
             GroupRecord::HardState(hard_state) => self.log.set_hard_state(hard_state),
             GroupRecord::Entry(entry) => self.log.append(entry.to_raft()),
             GroupRecord::SnapshotMeta(snapshot_meta) => {
@@ -41,9 +46,17 @@ impl Saved {
                 // The checkpoint of an empty log has a snapshot too, at index 0.
                 self.former.take_if(|_| snapshot_meta.index > 0);
             }
-            GroupRecord::Put(key, value) => disk.cache.put(key, value),
-            GroupRecord::Erase(hashes) => disk.cache.erase_groups(hashes),
+            GroupRecord::Fetched(chunk) => {
+                let has_log = self.has_log();
+                self.undo.store(&mut disk.cache, &mut self.resident, has_log, &chunk)
+            }
+            GroupRecord::Undo(undo) => self.undo = undo,
         }
+    }
+
+    /// Whether there is a log, present or former, from which the group could be founded.
+    pub(super) fn has_log(&self) -> bool {
+        self.former.is_some() || self.log.end().1 > 0
     }
 }
 
@@ -58,10 +71,15 @@ impl Group {
         (Term(term), index)
     }
 
+    /// See [`Saved::has_log`].
+    pub(super) fn has_log(&self) -> bool {
+        self.furthest_log_end().1 > 0
+    }
+
     /// The records that would rebuild this member.
     pub fn checkpoint(&self) -> (Bytes, Bytes) {
         let former = self.former.iter().flat_map(|it| records(&it.log, &it.resident).chain([GroupRecord::Reset]));
-        let records = former.chain(records(self.raft.store(), &self.resident));
+        let records = former.chain(records(self.raft.store(), &self.resident)).chain([GroupRecord::Undo(self.undo)]);
         Meta::Group(self.id.index).entry(&records.map(|record| Bytes(encode(&record))).collect::<Vec<_>>())
     }
 }

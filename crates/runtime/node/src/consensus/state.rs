@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::decode_all;
+use crate::bytes::{decode_all, put};
 use crate::storage::Cache;
 use crate::wire::{OperationId, Watermark};
 use crate::{Bytes, GroupId, OperationNumber, Term, WorkflowId};
@@ -67,8 +67,8 @@ pub struct CalendarState {
 }
 
 impl CalendarState {
-    /// An empty calendar, at a second that no earlier term has used. A founder that was fetching a snapshot has entries of
-    /// two moments in its store, and neither need fit its cursor and its count.
+    /// An empty calendar, at a second that no earlier term has used. A founder that had no log and was fetching a snapshot
+    /// has entries in its store that do not fit its cursor and its count.
     fn after_forced_recovery(term: Term) -> CalendarState {
         let now = term.0.saturating_mul(1 << 32);
         CalendarState { now, second: now, next: 0, entries: 0, refill_from: Some(0) }
@@ -127,6 +127,23 @@ impl DedupTable {
             .or_default()
             .dedup_records
             .insert(operation_id.number, dedup_record.into());
+    }
+
+    /// Keeps the records for which `keep` says so. It may change them too.
+    pub fn retain(&mut self, keep: impl Fn(&mut Bytes) -> bool) {
+        self.senders.values_mut().for_each(|sender| sender.dedup_records.retain(|_, dedup_record| keep(dedup_record)));
+    }
+
+    /// The encoded changes that would make this table of an empty one.
+    pub fn as_changes(&self) -> Vec<u8> {
+        let mut changes = Vec::new();
+        for (&sender, Sender { watermark, dedup_records }) in &self.senders {
+            put(&mut changes, &Change::Watermark(sender, watermark.clone()));
+            for (&number, dedup_record) in dedup_records {
+                put(&mut changes, &Change::Dedup(OperationId { sender, number }, dedup_record));
+            }
+        }
+        changes
     }
 
     /// Whether the operation id is behind its sender's watermark.

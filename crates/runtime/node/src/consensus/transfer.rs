@@ -5,23 +5,23 @@
 //! long the whole takes. The last chunk brings the rest of the state. A copy that falls too far behind the writes
 //! begins again, since the leader's memory is worth more.
 //!
-//! Until then the follower's keys are ahead of its own log. Entries are plain writes, so replaying the log makes every
-//! key right again if the transfer is abandoned. Nobody reads the keys before that: a member must hold every committed
-//! entry to be elected, and applies them all before it leads.
+//! Until then the follower's keys are ahead of its own log. If the transfer is abandoned, they are [put back](super::undo)
+//! before anybody reads them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::validate::is_stored;
+use super::undo::Sweep;
+use super::validate::{are_changes, is_stored};
 use super::{Change, Group};
-use crate::bytes::decode_each;
+use crate::bytes::{decode_each, put};
 use crate::env::Env;
 
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{hash_of, hashes};
-use crate::storage::{Disk, GroupRecord, Record};
+use crate::storage::{Disk, FetchedChunk, GroupRecord, Record};
 use crate::wire::{self, Chunk, Copied, Entries, GroupMessage, PeerMessage, SnapshotMeta};
 use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, Partition, SECOND, Time};
 
@@ -90,13 +90,13 @@ impl Group {
     }
 
     pub(super) fn drive_transfer(&mut self, env: &mut Env) {
-        let applied = self.applied();
+        let (applied, has_log) = (self.applied(), self.has_log());
         self.transfer.take_if(|transfer| transfer.applied != applied);
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| env.now >= transfer.send_at) {
             transfer.send_at = env.now + RESEND;
             let fetch = PeerMessage::Group(
                 self.id.index,
-                GroupMessage::Fetch { request: transfer.request, copied: transfer.copied },
+                GroupMessage::Fetch { request: transfer.request, copied: transfer.copied, has_log },
             );
             env.outbox.send_durably(
                 env.replicas(self.id.shard)[Incarnation(transfer.leader).replica_index()],
@@ -112,14 +112,18 @@ impl Group {
         (replica_index, node): (usize, NodeId),
         request: u64,
         had: Copied,
+        has_log: bool,
     ) {
         let all = hashes(&self.partitions);
         // Not `leading_term`: this follower may be needed to commit the term's first entry.
-        if self.raft.raft.state != raft::StateRole::Leader || had.end >= all.end - all.start {
+        if self.raft.raft.state != raft::StateRole::Leader || self.undo.is_pending || had.end >= all.end - all.start {
             return;
         }
         let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
-        let (writes, mut copied) = self.writes_since(had, WRITES_PER_CHUNK * budget).unwrap_or((Vec::new(), anew));
+        let (writes, dedup_changes, mut copied) =
+            self.writes_since(had, has_log, WRITES_PER_CHUNK * budget).unwrap_or_else(|| {
+                (Vec::new(), if has_log { Vec::new() } else { self.resident.dedup_records.as_changes() }, anew)
+            });
         let (first, mut keys) = (copied.end, Entries::new());
         if copied.index == self.applied() {
             let (found, end) = disk.cache.scan_groups(all.start + first..all.end, budget);
@@ -132,19 +136,20 @@ impl Group {
             *pin = Pin { request, copied: needed, until: env.now + PIN_TIMEOUT };
         }
         let snapshot_meta = (all.start + copied.end == all.end).then(|| self.snapshot_meta());
-        let chunk = Chunk { term: self.raft.raft.term, first, writes, keys, copied, snapshot_meta };
+        let (term, dedup_changes) = (self.raft.raft.term, dedup_changes.into());
+        let chunk = Chunk { term, first, writes, keys, dedup_changes, copied, snapshot_meta };
         env.outbox.send(
             node,
             &wire::Message::Peer(PeerMessage::Group(self.id.index, GroupMessage::Fetched { request, chunk })),
         );
     }
 
-    /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer. `None` if nothing has been
-    /// copied yet, or the log cannot tell.
-    fn writes_since(&self, mut copied: Copied, budget: usize) -> Option<(Entries, Copied)> {
-        let (mut writes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), 0);
+    /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer, and the chunk's
+    /// [`Chunk::dedup_changes`]. `None` if nothing has been copied yet, or the log cannot tell.
+    fn writes_since(&self, mut copied: Copied, has_log: bool, budget: usize) -> Option<(Entries, Vec<u8>, Copied)> {
+        let (mut writes, mut dedup_changes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), Vec::new(), 0);
         for entry in self.raft.store().applied_after(copied.index).filter(|_| copied.end > 0)? {
-            if size > budget {
+            if size + dedup_changes.len() > budget {
                 break;
             }
             for change in decode_each(&entry.data) {
@@ -154,11 +159,14 @@ impl Group {
                 {
                     covered("snapshot caught up with a write");
                     size += writes.insert(key, value).map_or(key.len() + value.len(), |_| 0);
+                } else if !has_log && is_of_dedup_table(&change) {
+                    put(&mut dedup_changes, &change);
                 }
             }
             copied.index = entry.index;
         }
-        Some((writes.into_iter().map(|(key, value)| (Bytes::from(key), Bytes::from(value))).collect(), copied))
+        let writes = writes.into_iter().map(|(key, value)| (Bytes::from(key), Bytes::from(value)));
+        Some((writes.collect(), dedup_changes, copied))
     }
 
     /// The highest index up to which the log may be trimmed without harming a transfer.
@@ -168,7 +176,7 @@ impl Group {
 
     pub fn handle_chunk(&mut self, env: &Env, disk: &mut Disk, leader: Incarnation, request: u64, chunk: Chunk) {
         let leader = leader.0;
-        let applied = self.applied();
+        let (applied, has_log) = (self.applied(), self.has_log());
         let Some(transfer) = &mut self.transfer else { return };
         let is_awaited = (transfer.request, transfer.applied) == (request, applied) && chunk.term >= transfer.term;
         let is_awaited = is_awaited || planted(Bug::StaleSnapshotChunk);
@@ -176,18 +184,15 @@ impl Group {
         if !(is_awaited && follows && chunk.is_well_formed(env, &self.partitions)) {
             return;
         }
-        // The group may have deleted some of this member's keys, or forgotten them in a forced recovery. The whole range
-        // is logged, and not the keys that it has now: a restart brings back those that entries have deleted since the
-        // last checkpoint, and does not apply the entries that a snapshot has replaced.
+        // The group may have deleted some of this member's keys, or forgotten them in a forced recovery.
         let start = hashes(&self.partitions).start;
         let first = if planted(Bug::SnapshotErasesOtherGroups) && chunk.first == 0 { 0 } else { start + chunk.first };
-        let range = first..start + chunk.copied.end;
-        disk.log(&Record::Group(self.id.index, GroupRecord::Erase(range.clone())));
-        disk.cache.erase_groups(range);
-        for (key, value) in chunk.writes.iter().chain(&chunk.keys) {
-            disk.log(&Record::Group(self.id.index, GroupRecord::Put(key, value)));
-            disk.cache.put(key, value);
-        }
+        let Chunk { keys, writes, dedup_changes, .. } = chunk;
+        let hashes = first..start + chunk.copied.end;
+        let fetched = FetchedChunk { is_first: chunk.first == 0, hashes, keys, writes, dedup_changes };
+        self.undo.store(&mut disk.cache, &mut self.resident, has_log, &fetched);
+        self.sweep = Some(Sweep::NEW);
+        disk.log(&Record::Group(self.id.index, GroupRecord::Fetched(fetched)));
         let (request, term, send_at) = (request.wrapping_add(1), chunk.term, env.now + PAUSE);
         let restarts = transfer.restarts + u64::from(chunk.first < transfer.copied.end);
         *transfer = Transfer { request, leader, term, copied: chunk.copied, applied, send_at, restarts };
@@ -201,6 +206,10 @@ impl Group {
     }
 }
 
+fn is_of_dedup_table(change: &Change) -> bool {
+    matches!(change, Change::Dedup(..) | Change::Watermark(..))
+}
+
 impl Chunk {
     fn is_well_formed(&self, env: &Env, own: &Range<Partition>) -> bool {
         let length = hashes(own).end - hashes(own).start;
@@ -208,6 +217,7 @@ impl Chunk {
         (self.first..=length).contains(&self.copied.end)
             && (1..1 << 62).contains(&self.term)
             && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, own, key, value))
+            && are_changes(&self.dedup_changes, |change| is_of_dedup_table(change) && change.is_well_formed(env, own))
             && self.snapshot_meta.as_ref().map_or(!is_last, |it| {
                 is_last && it.index == self.copied.index && it.term <= self.term && it.is_well_formed(env)
             })

@@ -26,6 +26,8 @@ pub enum Space {
     RulesOwed,
     /// The [parts](super::parts) of lattices' long values.
     Parts,
+    /// What a group's key held before a snapshot that is not yet whole. Each is the same as that key but for the space.
+    Undo,
 }
 
 pub type Key = SmallVec<[u8; 96]>;

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::key::Hashes;
 use crate::clocks::{ClockReadings, ClockState};
-use crate::wire::{Founding, Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
-use crate::{FactsRef, Incarnation, NodeId, Position, Term};
+use crate::wire::{Entries, Founding, Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
+use crate::{Bytes, FactsRef, Incarnation, NodeId, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -83,10 +83,32 @@ pub enum GroupRecord<'a> {
     HardState(RaftHardState),
     Entry(#[serde(borrow)] RaftEntry<'a>),
     SnapshotMeta(SnapshotMeta),
-    /// A stored key from a snapshot.
-    Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
-    /// Deletes every stored key with one of these hashes. The snapshot's keys for them follow.
-    Erase(Hashes),
+    Fetched(FetchedChunk),
+    Undo(UndoState),
     /// Goes back to the former log, from which the group is about to be founded.
     Restore,
+}
+
+/// A chunk of a snapshot. See [`crate::wire::Chunk`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FetchedChunk {
+    pub is_first: bool,
+    /// Every stored key with one of these hashes is deleted, unless it is in `keys`. The whole range is logged, and not the
+    /// keys that it has now: a restart brings back those that entries have deleted since the last checkpoint, and does not
+    /// apply the entries that a snapshot has replaced.
+    pub hashes: Hashes,
+    pub keys: Entries,
+    pub writes: Entries,
+    pub dedup_changes: Bytes,
+}
+
+/// Which of a group's undo records count. They keep its own keys while it fetches a snapshot.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct UndoState {
+    /// How many snapshots have been installed. Undo records of an earlier generation are void.
+    pub generation: u64,
+    /// Whether some may count. The stored keys must not be read until they have been put back.
+    pub is_pending: bool,
+    /// If the member has no log, the hash below which it has fetched whole partitions, which it keeps. Otherwise 0.
+    pub whole_below: u64,
 }

@@ -1,4 +1,5 @@
-//! A forced recovery from a replica that was fetching a snapshot, so that part of its store is ahead of the rest of its state.
+//! A forced recovery from a replica that was fetching a snapshot, with a log of its own or on a blank disk. The second
+//! keeps a part of the group's store, without its workflows' resident journals.
 
 use std::collections::BTreeSet;
 
@@ -9,16 +10,34 @@ use crate::stocked;
 use crate::suspension::begin;
 
 /// Runs `check` after a recovery at each point of the snapshot, which brings the founder what it has missed in `miss`.
-pub fn at_each_point(miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
+pub fn at_each_point(miss: fn(&mut Cluster, NodeId), check: impl FnMut(Cluster, usize)) {
+    at_each_point_from(false, miss, check);
+}
+
+/// Like [`at_each_point`], and then again with a founder whose disk was blank.
+fn from_either_disk(miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
+    at_each_point_from(false, miss, &mut check);
+    at_each_point_from(true, miss, &mut check);
+}
+
+fn at_each_point_from(is_blank: bool, miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
     for packets in 1.. {
         let mut cluster = stocked(3);
         let leader = cluster.leader(FLOWS);
         let founder = FLOWS.into_iter().find(|&node| node != leader).unwrap();
         miss(&mut cluster, founder);
         cluster.cut_off.clear();
+        if is_blank {
+            cluster.restart_with(founder, Data::default());
+            cluster.run_until(|cluster| !cluster.status(founder).data_missing);
+        }
         cluster.history.clear();
         cluster.run_until(|cluster| cluster.packets(&FLOWS, &[founder]).len() >= packets);
-        if cluster.figure(founder, "workflows_suspended") == cluster.figure(leader, "workflows_suspended") {
+        let is_whole = match is_blank {
+            true => cluster.status(founder).log_ends[0].1 > 0,
+            false => cluster.figure(founder, "workflows_suspended") == cluster.figure(leader, "workflows_suspended"),
+        };
+        if is_whole {
             return assert!(packets > 5, "the snapshot has too few chunks");
         }
         FLOWS.into_iter().filter(|&node| node != founder).for_each(|node| cluster.restart_with(node, Data::default()));
@@ -40,7 +59,7 @@ fn suspended_workflows_go_on_although_their_reminders_are_of_another_moment() {
         cluster.cut_off.insert(founder);
         suspend_three_calls(cluster);
     };
-    at_each_point(miss, |mut cluster, packets| {
+    from_either_disk(miss, |mut cluster, packets| {
         let left = cluster.workflows(cluster.leader(FLOWS));
         assert!(left.iter().all(|it| !it.suspended), "after {packets} packets, nobody looks at {left:?}");
     });
@@ -54,7 +73,7 @@ fn a_stored_lock_does_not_outlast_its_workflow() {
         cluster.stuck = None;
         begin(cluster, (0..20).map(|n| format!("pay j{n}")));
     };
-    at_each_point(miss, |mut cluster, packets| {
+    from_either_disk(miss, |mut cluster, packets| {
         let leader = cluster.leader(FLOWS);
         for call in cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call) {
             cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
@@ -77,7 +96,7 @@ fn a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered() {
         begin(cluster, (0..20).map(|n| format!("pay j{n}")));
     };
     for miss in [suspended_meanwhile, ended_meanwhile] {
-        at_each_point(miss, |mut cluster, packets| {
+        from_either_disk(miss, |mut cluster, packets| {
             let leader = cluster.leader(FLOWS);
             for call in cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call) {
                 cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);

@@ -1,0 +1,155 @@
+//! Undo records, which keep a member's own state until a snapshot is whole.
+//!
+//! A snapshot overwrites the stored keys chunk by chunk, but the resident state only at its end. A group that was founded
+//! in between would count an increment whose receipt was still to come, or settle a hold twice. So before a chunk changes
+//! a key, its old value is saved in an undo record. **A key's value as of the member's own log is that of its undo record,
+//! if it has one.** Installing the snapshot makes them all void. If the transfer ends otherwise, they are put back.
+//!
+//! A member with no log has nothing to go back to, and what it has fetched may become the only copy. So it keeps each
+//! partition that it has whole, with the group's deduplication records of that moment, and undoes only the last.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Change, DedupRecord, Group, Resident};
+use crate::api::BITS_IN_PARTITION;
+use crate::bytes::{decode, decode_each, encode};
+use crate::env::Env;
+use crate::sim_hooks::covered;
+use crate::storage::key::{Space, hash_of, hashes, in_space};
+use crate::storage::{Cache, Disk, FetchedChunk, UndoState};
+use crate::{Bytes, MILLISECOND, Micros, Time};
+
+const BETWEEN_STEPS: Micros = 2 * MILLISECOND;
+
+#[derive(Serialize, Deserialize)]
+struct UndoRecord<'a> {
+    /// The record is void unless this is [`UndoState::generation`].
+    generation: u64,
+    /// The key's own value, which is empty if it had none.
+    #[serde(with = "serde_bytes")]
+    value: &'a [u8],
+}
+
+/// A walk through the undo records, which puts back those that count and deletes them all. It is not logged, since it
+/// changes no key's own value, and so may begin again after a restart.
+#[derive(Clone, Copy)]
+pub struct Sweep {
+    /// How many of the group's hashes are done.
+    done: u64,
+    pub next_step_at: Time,
+}
+
+impl Sweep {
+    pub const NEW: Sweep = Sweep { done: 0, next_step_at: Time::MIN };
+}
+
+impl UndoState {
+    /// Stores a chunk of a snapshot, when it comes and when its record is replayed.
+    pub(super) fn store(&mut self, cache: &mut Cache, resident: &mut Resident, has_log: bool, chunk: &FetchedChunk) {
+        self.is_pending = true;
+        self.whole_below = if has_log { 0 } else { start_of_partition(chunk.hashes.end) };
+        if !has_log {
+            self.keep_whole_partitions(cache, resident, chunk);
+        }
+        for (key, value) in &chunk.writes {
+            self.overwrite(cache, key, None, value);
+        }
+        let mut old = BTreeMap::from_iter(cache.scan_groups(chunk.hashes.clone(), usize::MAX).0);
+        for (key, value) in &chunk.keys {
+            let old = old.remove(key).unwrap_or_default();
+            if old != *value {
+                self.overwrite(cache, key, Some(&old), value);
+            }
+        }
+        old.iter().for_each(|(key, old)| self.overwrite(cache, key, Some(old), &[]));
+    }
+
+    fn keep_whole_partitions(&self, cache: &mut Cache, resident: &mut Resident, chunk: &FetchedChunk) {
+        let finished = start_of_partition(chunk.hashes.start)..self.whole_below;
+        let (records, _) = cache.scan_hashes(Space::Undo, finished, usize::MAX);
+        records.iter().for_each(|(key, _)| cache.put(key, &[]));
+        if chunk.is_first {
+            *resident = Resident::default();
+        }
+        resident.apply(cache, &chunk.dedup_changes);
+    }
+
+    /// `old` is the key's present value, if the caller has read it.
+    fn overwrite(&self, cache: &mut Cache, key: &[u8], old: Option<&[u8]>, new: &[u8]) {
+        let undo_key = in_space(Space::Undo, key);
+        if u64::from(hash_of(key)) >= self.whole_below && self.own_value(&cache.get_uncached(&undo_key)).is_none() {
+            let old = old.map_or_else(|| cache.get_uncached(key), Into::into);
+            let record = encode(&UndoRecord { generation: self.generation, value: &old });
+            cache.put(&undo_key, &record);
+        }
+        cache.put(key, new);
+    }
+
+    /// The value in what is stored under an undo record's key, unless there is no record, or it is void.
+    fn own_value<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
+        let record: UndoRecord = Some(stored).filter(|it| !it.is_empty()).map(decode)?;
+        (record.generation == self.generation).then_some(record.value)
+    }
+
+    /// The state once a snapshot has been installed.
+    pub(super) fn voided(self) -> UndoState {
+        UndoState { generation: self.generation + 1, is_pending: false, whole_below: 0 }
+    }
+
+    /// Deletes the undo records of the keys that an entry of the member's own log writes.
+    pub(super) fn supersede(&self, cache: &mut Cache, entry: &[u8]) {
+        if !self.is_pending {
+            return;
+        }
+        for change in decode_each(entry) {
+            if let Change::Put(key, _) = change {
+                cache.put(&in_space(Space::Undo, key), &[]);
+            }
+        }
+    }
+
+    /// Drops the holds on counters that a founder with no log had yet to fetch. To end one would free another's units.
+    pub(super) fn forget_unfetched_holds(&self, disk: &Disk, resident: &mut Resident) {
+        resident.dedup_records.retain(|record| {
+            let DedupRecord::Held(mut hold) = decode(record) else { return true };
+            hold.amounts.retain(|(key, _)| u64::from(disk.keys.hash(key)) < self.whole_below);
+            let holds_some = !hold.amounts.is_empty();
+            *record = Bytes(encode(&DedupRecord::Held(hold)));
+            holds_some
+        });
+    }
+}
+
+impl Group {
+    /// The sweep, if there is one and it may go on. It would spoil the copy of a transfer.
+    pub(super) fn running_sweep(&self) -> Option<Sweep> {
+        self.sweep.filter(|_| self.transfer.is_none())
+    }
+
+    /// Takes one step. Any snapshot that has been fetched must have been installed.
+    pub(super) fn sweep_undo_records(&mut self, env: &Env, disk: &mut Disk) {
+        let Some(Sweep { done, .. }) = self.running_sweep().filter(|it| env.now >= it.next_step_at) else { return };
+        let (all, next_step_at) = (hashes(&self.partitions), env.now + BETWEEN_STEPS);
+        if disk.is_falling_behind() {
+            self.sweep = Some(Sweep { done, next_step_at });
+            return;
+        }
+        let (records, end) =
+            disk.cache.scan_hashes(Space::Undo, all.start + done..all.end, env.config.tuning.chunk_bytes);
+        for (undo_key, record) in records {
+            if let Some(value) = self.undo.own_value(&record) {
+                covered("part of a snapshot undone");
+                disk.cache.put(&in_space(Space::Group, &undo_key), value);
+            }
+            disk.cache.put(&undo_key, &[]);
+        }
+        self.sweep = (end < all.end).then_some(Sweep { done: end - all.start, next_step_at });
+        self.undo.is_pending &= self.sweep.is_some();
+    }
+}
+
+fn start_of_partition(hash: u64) -> u64 {
+    hash >> BITS_IN_PARTITION << BITS_IN_PARTITION
+}

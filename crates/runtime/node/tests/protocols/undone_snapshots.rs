@@ -1,0 +1,236 @@
+//! A founder that was fetching a snapshot goes on from one moment, so that nothing is counted twice, or left out.
+
+use becalm_node::{Layout, NodeId, Part, Program, SECOND};
+
+use crate::cluster::{Cluster, Data, UNITS};
+use crate::program::role;
+
+/// What has kept the founder from having all of the log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Setback {
+    CutOff,
+    /// It begins a new incarnation, and keeps its former log.
+    Backup,
+    BlankDisk,
+}
+
+const SETBACKS: [Setback; 3] = [Setback::CutOff, Setback::Backup, Setback::BlankDisk];
+const FOUNDER: NodeId = UNITS[1];
+
+/// The founder has what `before` does, and fetches what `missed` does. `check` runs after a recovery at each point of that.
+fn at_each_point(
+    setback: Setback,
+    before: fn(&mut Cluster),
+    missed: fn(&mut Cluster),
+    mut check: impl FnMut(Cluster, &str),
+) {
+    for (packets, restarts) in (1..).flat_map(|packets| [(packets, false), (packets, true)]) {
+        let mut cluster = Cluster::new();
+        before(&mut cluster);
+        cluster.wait(6 * SECOND);
+        let backup = cluster.data(FOUNDER);
+        if setback == Setback::CutOff {
+            cluster.cut_off.insert(FOUNDER);
+        }
+        missed(&mut cluster);
+        match setback {
+            Setback::CutOff => cluster.cut_off.clear(),
+            Setback::Backup => cluster.restart_with(FOUNDER, backup),
+            Setback::BlankDisk => cluster.restart_with(FOUNDER, Data::default()),
+        }
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.packets(&UNITS[..1], &[FOUNDER]).len() >= packets);
+        if cluster.status(FOUNDER).log_ends[0] >= cluster.status(UNITS[0]).log_ends[0] {
+            return assert!(packets > 8, "the snapshot has too few chunks");
+        }
+        [UNITS[0], UNITS[2]].into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
+        if restarts {
+            cluster.start(FOUNDER);
+        }
+        cluster.run_until(|cluster| UNITS.iter().any(|&node| cluster.status(node).needs_founding));
+        cluster.found(UNITS.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap());
+        if restarts {
+            cluster.start(FOUNDER);
+        }
+        cluster.wait(5 * SECOND);
+        check(cluster, &format!("{setback:?}, after {packets} packets"));
+    }
+}
+
+const COUNTERS: [&str; 3] = ["u", "v", "w"];
+
+fn increment<const TIMES: usize>(cluster: &mut Cluster) {
+    for key in COUNTERS {
+        (0..TIMES).for_each(|n| assert_eq!(cluster.ask(&format!("increment {key} {n}")), "Done"));
+    }
+}
+
+fn counts(cluster: &mut Cluster) -> [String; 3] {
+    COUNTERS.map(|key| cluster.ask(&format!("count {key}")))
+}
+
+#[test]
+fn an_increment_that_is_sent_again_counts_once() {
+    for setback in SETBACKS {
+        at_each_point(setback, increment::<4>, increment::<12>, |mut cluster, when| {
+            increment::<12>(&mut cluster);
+            assert_eq!(counts(&mut cluster), ["Units([12])"; 3], "{when}");
+        });
+    }
+}
+
+#[test]
+fn a_founder_with_a_log_has_all_that_the_log_had_and_so_have_its_new_peers() {
+    for setback in [Setback::CutOff, Setback::Backup] {
+        at_each_point(setback, increment::<4>, increment::<12>, |mut cluster, when| {
+            cluster.quiesce();
+            cluster.kill(FOUNDER);
+            cluster.wait(3 * SECOND);
+            assert_eq!(counts(&mut cluster), ["Units([4])"; 3], "{when}");
+        });
+    }
+}
+
+#[test]
+fn a_founder_with_no_log_keeps_each_counter_that_it_had_fetched_whole() {
+    let mut kept = Vec::new();
+    at_each_point(Setback::BlankDisk, increment::<4>, increment::<12>, |mut cluster, _| {
+        kept.push(counts(&mut cluster).iter().filter(|count| *count == "Units([12])").count());
+    });
+    kept.dedup();
+    assert!(kept.starts_with(&[0, 1, 2]), "{kept:?}");
+}
+
+#[test]
+fn a_hold_that_had_been_settled_is_not_settled_again() {
+    let commit_unheard = |cluster: &mut Cluster| {
+        cluster.disconnect(&UNITS, &crate::FLOWS);
+        cluster.stuck = None;
+        cluster.wait(10 * SECOND);
+        increment::<12>(cluster);
+    };
+    at_each_point(Setback::CutOff, hold, commit_unheard, |mut cluster, when| {
+        cluster.cut_links.clear();
+        cluster.quiesce();
+        increment::<12>(&mut cluster);
+        assert_eq!(cluster.ask("count u"), "Units([11])", "{when}");
+    });
+}
+
+fn hold(cluster: &mut Cluster) {
+    increment::<4>(cluster);
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+}
+
+/// So the snapshot goes on after `u`, on which the hold is.
+fn increment_a_later_counter_too(cluster: &mut Cluster) {
+    increment::<12>(cluster);
+    let ranges = Layout::new(1, 0, vec![vec![Vec::new(); 1024]], 0, |_| 1);
+    let range_of = |key: &str| ranges.shard_of(0, key.as_bytes());
+    let later = (0..10_000).map(|n| format!("c{n}")).find(|key| range_of(key) > range_of("u")).unwrap();
+    (0..12).for_each(|n| assert_eq!(cluster.ask(&format!("increment {later} {n}")), "Done"));
+}
+
+/// The founder either has the counter with its hold, or has neither.
+#[test]
+fn a_founder_with_no_log_has_the_holds_on_the_counters_that_it_keeps() {
+    let mut was_kept = false;
+    at_each_point(Setback::BlankDisk, hold, increment_a_later_counter_too, |mut cluster, when| {
+        was_kept = cluster.ask("count u") != "Units([0])";
+        increment::<12>(&mut cluster);
+        assert_eq!(cluster.figure(FOUNDER, "dedup_records"), u64::from(was_kept), "{when}");
+        cluster.stuck = None;
+        cluster.quiesce();
+        assert_eq!(cluster.ask("count u"), if was_kept { "Units([11])" } else { "Units([12])" }, "{when}");
+    });
+    assert!(was_kept);
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "units stay held, and nothing is listed")]
+fn a_founder_with_no_log_has_the_holds_of_a_copy_that_it_had_begun_again() {
+    let fetch = |cluster: &mut Cluster, packets| {
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.packets(&UNITS[..1], &[FOUNDER]).len() >= packets);
+        cluster.status(FOUNDER).log_ends[0].1 == 0
+    };
+    for (first, second) in (4..40).flat_map(|first| (1..8).map(move |second| (first, second))) {
+        let mut cluster = Cluster::new();
+        hold(&mut cluster);
+        increment_a_later_counter_too(&mut cluster);
+        cluster.wait(SECOND);
+        cluster.restart_with(FOUNDER, Data::default());
+        let is_partial = fetch(&mut cluster, first);
+        cluster.start(FOUNDER);
+        if !(is_partial && fetch(&mut cluster, second)) {
+            continue;
+        }
+        [UNITS[0], UNITS[2]].into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
+        cluster.found(FOUNDER);
+        cluster.wait(5 * SECOND);
+        let is_held = cluster.ask("count u") == "Units([11])";
+        assert!(!is_held || cluster.figure(FOUNDER, "dedup_records") == 1, "units stay held, and nothing is listed");
+    }
+}
+
+/// Its fold adds the event to the value, so that a second one shows.
+static APPENDING: Program = Program {
+    part: Part::Role {
+        role: 2,
+        route: |_, _| unreachable!("it is no front"),
+        workflows: &[],
+        folds: &[(41, 1, |before, event| Some([before.unwrap_or_default(), event].concat().into()))],
+        rules: &[],
+    },
+    ..role(2, &[])
+};
+
+fn a_fold_is_applied_once(setback: Setback) {
+    let run = |cluster: &mut Cluster| {
+        cluster.edited_units = Some(&APPENDING);
+        UNITS.into_iter().for_each(|node| cluster.start(node));
+        cluster.quiesce();
+    };
+    let fold_unheard = |cluster: &mut Cluster| {
+        cluster.disconnect(&UNITS, &crate::FLOWS);
+        COUNTERS.iter().for_each(|key| _ = cluster.send(&format!("say {key} 1")));
+        cluster.wait(SECOND);
+        increment::<12>(cluster);
+    };
+    at_each_point(setback, run, fold_unheard, |mut cluster, when| {
+        cluster.cut_links.clear();
+        cluster.quiesce();
+        for key in COUNTERS {
+            let value = cluster.ask(&format!("hear {key}"));
+            assert!(!value.contains(&key.repeat(2)), "a fold is applied twice: {value}; {when}");
+        }
+    });
+}
+
+#[test]
+fn a_fold_that_is_sent_again_is_applied_once() {
+    SETBACKS.into_iter().for_each(a_fold_is_applied_once);
+}
+
+#[cfg(feature = "sim")]
+#[test]
+fn nothing_is_put_back_over_a_log_that_has_taken_the_place_of_the_snapshot() {
+    for packets in 1..15 {
+        let mut cluster = Cluster::new();
+        cluster.tune = Some(|tuning| tuning.retained_bytes = 1 << 30);
+        cluster.start(UNITS[2]);
+        increment::<4>(&mut cluster);
+        cluster.wait(6 * SECOND);
+        cluster.cut_off.insert(FOUNDER);
+        increment::<12>(&mut cluster);
+        cluster.cut_off.clear();
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.packets(&UNITS[..1], &[FOUNDER]).len() >= packets);
+        cluster.kill(UNITS[0]);
+        cluster.wait(5 * SECOND);
+        assert!(cluster.group_digest(FOUNDER).is_some());
+        assert_eq!(cluster.group_digest(FOUNDER), cluster.group_digest(UNITS[2]), "after {packets} packets");
+    }
+}
