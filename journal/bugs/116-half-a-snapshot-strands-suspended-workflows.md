@@ -32,3 +32,5 @@ A later reader found a workflow that nobody could end. Half a snapshot had left 
 
 **What is left.** The count of suspended workflows is of the earlier moment, so the gauges `workflows_in_flight` and `workflows_suspended` can include forgotten workflows for ever. The walk of the directory could count them afresh, which has not been tried.
 `workflows_that_were_forgotten_are_not_counted_for_ever` shows that, and is expected to fail.
+
+A founder that has a log now [undoes its half of a snapshot](210-half-a-snapshot-counts-twice.md), so these rules are still needed only for one that had none.

@@ -6,7 +6,7 @@ Twelve increments that were sent again came to 17 units. A hold of one unit took
 
 ## Cause
 Each chunk overwrote a run of the stored keys, and the resident state came only with the last. So a counter could be of one moment, and its receipts, or the deduplication records of its holds and folds, of another.
-[An earlier fix](116-half-a-snapshot-strands-workflows.md) had mended what that did to suspended workflows, and nothing else.
+[An earlier fix](116-half-a-snapshot-strands-suspended-workflows.md) had mended what that did to suspended workflows, and nothing else.
 
 ## Fix
 A member keeps its own state until the snapshot is whole (`consensus/undo.rs`). Before a chunk changes a key, the old value is saved in an *undo record*. Installing the snapshot makes them all void at once, and an entry of the member's own log deletes those of its keys.
