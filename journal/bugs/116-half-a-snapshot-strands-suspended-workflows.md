@@ -1,7 +1,5 @@
 # 116. A forced recovery from half a snapshot stranded suspended workflows and their locks
 
-**Part of this is still open.**
-
 ## How it showed
 In 2 of 600 random schedules with forced recoveries, a suspended workflow was listed, but nobody ever looked at it. So a payment would never be retried, its cart would stay frozen, and `status` would not say so.
 A scripted test then showed the opposite too: a cart that was `busy` for ever, with no workflow to list or cancel.
@@ -30,7 +28,5 @@ Someone who had not written the first fix read the refilling of the calendar and
 A later reader found a workflow that nobody could end. Half a snapshot had left its answer in the store, and its journal at a call, which only the flow can end. Such an answer is now ignored, and the workflow is replayed as usual.
 `a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call` failed before.
 
-**What is left.** The count of suspended workflows is of the earlier moment, so the gauges `workflows_in_flight` and `workflows_suspended` can include forgotten workflows for ever. The walk of the directory could count them afresh, which has not been tried.
-`workflows_that_were_forgotten_are_not_counted_for_ever` shows that, and is expected to fail.
-
 A founder that has a log now [undoes its half of a snapshot](210-half-a-snapshot-counts-twice.md), so these rules are still needed only for one that had none.
+That also mended the gauges of workflows, which could count forgotten ones for ever. `workflows_that_were_forgotten_are_not_counted_for_ever` failed before.

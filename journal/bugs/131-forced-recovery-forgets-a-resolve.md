@@ -52,6 +52,10 @@ A third found what is left. None tried several groups.
 
 A fourth showed that **a backup could still forget a `resolve` as paid, and then make the call,** although the key was sealed by that very hold. If the operator had taken the money by hand, that was a second charge, also with only one call.
 After a recovery with no intact replica, such a call is now left to the operator. `a_call_that_an_operator_has_resolved_as_paid_is_not_made_after_its_seal_was_committed` failed before.
-A workflow with one call and no seal leaves no such evidence, and its call is made again if every remaining disk is from before the `resolve`.
+A workflow with one call and no seal leaves no such evidence, and its call is made again if every remaining disk is from before the `resolve`. `a_call_with_no_seal_that_was_declined_is_not_made_…` is expected to fail.
+Stopping every inherited call after such a recovery would end that. It has not been tried, since a recovery in which only anchors were lost looks the same, and all payments in flight would then need an operator.
 
 The two rules were attacked on paper. That found that a workflow which has errored must be halted too, since another build may not err; that half a snapshot can lose a halted workflow; and that the operator must be told the other calls' keys.
+
+That reviewer also ran about 720 random schedules with two ways to pay, an operator who decided at random, and 3,900 forced recoveries from an intact replica. No request that every replica knew of was paid for in two ways.
+The compiler's marks were only read. On real processes, the check's `second-payments` and `backup-payments` charged 9 to 14 carts twice before the two rules, and [none since](../runs.md#0306771).

@@ -39,3 +39,5 @@ A second reader followed the table's counts through firing, cancelling, a full t
 
 A third attacked the survey with 1,200 large workflows, and found two faults in it. It took turns with the reminders, so 200 stuck calls were retried 200 times in 50 s, and not 1,650. And it used up the spare time in which clients of expensive
 workflows are served, so four of eight got 504, and not one. It now makes way for both. The reviewer wrote that repair and the two tests named `a_new_leaders_survey_…`, which failed before it.
+
+Someone who had not written the subscriptions read them, and found no fault. They were active in the random schedules of bug 131's review, but how soon a workflow was woken was not checked.

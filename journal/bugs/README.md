@@ -2,7 +2,7 @@
 
 One file for each bug that was known at commit 08985fa, or has been found since: how it showed, its cause, its fix, the test that shows it, what the fix cost, and what an independent review found.
 Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
-there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), and on [what had only been suspected](suspicions.md). Some numbers above 68 were never used.
+there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), on [what had only been suspected](suspicions.md), and on [a second examination of the server](edge-review.md). Some numbers above 68 were never used.
 
 The fixes changed what nodes store and send, from format 12 to 15. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
 
@@ -112,12 +112,12 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 99 | [Folds of a large value took several times a node's memory](99-fold-records-hold-large-values.md) | Fixed |
 | 105 | [Forced recovery of a cart's own shard let it be paid for twice](105-forced-recovery-forgets-a-seal.md) | Fixed |
 | 115 | [A failed call was not retried while first attempts kept its service busy](115-retries-starve-behind-first-attempts.md) | Fixed |
-| 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | **Partly open** |
+| 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
 | 130 | [One client could keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | **Partly open** |
 | 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | **Partly open** |
 | 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
 | 141 | [`cancel` and `resolve` reported success before anything was committed](141-decisions-reported-before-their-commit.md) | Fixed |
-| 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | **Partly open** |
+| 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | Fixed |
 | 150 | [In a surge at a few keys, the less busy ones take the shard](150-less-busy-keys-take-a-shard.md) | **Partly open** |
 | 151 | [Workflows that only wait can fill a slow shard](151-waiting-workflows-fill-a-shard.md) | **Open** |
 | 152 | [A shard with rules is still slow three seconds after it was dead](152-revived-shard-stays-slow.md) | **Open** |
@@ -136,5 +136,8 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 172 | [`status --ready` passed although an idle replica could not write](172-ready-with-an-idle-disk-that-hangs.md) | Fixed |
 | 173 | [A late heartbeat could shut a surviving disk out of a forced recovery](173-late-invitation-shuts-a-replica-out.md) | Fixed |
 | 174 | [Workflows that keep coming for a dead shard take the room of all others](174-dead-shard-takes-the-room-of-others.md) | Fixed |
+| 180 | [`status` said healthy while a whole shard was cut off](180-healthy-while-a-shard-is-cut-off.md) | Fixed |
 | 190 | [A service's address with a space in it was accepted, and its calls were never sent](190-address-that-cannot-be-sent.md) | Fixed |
 | 191 | [`rustc` overflowed its stack on a program that was within every limit](191-rustc-overflows-its-stack.md) | Fixed |
+| 210 | [A forced recovery from half a snapshot counted increments, takes and folds twice](210-half-a-snapshot-counts-twice.md) | Fixed |
+| 211 | [`status` passed while a follower lacked the version that gateways serve](211-status-passes-without-a-version.md) | Fixed |

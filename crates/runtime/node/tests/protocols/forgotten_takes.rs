@@ -97,9 +97,7 @@ fn a_forgotten_take_that_arrives_after_the_audit_is_refused_or_listed() {
     assert_eq!(cluster.ask("count u"), "Units([1])", "a unit is held, and nothing lists it");
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a unit is held and nothing lists it")]
 fn so_are_those_of_a_take_that_only_half_a_snapshot_has() {
     for packets in 1..40 {
         let mut cluster = stocked(1);

@@ -130,9 +130,7 @@ fn a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call() 
     });
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "forgotten workflows are counted")]
 fn workflows_that_were_forgotten_are_not_counted_for_ever() {
     let miss = |cluster: &mut Cluster, founder| {
         suspend_three_calls(cluster);
@@ -140,7 +138,7 @@ fn workflows_that_were_forgotten_are_not_counted_for_ever() {
         cluster.stuck = None;
         begin(cluster, (0..20).map(|n| format!("pay j{n}")));
     };
-    at_each_point(miss, |mut cluster, packets| {
+    from_either_disk(miss, |mut cluster, packets| {
         let leader = cluster.leader(FLOWS);
         let (listed, counted) = (cluster.workflows(leader).len(), cluster.figure(leader, "workflows_in_flight"));
         assert_eq!(listed as u64, counted, "after {packets} packets, forgotten workflows are counted");

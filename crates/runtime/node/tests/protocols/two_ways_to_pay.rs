@@ -338,3 +338,18 @@ fn a_request_is_paid_for_in_one_way_when_every_disk_that_knew_of_it_is_lost() {
     cluster.ask("pay k 1");
     assert_paid_once(&cluster);
 }
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a call that an operator has declined is made")]
+fn a_call_with_no_seal_that_was_declined_is_not_made_after_a_recovery_from_a_backup() {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.stuck = Some("card");
+    assert_eq!(["add j a", "order j 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    cluster.wait(70 * SECOND);
+    decline_unknown_to_the_survivor(&mut cluster);
+    mend_the_service(&mut cluster);
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    assert!(payments(&cluster).is_empty(), "a call that an operator has declined is made");
+}
