@@ -58,6 +58,15 @@ and of the first 60 seeds of five examples, `auction` 24 and 47 now fail as well
 | `auction` 30 | Only 85% are prompt three seconds after a surge | Not found. |
 | `ledger` 98 | 1.4 resends for each request, beside a slow shard | Not found. Probably the leases of workflows that wait for that shard. |
 
+Seeds 0 to 29 of fifteen programs were run again at `d1c680b`. None failed for Quillmart, `poll`, `seats`, `chat`, `auction`, `ledger`, `shop`, `closes` or `several_keys`. The others are known issues.
+
+| Program | Failed, of 30 | Bug |
+| --- | ---: | --- |
+| `limits.calm` | 1 | [92](bugs/92-surge-starves-some-requests.md) |
+| `rules` | 11 | [150](bugs/150-less-busy-keys-take-a-shard.md) |
+| `oddments`, `corners`, `late_faults` | 25, 12 and 1 | [151](bugs/151-waiting-workflows-fill-a-shard.md) |
+| `reach` | 1, and none of 56 more | [152](bugs/152-revived-shard-stays-slow.md) |
+
 ## What it does not show
 - The edge. Gateways are made fast enough to refuse the whole surge, there are no fronts, and the queue before a gateway is a model of the server's. So a late answer is unlikely here.
 - A workflow's own code and a rule's cost nothing, beyond their messages and their log.

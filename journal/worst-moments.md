@@ -120,6 +120,22 @@ They do show something: **just past its limit, a gateway's tail jumps to a secon
 Of [twelve attacks](../bench/results/attacks.json), in short runs beside 80,000/s, eleven passed, the provider that hangs among them, and no node went over its budget. `reminders` missed, with a p99 of 293 ms for checkouts and 86 ms for stock reads.
 The flash sale missed at 152,000/s in its one full-length run, on a host that was in a slow spell: over 1% of requests got no final answer.
 
+## After the fixes of the known bugs
+`d1c680b`, with `RATE` at 140,000, in single runs on 8 cores of a quiet host. The two that cut links ran on `ece06e1`. Nine of thirteen passed, and no checked history broke a promise.
+
+| scenario | verdict | |
+| --- | --- | --- |
+| `slow-provider` | pass | p99 of 7.8 ms, and 75 ms for checkouts; 0.1 resends a request |
+| `surge` | **miss** | 109% in the worst second and no late answer, but stock reads had a p99 of 22 ms 3 s after it ([153](bugs/153-latency-after-a-surge.md)) |
+| `flood` | **miss** | 100% in the worst second and no late answer, but over 1% were unanswered 3 s after it (153) |
+| `step`, `step-after-fill`, `step-after-power-cut` | pass | p99 of 13.8, 10.8 and 17.4 ms |
+| `leader-killed` | pass | Checkouts resumed after 222 ms (their leader) and 132 ms (the stock's) |
+| `leader-paused` | pass | 1.43 s and 1.05 s |
+| `leader-cut-off` | **miss** | 1.71 s and 1.06 s ([155](bugs/155-checkouts-resume-late-under-load.md)) |
+| `leader-disk-full`, `leader-disk-slow` | pass | 0.31 s and 0.94 s at most |
+| `checkouts-stop` | pass | No add failed |
+| `rolling-restart` | **miss** | One attempt failed, which [67](bugs/67-draining-gateway-breaks-requests.md) would explain, though it was not traced. p99 was 22 ms, and 107 ms for checkouts |
+
 ## Wrong guesses
 - **"Any bounded pool will do."** With 2,000 connections to each gateway and a queue of 1 s, HAProxy passed on requests whose clients had left, and under a quarter of the passing rate was answered.
   The pool and the queue together must be shorter than the clients' patience.

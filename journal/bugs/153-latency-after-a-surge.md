@@ -1,6 +1,6 @@
 # 153. Latency can still be over its target three seconds after a surge
 
-**This is still open.** No answer is wrong.
+**This is still open.** No answer is wrong. The cause is only partly established.
 
 ## How it showed
 In half of [the runs of `surge` and `flood`](costs.md#a-surge), the p99 of the five seconds that begin 3 s after the surge was over 20 ms.
@@ -21,6 +21,9 @@ We ran `bench/resilience.py 140000` ten more times, and read the nodes' metrics 
 - **A busy host misses the target without any surge.** In those three floods the p99 was already 27 to 139 ms before it.
 - **In a flood the gateways have no cores of their own**, because the scenario restarts them, and `becalm up` shares out cores only among the nodes that it started. In the two quiet floods that missed, they waited for a core a fifth of the time, in the seconds that were slow.
   We read the threads of one of them. Its two slow seconds had checkpoints under way, but so did two that were not slow.
+
+[Later runs](../worst-moments.md#after-the-fixes-of-the-known-bugs) missed too, on a host that kept the cores waiting for only 2 and 6 s. Two more had a busy host. In one, a surge fell to 66% but had a p99 of 11 ms after it.
+In the other, a flood, the overload came back twice, 4 and 7 s after its end. Checkpoints were under way, the gateways waited for a core up to two fifths of the time, and clients hung up and opened some 20,000 connections a second.
 
 ## What was tried
 Checkpoints ask the kernel for slices of 20 ms, so we compared that with 1 ms, in three floods each. The host was so busy that all six missed by far, and nothing was learnt. The change was not kept.

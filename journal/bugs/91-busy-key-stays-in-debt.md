@@ -12,7 +12,7 @@ On a real node that took over 512 requests of one key in flight at one gateway.
 A debt always decides the order of the queue, but it limits a key's share of the window only as far as the receiver is short (`Window::has_room`). Each of the first three steps of debt used to halve that share.
 It now multiplies it by the part of the greatest grant that is still granted, and by a half at worst. So a key that its shard can bear stops queueing, and its debt drains, while a greedy one shrinks the grant and is soon back at an eighth.
 
-A receiver also counts as short while its answers take over 100 ms longer than its quickest, and for 0.9 s after a timeout. Debtors always leave a sixteenth of the window, and a credit more for each ordinary request that has had to queue. That number halves every second. Expensive requests are limited as before.
+A receiver also counts as short while its answers take over 100 ms longer than its quickest, and for 0.9 s after a timeout. Debtors always leave a sixteenth of the window, and a credit more for each ordinary request that has had to queue under the greatest grant. That number halves every second. Expensive requests are limited as before.
 
 An earlier attempt let debtors have half of the window while the grant was at its greatest. That only moved the boundary: 84% were prompt, and not 77%.
 
@@ -21,7 +21,7 @@ An earlier attempt let debtors have half of the window while the grant was at it
 
 ## Cost
 A greedy key now uses whatever its shard can do in an iteration of 8 ms, so others can wait that long there. At a shard that is bound by its disk they can wait 100 ms longer before the key is held back. Both are reasoned, and not measured.
-A key can still stay in debt if it needs over fifteen sixteenths of the credits, or for as long as its shard's answers keep timing out. No format changes.
+A key can still stay in debt if it needs over fifteen sixteenths of the credits, or for as long as its shard's answers keep timing out. No format changes, and [the standard traffic](costs.md#the-standard-traffic) costs the same.
 
 ## Review
 An independent review found two flaws in the first version, which judged a receiver by its newest answer, against 50 ms, and kept none of the window back. A second review found the third.

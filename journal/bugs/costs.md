@@ -35,6 +35,13 @@ The fixes from `1374045` to `f1da80b` were timed in the same way, on a host that
 | mostly checkouts, 15,000/s | `1374045` | 1 | 294 (278–327) |
 | | `f1da80b` | 1 | 321 (295–331) |
 
+The fixes of [91](91-busy-key-stays-in-debt.md), [92](92-surge-starves-some-requests.md) and [150](150-less-busy-keys-take-a-shard.md) were timed at 100,000/s on a quiet host, before their last small change. The difference is within the range of the runs.
+
+| commit | passed | CPU µs a request | p99, ms |
+| --- | --- | --- | --- |
+| `cdfc722` | 3 | 57.3 (57.2–59.3) | 6.1 (6.1–6.2) |
+| `d1c680b` | 3 | 57.5 (56.2–59.7) | 6.2 (5.9–6.6) |
+
 ## A surge
 `bench/resilience.py 140000 --only surge flood` offers 420,000/s for 20 s. No run broke a promise in its checked history. The first fix for late answers made [less be answered, and the runs did not recover](75-new-connections-crowd-out-answers.md).
 "Now" is with that fixed too. All but `83ac87c` ran with the generator's own fix.
@@ -48,7 +55,7 @@ The fixes from `1374045` to `f1da80b` were timed in the same way, on a host that
 | | now | 3 | 0 | 90% (84–96%) | 61 (18–328) |
 
 **Answering every attempt in time costs about a fifth of the worst second.** Two surges and one flood met every target, and the other three missed only the latency afterwards.
-That surge recovered a second late. In those two floods, the host kept the machine's cores waiting three or four times as long as in the third, and we did not separate that from the service's part.
+That surge recovered a second late. In those two floods, the host kept the machine's cores waiting three or four times as long as in the third, and we did not separate that from the service's part. [Later runs](153-latency-after-a-surge.md) say more.
 
 None is a pass: the generator spends all its time on connections that are refused, and says that it could not keep up, which makes the verdict "unsure".
 [Behind HAProxy](76-balancer-stops-reusing-connections.md), a smaller surge passed.
