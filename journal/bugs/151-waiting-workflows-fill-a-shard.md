@@ -3,7 +3,7 @@
 **This is still open.** No answer is wrong.
 
 ## How it showed
-With `--overload`, the simulator's program `oddments` fails 11 of 14 seeds, some of them in calm traffic. `late_faults` fails 3, in which a surge does not end with its cause, and `corners` fails 5, with up to 1.8 resends for each request.
+With `--overload`, the simulator's program `oddments` fails 25 of 30 seeds, some of them in calm traffic. `late_faults` fails 1, in which a surge does not end with its cause, and `corners` fails 12, with more resends than requests.
 
 ## Cause
 These programs pile up workflows that wait: at a threshold, for an operator, or for a slow service or shard. Each costs a few messages a second, in its client's reminders, its looks and its watch.
