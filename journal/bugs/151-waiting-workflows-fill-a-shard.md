@@ -3,7 +3,7 @@
 **This is still open.** No answer is wrong.
 
 ## How it showed
-With `--overload`, the simulator's program `oddments` fails 25 of 30 seeds, some of them in calm traffic. `late_faults` fails 1, in which a surge does not end with its cause, and `corners` fails 12, with more resends than requests.
+With `--overload`, the simulator's program `oddments` fails 25 of 30 seeds, some of them in calm traffic. `late_faults` fails 1, in which a surge does not end with its cause, and `corners` fails 12: ten have more resends than requests, and in two a surge does not end with its cause.
 
 ## Cause
 These programs pile up workflows that wait: at a threshold, for an operator, or for a slow service or shard. Each costs a few messages a second, in its client's reminders, its looks and its watch.

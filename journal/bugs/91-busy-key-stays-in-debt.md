@@ -1,5 +1,7 @@
 # 91. A busy key stays in debt after its burst is over
 
+**Part of this is still open**: the case in which it first showed, where the shard is often short of time. No answer is wrong.
+
 ## How it showed
 Random program 900073, at overload seed 900073, has three keys that most requests use. A greedy client kept its gateway busy for 4 s, without using any key. Four seconds later a quarter of all requests were still late,
 while every shard granted all its credits. With debts turned off (`--plant NoDebts`), all are prompt.
@@ -16,8 +18,13 @@ A receiver also counts as short while its answers take over 100 ms longer than i
 
 An earlier attempt let debtors have half of the window while the grant was at its greatest. That only moved the boundary: 84% were prompt, and not 77%.
 
+## What is left
+Program 900073 still fails at that seed: 78% are prompt 3 s after the trouble, against 77% before. Its shard does not always grant all its credits, as we had thought. Sampled grants were between 27 and 64 of 64, so its three keys are still held back at times,
+and their clients' retries add to the load. Keeping no credits back for ordinary work gave 76%. Letting debtors always have fifteen sixteenths gave 88%, where 90% is asked, so the order of the queue may play a part too. With no debts, all are prompt.
+
 ## Test
 `a_busy_key_is_served_as_before_once_its_burst_is_over`, in `node/tests/protocols/after_a_burst.rs`, was expected to fail. It now passes, and also with a key that needs seven eighths of the credits. The tests of greedy clients and of expensive keys are unchanged.
+`so_is_one_whose_shard_is_short_of_time` is expected to fail.
 
 ## Cost
 A greedy key now uses whatever its shard can do in an iteration of 8 ms, so others can wait that long there. At a shard that is bound by its disk they can wait 100 ms longer before the key is held back. Both are reasoned, and not measured.

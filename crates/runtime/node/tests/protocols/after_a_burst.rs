@@ -76,6 +76,30 @@ fn so_is_one_that_shares_its_shard_with_ordinary_keys() {
     assert_eq!(cluster.figure(GATE, "requests_in_flight"), 0);
 }
 
+/// The key needs a third of the least grant, and is served in full if there is no burst.
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a key stays in debt at a shard that is short of time")]
+fn so_is_one_whose_shard_is_short_of_time() {
+    let backlog = |burst: usize| {
+        let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=128);
+        cluster.ask("count u");
+        let leader = cluster.leader(UNITS);
+        cluster.disconnect(&[leader], &[GATE]);
+        for count in [burst].into_iter().chain([20; 1000]) {
+            let mut node = cluster.swap(leader, None).unwrap();
+            node.report_delay(20 * MILLISECOND);
+            cluster.swap(leader, Some(node));
+            (0..count).for_each(|_| _ = cluster.send("count u"));
+            step(&mut cluster, 10 * MILLISECOND);
+            cluster.deliver_lost(leader, GATE);
+        }
+        cluster.figure(GATE, "requests_in_flight")
+    };
+    assert_eq!(backlog(0), 0);
+    assert_eq!(backlog(320), 0, "a key stays in debt at a shard that is short of time");
+}
+
 #[test]
 fn a_greedy_key_whose_writes_wait_for_the_disk_holds_up_no_reads_of_others() {
     assert_reads_are_prompt_beside_greedy_writes(0);
