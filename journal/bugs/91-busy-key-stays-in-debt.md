@@ -1,5 +1,7 @@
 # 91. A busy key stays in debt after its burst is over
 
+**Part of this is still open**: the case in which it first showed, where the shard is often short of time. No answer is wrong.
+
 ## How it showed
 Random program 900073, at overload seed 900073, has three keys that most requests use. A greedy client kept its gateway busy for 4 s, without using any key. Four seconds later a quarter of all requests were still late,
 while every shard granted all its credits. With debts turned off (`--plant NoDebts`), all are prompt.
@@ -12,16 +14,21 @@ On a real node that took over 512 requests of one key in flight at one gateway.
 A debt always decides the order of the queue, but it limits a key's share of the window only as far as the receiver is short (`Window::has_room`). Each of the first three steps of debt used to halve that share.
 It now multiplies it by the part of the greatest grant that is still granted, and by a half at worst. So a key that its shard can bear stops queueing, and its debt drains, while a greedy one shrinks the grant and is soon back at an eighth.
 
-A receiver also counts as short while its answers take over 100 ms longer than its quickest, and for 0.9 s after a timeout. Debtors always leave a sixteenth of the window, and a credit more for each ordinary request that has had to queue. That number halves every second. Expensive requests are limited as before.
+A receiver also counts as short while its answers take over 100 ms longer than its quickest, and for 0.9 s after a timeout. Debtors always leave a sixteenth of the window, and a credit more for each ordinary request that has had to queue under the greatest grant. That number halves every second. Expensive requests are limited as before.
 
 An earlier attempt let debtors have half of the window while the grant was at its greatest. That only moved the boundary: 84% were prompt, and not 77%.
 
+## What is left
+Program 900073 still fails at that seed: 78% are prompt 3 s after the trouble, against 77% before. Its shard does not always grant all its credits, as we had thought. Sampled grants were between 27 and 64 of 64, so its three keys are still held back at times,
+and their clients' retries add to the load. Keeping no credits back for ordinary work gave 76%. Letting debtors always have fifteen sixteenths gave 88%, where 90% is asked, so the order of the queue may play a part too. With no debts, all are prompt.
+
 ## Test
 `a_busy_key_is_served_as_before_once_its_burst_is_over`, in `node/tests/protocols/after_a_burst.rs`, was expected to fail. It now passes, and also with a key that needs seven eighths of the credits. The tests of greedy clients and of expensive keys are unchanged.
+`so_is_one_whose_shard_is_short_of_time` is expected to fail.
 
 ## Cost
 A greedy key now uses whatever its shard can do in an iteration of 8 ms, so others can wait that long there. At a shard that is bound by its disk they can wait 100 ms longer before the key is held back. Both are reasoned, and not measured.
-A key can still stay in debt if it needs over fifteen sixteenths of the credits, or for as long as its shard's answers keep timing out. No format changes.
+A key can still stay in debt if it needs over fifteen sixteenths of the credits, or for as long as its shard's answers keep timing out. No format changes, and [the standard traffic](costs.md#the-standard-traffic) costs the same.
 
 ## Review
 An independent review found two flaws in the first version, which judged a receiver by its newest answer, against 50 ms, and kept none of the window back. A second review found the third.
