@@ -102,7 +102,7 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 85 | [A start deleted what may have been the only copy](85-a-start-deletes-what-may-be-the-only-copy.md) | Fixed |
 | 86 | [`status --ready` passed with a cut link or a stuck checkpoint](86-ready-with-a-cut-link-or-a-stuck-checkpoint.md) | Fixed |
 | 90 | [A gateway whose program has no roles says that it is not ready](90-gateway-with-no-roles-is-never-ready.md) | Fixed |
-| 91 | [A busy key stays in debt after its burst is over](91-busy-key-stays-in-debt.md) | Fixed |
+| 91 | [A busy key stays in debt after its burst is over](91-busy-key-stays-in-debt.md) | **Partly open** |
 | 92 | [A surge leaves some kinds of request far less than their share](92-surge-starves-some-requests.md) | **Partly open** |
 | 93 | [Responses bring more workflows into memory than the budget allows](93-responses-exceed-memory.md) | Fixed |
 | 95 | [Rules never derived again what a forced recovery had forgotten](95-derived-facts-lost-by-a-forced-recovery.md) | Fixed |
@@ -123,6 +123,7 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 152 | [A shard with rules is still slow three seconds after it was dead](152-revived-shard-stays-slow.md) | **Open** |
 | 153 | [Latency can still be over its target three seconds after a surge](153-latency-after-a-surge.md) | **Open** |
 | 154 | [A first wave of expensive keys holds up other workflows](154-first-wave-of-expensive-keys.md) | **Open** |
+| 155 | [Under load, checkouts can take over 1.5 s to resume after their leader is cut off](155-checkouts-resume-late-under-load.md) | **Open** |
 | 160 | [A drain cut off answers and requests that were under way](160-drain-cuts-off-what-is-under-way.md) | Fixed |
 | 161 | [Strangers who kept connecting to the peer port stopped a node](161-strangers-stall-a-node.md) | Fixed |
 | 162 | [External calls left connections behind, beyond the node's files](162-calls-leave-connections-behind.md) | Fixed |
