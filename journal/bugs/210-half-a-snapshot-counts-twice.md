@@ -28,6 +28,11 @@ A member with no log does that for one partition at a time, and is sent the dedu
 
 A founder with a log now forgets the part that it had fetched, so it lacks all that its log lacks. It had acknowledged none of that. A group that it founds waits for the sweep.
 
+## Review
+Review found two flaws that needed no forced recovery. Each has a test in `undone_snapshots.rs` that failed before it was mended.
+A member of five that was elected in the middle of its snapshot never ended the transfer, so it refused a snapshot to the follower that it needed, and the group stopped. A leader now drops its transfer.
+A member with no log deleted a whole partition's undo records in one turn, so its memory grew with a counter's receipts or a group's suspended workflows. The sweep now does that a chunk's worth at a time.
+
 ## What is still open
 A member with no log may have to begin its copy again, as after a restart. Until the second copy has passed the first, the counters beyond it are of an earlier moment than the deduplication records, so a founder drops their holds.
 Units that were held then stay held, and are not listed. They are never sold twice, and an increment makes up for them.

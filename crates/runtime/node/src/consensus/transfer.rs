@@ -91,7 +91,9 @@ impl Group {
 
     pub(super) fn drive_transfer(&mut self, env: &mut Env) {
         let (applied, has_log) = (self.applied(), self.has_log());
-        self.transfer.take_if(|transfer| transfer.applied != applied);
+        // A leader needs no snapshot, and may have to give one before it can apply anything.
+        let is_leader = self.raft.raft.state == raft::StateRole::Leader;
+        self.transfer.take_if(|transfer| transfer.applied != applied || is_leader);
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| env.now >= transfer.send_at) {
             transfer.send_at = env.now + RESEND;
             let fetch = PeerMessage::Group(
@@ -181,7 +183,8 @@ impl Group {
         let is_awaited = (transfer.request, transfer.applied) == (request, applied) && chunk.term >= transfer.term;
         let is_awaited = is_awaited || planted(Bug::StaleSnapshotChunk);
         let follows = [0, transfer.copied.end].contains(&chunk.first) && chunk.copied.index >= applied;
-        if !(is_awaited && follows && chunk.is_well_formed(env, &self.partitions)) {
+        let must_wait = chunk.first == 0 && self.undo.is_clearing();
+        if must_wait || !(is_awaited && follows && chunk.is_well_formed(env, &self.partitions)) {
             return;
         }
         // The group may have deleted some of this member's keys, or forgotten them in a forced recovery.

@@ -48,10 +48,18 @@ impl Sweep {
 impl UndoState {
     /// Stores a chunk of a snapshot, when it comes and when its record is replayed.
     pub(super) fn store(&mut self, cache: &mut Cache, resident: &mut Resident, has_log: bool, chunk: &FetchedChunk) {
+        if chunk.is_first {
+            // Only a replay finds any, and then no more than were deleted since the checkpoint.
+            self.clear_whole_partitions(cache, usize::MAX);
+            self.cleared_below = chunk.hashes.start;
+        }
         self.is_pending = true;
         self.whole_below = if has_log { 0 } else { start_of_partition(chunk.hashes.end) };
         if !has_log {
-            self.keep_whole_partitions(cache, resident, chunk);
+            if chunk.is_first {
+                *resident = Resident::default();
+            }
+            resident.apply(cache, &chunk.dedup_changes);
         }
         for (key, value) in &chunk.writes {
             self.overwrite(cache, key, None, value);
@@ -66,14 +74,18 @@ impl UndoState {
         old.iter().for_each(|(key, old)| self.overwrite(cache, key, Some(old), &[]));
     }
 
-    fn keep_whole_partitions(&self, cache: &mut Cache, resident: &mut Resident, chunk: &FetchedChunk) {
-        let finished = start_of_partition(chunk.hashes.start)..self.whole_below;
-        let (records, _) = cache.scan_hashes(Space::Undo, finished, usize::MAX);
-        records.iter().for_each(|(key, _)| cache.put(key, &[]));
-        if chunk.is_first {
-            *resident = Resident::default();
+    /// Whether partitions that are whole still have undo records. No sweep and no new copy may begin until they have none.
+    pub(super) fn is_clearing(&self) -> bool {
+        self.cleared_below < self.whole_below
+    }
+
+    /// Deletes about `budget` bytes of those records. One partition may have more than would fit in memory.
+    fn clear_whole_partitions(&mut self, cache: &mut Cache, budget: usize) {
+        if self.is_clearing() {
+            let (records, end) = cache.scan_hashes(Space::Undo, self.cleared_below..self.whole_below, budget);
+            records.iter().for_each(|(key, _)| cache.put(key, &[]));
+            self.cleared_below = end;
         }
-        resident.apply(cache, &chunk.dedup_changes);
     }
 
     /// `old` is the key's present value, if the caller has read it.
@@ -95,7 +107,7 @@ impl UndoState {
 
     /// The state once a snapshot has been installed.
     pub(super) fn voided(self) -> UndoState {
-        UndoState { generation: self.generation + 1, is_pending: false, whole_below: 0 }
+        UndoState { generation: self.generation + 1, ..UndoState::default() }
     }
 
     /// Deletes the undo records of the keys that an entry of the member's own log writes.
@@ -123,18 +135,21 @@ impl UndoState {
 }
 
 impl Group {
-    /// The sweep, if there is one and it may go on. It would spoil the copy of a transfer.
+    /// The sweep, if there is one and it may go on. It would spoil the copy of a transfer, unless it only clears.
     pub(super) fn running_sweep(&self) -> Option<Sweep> {
-        self.sweep.filter(|_| self.transfer.is_none())
+        self.sweep.filter(|_| self.transfer.is_none() || self.undo.is_clearing())
     }
 
     /// Takes one step. Any snapshot that has been fetched must have been installed.
     pub(super) fn sweep_undo_records(&mut self, env: &Env, disk: &mut Disk) {
         let Some(Sweep { done, .. }) = self.running_sweep().filter(|it| env.now >= it.next_step_at) else { return };
         let (all, next_step_at) = (hashes(&self.partitions), env.now + BETWEEN_STEPS);
+        self.sweep = Some(Sweep { done, next_step_at });
         if disk.is_falling_behind() {
-            self.sweep = Some(Sweep { done, next_step_at });
             return;
+        }
+        if self.undo.is_clearing() {
+            return self.undo.clear_whole_partitions(&mut disk.cache, env.config.tuning.chunk_bytes);
         }
         let (records, end) =
             disk.cache.scan_hashes(Space::Undo, all.start + done..all.end, env.config.tuning.chunk_bytes);

@@ -111,4 +111,6 @@ pub struct UndoState {
     pub is_pending: bool,
     /// If the member has no log, the hash below which it has fetched whole partitions, which it keeps. Otherwise 0.
     pub whole_below: u64,
+    /// The undo records from this hash up to `whole_below` no longer count, and have yet to be deleted.
+    pub cleared_below: u64,
 }

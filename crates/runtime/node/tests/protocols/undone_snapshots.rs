@@ -234,3 +234,63 @@ fn nothing_is_put_back_over_a_log_that_has_taken_the_place_of_the_snapshot() {
         assert_eq!(cluster.group_digest(FOUNDER), cluster.group_digest(UNITS[2]), "after {packets} packets");
     }
 }
+
+/// It cannot commit until the other has a snapshot, nor give one until it has undone its own.
+#[cfg(feature = "sim")]
+#[test]
+fn a_member_that_is_elected_during_its_snapshot_gives_one_to_the_follower_that_it_needs() {
+    let shard @ [first, second, third, fourth, fifth] = [6, 7, 8, 10, 11];
+    let roles = vec![vec![crate::SETS.into()], vec![crate::FLOWS.into()], vec![shard.into()]];
+    let mut cluster = Cluster::with_shards(1, roles);
+    cluster.tune = Some(|tuning| tuning.retained_bytes = 0);
+    shard.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    let log_end = |cluster: &Cluster, node| cluster.status(node).log_ends[0];
+    cluster.cut_off.insert(fifth);
+    increment::<4>(&mut cluster);
+    cluster.wait(3 * SECOND);
+    // Two followers get entries, and never hear that they are committed.
+    cluster.cut_off.insert(third);
+    cluster.hung_logs.extend([second, fourth].map(|node| (node, Default::default())));
+    for n in 0..12 {
+        cluster.send(&format!("increment u later{n}"));
+        cluster.drain();
+    }
+    cluster.disconnect(&[first], &[second, fourth]);
+    for node in [second, fourth] {
+        while cluster.sync_one(node) {}
+        cluster.hung_logs.remove(&node);
+    }
+    cluster.wait(SECOND / 4);
+    cluster.cut_off.remove(&third);
+    cluster.run_until(|cluster| cluster.group_digest(third).is_none());
+    cluster.drain();
+    cluster.kill(first);
+    cluster.run_until(|cluster| log_end(cluster, third) >= log_end(cluster, fourth));
+    cluster.kill(fourth);
+    cluster.cut_off.clear();
+    cluster.disconnect(&[second], &[fifth]);
+    cluster.wait(5 * SECOND);
+    cluster.cut_links.clear();
+    cluster.wait(60 * SECOND);
+    assert_eq!(cluster.ask("increment v again"), "Done", "three of five are up, and none leads");
+}
+
+/// One partition holds all of a counter's receipts, and one the list of all of a group's suspended workflows.
+#[test]
+fn a_member_with_no_log_fetches_a_large_partition_in_bounded_memory() {
+    let most_cached = |receipts| {
+        let mut cluster = Cluster::tuned(|tuning| tuning.cache_bytes = 20_000);
+        increment_a_later_counter_too(&mut cluster);
+        (0..receipts).for_each(|n| assert_eq!(cluster.ask(&format!("increment u r{n}")), "Done"));
+        cluster.restart_with(FOUNDER, Data::default());
+        let most = std::cell::Cell::new(0);
+        cluster.run_until(|cluster| {
+            most.set(most.get().max(cluster.figure(FOUNDER, "cache_bytes")));
+            cluster.status(FOUNDER).log_ends[0].1 > 0
+        });
+        most.get()
+    };
+    let (few, many) = (most_cached(300), most_cached(3000));
+    assert!(many < 2 * few, "the cache grows with the partition, from {few} to {many} bytes");
+}
