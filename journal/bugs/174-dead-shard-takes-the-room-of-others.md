@@ -21,3 +21,7 @@ The tests of 35 ask only after the traffic for the dead shard has stopped. The r
 ## Cost
 While memory is short, a request can be told `unavailable` that would have succeeded had it waited 3 s for the shard to come back. Such a workflow still takes its room for about 0.3 s, and for the full time in an outage's first 3 s.
 These are reasoned, and not measured.
+
+## Review
+Someone who had not written the fix ran a cramped group against a shard whose disks synced every 0.3 to 1.4 s. At 0.3 and 0.6 s the fix changed nothing. At 0.9 and 1.4 s, and just after an outage,
+up to 7 requests in a run of 300 or more were told `unavailable` before their own 3 s were over, which is a cost of the fix. The shard seemed to have answered nobody for 3 s, but that was not confirmed.

@@ -33,6 +33,9 @@ Review found two flaws that needed no forced recovery. Each has a test in `undon
 A member of five that was elected in the middle of its snapshot never ended the transfer, so it refused a snapshot to the follower that it needed, and the group stopped. A leader now drops its transfer.
 A member with no log deleted a whole partition's undo records in one turn, so its memory grew with a counter's receipts or a group's suspended workflows. The sweep now does that a chunk's worth at a time.
 
+That reviewer also ran 685 random schedules, 377 of them after those repairs, which interrupt snapshots with restarts, cuts, elections, backups and blank disks. Members with the same applied index always had the same state.
+Those schedules had no forced recovery. The two repairs have only been read by someone else.
+
 ## What is still open
 A member with no log may have to begin its copy again, as after a restart. Until the second copy has passed the first, the counters beyond it are of an earlier moment than the deduplication records, so a founder drops their holds.
 Units that were held then stay held, and are not listed. They are never sold twice, and an increment makes up for them.

@@ -19,3 +19,6 @@ A test in `operate/src/status/tests.rs` has a follower lack the version, and a r
 
 ## Cost
 Whole programs' versions are compared. So an edit that goes out in one pass, against the manual, needs the option even if it changes no workflow. What nodes store, and send to each other, is the same.
+
+## Review
+Someone who had not written the fix read it, and found no fault. They found the audit's `lose_a_version` stricter than before: it used to require that `--ready` pass in this state, which was the bug.

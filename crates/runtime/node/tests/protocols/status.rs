@@ -1,6 +1,6 @@
 //! What a node tells its operator.
 
-use becalm_node::{MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::stocked;
@@ -172,5 +172,19 @@ fn a_node_that_has_a_majority_of_each_shard_reports_none() {
         cluster.ask(request);
         cluster.wait(100 * MILLISECOND);
         assert!(cluster.status(GATE).problems().iter().all(|it| it.1 == 0));
+    }
+}
+
+/// The gateway has pinged them at its start, and is idle, so it does not hear that they are back.
+#[test]
+fn nor_does_one_whose_replicas_have_restarted_in_turn() {
+    let mut cluster = Cluster::new();
+    cluster.start(GATE);
+    cluster.wait(100 * MILLISECOND);
+    for peer in SETS {
+        cluster.input(GATE, Input::Disconnected { peer });
+        cluster.start(peer);
+        cluster.wait(500 * MILLISECOND);
+        assert_eq!(cluster.status(GATE).unreachable_shards, 0, "a shard that has always had a majority is reported");
     }
 }
