@@ -635,8 +635,31 @@ Seed 6731 of Quillmart, unoptimised, failed "requests finish" once catching up h
 The operator's `cancel` reopens such a key only when all of its replicas answer, as the manual says, since a commit that was forgotten may be on any one, and would erase what is added afterwards. So the test was wrong.
 A request now waits for that replica only if it needs a key whose fence was unsettled when its sender's shard was founded, and that has an isolated replica. It must still finish once the replica is back.
 That seed passed so. In 20,000 seeds of the next schedule, 536 had a key in doubt, and none needed this.
-Someone who had not made the change read it, and found that it excuses no other request, and no request for good.
+Two people who had not made the change accepted it, since it excuses no request for good. One found it a little too wide: a key that has been reopened counts as in doubt until a later workflow has settled it.
 
 ## Full carts in the audit
 The audit had exempted every request for a cart of 1,000 facts from its timed rules. It now excuses only a write to a cart that may be full, within 1.2 s of a change in the faults.
 `full_carts` judges its first fault as before, and now requires 413 from the first moment of the other two. Someone who had not made these changes found the first stricter, and asked for that first fault to be kept.
+
+## After decisions came to wait for every replica
+`resolve` and `cancel` [no longer act while a replica is away](bugs/131-forced-recovery-forgets-a-resolve.md), and several tests had relied on that.
+
+- In `forgotten_resolutions.rs`, the survivor that misses a `resolve` is now a backup. All of those tests still fail without the probe.
+- One scripted test, and `late_fault` on real processes, bring the stopped replica back before the `cancel` takes effect. Their assertions are the same.
+- In `random_suspensions.rs`, the operator repeats a command that had only halted its workflow. That is slightly looser, since a workflow whose command was refused may be ended too.
+- The simulator lets a request wait while its workflow has a decision pending and a replica of its shard is isolated. It must still finish.
+- After a forced recovery, the simulator does not ask why a call with other calls is left to the operator. A scripted test shows that new workflows are not.
+
+Someone who had not made the changes accepted them, with those reservations. They ran the first, and read the rest.
+
+## Other checks that changed with their fixes
+Each was accepted by someone who had not changed it.
+
+| Check | Change |
+| --- | --- |
+| A follower that is 10,000 entries behind | It keeps its whole log. It used to expect that a follower which needs a snapshot does not lag, which is [bug 171](bugs/171-ready-while-a-snapshot-is-fetched.md). |
+| `vote_and_restart` | The voter is told that its peers are dead, so that it need not wait for them. Both tests still fail if the vote is not kept. |
+| A second long answer gets 504 | [There is no such 504 now](bugs/130-one-client-keeps-the-place-for-long-answers.md). The new test allows the memory of two answers, and requires whole bodies. |
+| The planted bugs of `reach` | They run on a copy of the old program, so that their seeds play the same story. |
+| The audit's `lose_a_version` | It required that `--ready` pass while a replica lacks the served version, which is [bug 211](bugs/211-status-passes-without-a-version.md). It now requires that it fails. |
+| `verify/check` | It runs only as many side by side as there are cores for. No run's limits, load or seed changed. The failure that led to this fits a starved recorder, but a starved gateway was not ruled out. |
