@@ -8,6 +8,73 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### cd8a2f2
+The whole check ran once, by `verify/check 40000 20` on 32 cores with nothing beside it. It made 5,084,877 attempts in 16 minutes.
+All 60 runs held, and none was repeated. The checks found every planted violation that had a place in a record; `read_needs_a_hub` had a place in none.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 40000 | 184,512 | Held |  |
+| `clocks-followers` | 40001 | 163,880 | Held |  |
+| `clocks-groups` | 40002 | 191,000 | Held |  |
+| `hubs` | 40003 | 176,798 | Held |  |
+| `stuck-payments` | 40004 | 195,427 | Held |  |
+| `deck` | 40005 | 126,408 | Held |  |
+| `four-shards` | 40006 | 153,903 | Held |  |
+| `five-replicas` | 40007 | 125,629 | Held |  |
+| `fronts` | 40008 | 128,026 | Held |  |
+| `tls` | 40009 | 129,919 | Held |  |
+| `courtesy` | 40010 | 142,383 | Held |  |
+| `courtesy-fronts` | 40011 | 100,213 | Held |  |
+| `outages` | 40012 | 154,686 | Held |  |
+| `dead-shards` | 40013 | 210,861 | Held | The recorder stalled for up to 3.0 s, for which the timed rules allow |
+| `rush` | 40014 | 80,199 | Held | Its payments took 48 s of their 70 |
+| `sick-disks` | 40015 | 84,655 | Held |  |
+| `idle-disks` | 40016 | 56,535 | Held |  |
+| `upgrades` | 40017 | 116,942 | Held |  |
+| `volumes` | 40018 | 43,135 | Held |  |
+| `hostile` | 40019 | 75,256 | Held |  |
+| `overload` | 40020 | 123,830 | Held | Its floods had only 2 recorded requests refused |
+| `busy-gateway` | 40021 | 34,887 | Held |  |
+| `passes` | 40022 | 64,008 | Held |  |
+| `full-disks` | 40023 | 57,982 | Held |  |
+| `large-carts` | 40024 | 115,890 | Held |  |
+| `large-carts-five` | 40025 | 97,999 | Held |  |
+| `recovery` | 40026 | 54,200 | Held |  |
+| `recovery-groups` | 40027 | 38,259 | Held |  |
+| `recovery-five` | 40028 | 38,985 | Held |  |
+| `stale-checkouts` | 40029 | 55,070 | Held | The recorder stalled for up to 2.0 s, for which the timed rules allow |
+| `stale-checkouts-groups` | 40030 | 56,616 | Held | The recorder stalled for up to 2.0 s, for which the timed rules allow |
+| `stale-survivors` | 40031 | 54,875 | Held | The recorder stalled for up to 5.0 s, for which the timed rules allow |
+| `checkpoints` | 40032 | 59,767 | Held |  |
+| `aftermath` | 40033 | 32,370 | Held |  |
+| `new-provider` | 40034 | 47,681 | Held |  |
+| `backups` | 40035 | 59,998 | Held | The recorder stalled for up to 3.1 s, for which the timed rules allow |
+| `bare-mounts` | 40036 | 9,990 | Held |  |
+| `throng` | 40037 | 24,813 | Held |  |
+| `strangers` | 40038 | 16,375 | Held |  |
+| `strangers-tls` | 40039 | 17,598 | Held |  |
+| `pages` | 40040 | 34,722 | Held |  |
+| `sluices` | 40041 | 31,798 | Held |  |
+| `auction` | 40042 | 21,129 | Held |  |
+| `chat` | 40043 | 30,615 | Held |  |
+| `ledger` | 40044 | 32,977 | Held |  |
+| `poll` | 40045 | 47,195 | Held |  |
+| `reach` | 40046 | 43,817 | Held |  |
+| `seats` | 40047 | 40,139 | Held |  |
+| `basket` | 40048 | 26,553 | Held |  |
+| `roads` | 40049 | 37,105 | Held |  |
+| `language` | 40050 | 64 | Held |  |
+| `cut-link` | 40051 | 41,312 | Held |  |
+| `stale-commands` | 40052 | 186,418 | Held |  |
+| `stale-commands-groups` | 40053 | 193,977 | Held |  |
+| `second-payments` | 40054 | 127,019 | Held |  |
+| `second-payments-groups` | 40055 | 126,652 | Held |  |
+| `silent-leaders` | 40056 | 77,824 | Held |  |
+| `surges` | 40057 | 67,066 | Held | It served 120% of 504,000 views a second, 84% of 243,000 adds and 105% of 38,000 checkouts |
+| `backup-payments` | 40058 | 109,190 | Held |  |
+| `backup-payments-groups` | 40059 | 107,745 | Held |  |
+
 ### f776c0e
 Some of the runs that force a recovery, with the audit as it is described for d96dc09, on eight cores of their own.
 
