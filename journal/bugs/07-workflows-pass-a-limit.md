@@ -69,7 +69,8 @@ and stands still at a replica that is catching up. A volume that is vetted pulls
 That adds a kind of record, a flag in the logged identity, and two fields in the answer to a pull. These are reasoned, and not measured.
 
 In a role that has a limit, catching up goes through the buckets three times and not twice, or seven times and not four with five replicas. The further laps copy only the buckets that have changed meanwhile, which under a heavy load may be most.
-That adds two messages, and the records in the logged identity, in heartbeats and in the answer to a pull. This too is reasoned, and not measured.
+That adds two messages, and the records in the logged identity, in heartbeats and in the answer to a pull. With three replicas, 500,000 carts and 100,000 requests a second, a cart replica with an emptied disk
+[caught up in 11.1 s, where it took 7.3 s](costs.md#catching-up-on-an-emptied-disk). That includes the other fixes between the two commits. The cost with five replicas is reasoned, and not measured.
 
 ## Review
 The simulator now holds every replica, read and sealed value to the bound. Its `--push-limits` reaches a key's replicas one at a time, loses disks, and kills leaders whose merges have found room. The program `limits.calm` has

@@ -24,7 +24,8 @@ Three of the tests in `half_snapshots.rs` now run on a blank disk too, since onl
 
 ## Cost
 The format changes. A member with a log reads, writes and deletes an undo record for each key that differs, and needs the space for those meanwhile. It no longer writes the keys that are the same.
-A member with no log does that for one partition at a time, and is sent the deduplication records and their changes as well. These costs are reasoned, and not measured.
+A member with no log does that for one partition at a time, and is sent the deduplication records and their changes as well. Under load, with small groups and an emptied disk, a stock replica
+[was ready in 1.14 s, where it took 1.00 s](costs.md#catching-up-on-an-emptied-disk), and a checkout replica in about 3 s, as before. That includes the other fixes between the two commits. The costs to a member with a log are reasoned, and not measured.
 
 A founder with a log now forgets the part that it had fetched, so it lacks all that its log lacks. It had acknowledged none of that. A group that it founds waits for the sweep.
 

@@ -42,6 +42,44 @@ The fixes of [91](91-busy-key-stays-in-debt.md), [92](92-surge-starves-some-requ
 | `cdfc722` | 3 | 57.3 (57.2–59.3) | 6.1 (6.1–6.2) |
 | `d1c680b` | 3 | 57.5 (56.2–59.7) | 6.2 (5.9–6.6) |
 
+## All the fixes up to `0c4941e2`
+These runs are as short as those above, on a quiet host. None broke a promise. The p99 leaves out checkouts.
+
+```sh
+$short --rate 100000 140000
+$short --rate 15000 -- --traffic checkout-heavy
+```
+
+| traffic | commit | passed | CPU µs a request | of which gateways | of which checkout nodes | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| standard, 100,000/s | `08985fa` | 3 | 56.1 (55.7–57.1) | 22.0 (21.9–22.4) | 12.6 (12.5–12.8) | 5.9 (5.8–6.1) |
+| | `0c4941e2` | 3 | 57.9 (57.5–58.0) | 23.0 (22.8–23.4) | 12.3 (12.1–12.3) | 6.2 (6.1–6.4) |
+| standard, 140,000/s | `08985fa` | 2 | 46.7 (43.6–46.8) | 21.6 (19.6–21.8) | 8.3 (8.3–8.6) | 9.7 (6.8–21) |
+| | `0c4941e2` | 3 | 47.4 (47.0–48.9) | 22.0 (21.6–23.3) | 8.6 (8.4–8.7) | 9.9 (9.1–15) |
+| mostly checkouts, 15,000/s | `08985fa` | 3 | 307 (300–310) | 50.6 (49.8–51.5) | 113 (109–113) | 4.8 (4.8–5.9) |
+| | `0c4941e2` | 3 | 334 (327–342) | 56.1 (53.4–58.8) | 127 (127–131) | 5.2 (5.0–5.7) |
+
+**The fixes cost 1% to 3% more CPU on the standard traffic, and 9% more on mostly checkouts**, where the checkout nodes use 13% more.
+At each rate, every run of the new commit used more CPU than every run of the old. We did not find out which fixes account for that.
+
+## Catching up on an emptied disk
+`e0987a75` is from before [the third lap](07-workflows-pass-a-limit.md) and [the undo records](210-half-a-snapshot-counts-twice.md). It took turns with `0c4941e2`, which has other fixes too.
+In each run one replica of each role lost its disk, under load. We timed it from its new process id in `cluster.json` until its `/ready` succeeded, asking about every 50 ms. All six runs passed, and none broke a promise.
+
+```sh
+bench/compare.py --system becalm --carts 500000 --items 50000 --warm-up 4 --seconds 76 --rate 100000 \
+    --faults empty-disk:cart.0@6+1,empty-disk:stock.0@46+1,empty-disk:checkout.0@56+1
+```
+
+| commit | Cart, s | Stock, s | Checkout, s | CPU µs a request | p99, ms | checkout p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e0987a75` | 7.3 (6.9–8.3) | 1.00 (0.94–1.05) | 3.0 (2.9–3.4) | 59.1 (57.7–59.7) | 7.4 (6.9–9.0) | 51 (44–60) |
+| `0c4941e2` | 11.1 (10.7–11.4) | 1.14 (1.10–1.15) | 2.9 (2.8–3.0) | 59.1 (58.2–59.1) | 8.3 (7.2–10.2) | 50 (50–71) |
+
+**A cart replica takes about half as long again to catch up**, and its shard cannot afford another failure in that time. Stock takes 14% longer.
+A checkout replica is ready as soon as before, though it logs "caught up with its peers" later: after 1.25 s (1.10–1.36), where it was 0.52 s (0.42–0.90). We did not look for the cause.
+The stock and checkout replicas had little to fetch: 50,000 items, and under a minute of checkouts. Larger groups, five replicas, a volume that is vetted, and a snapshot sent to a member that has a log were not timed.
+
 ## A surge
 `bench/resilience.py 140000 --only surge flood` offers 420,000/s for 20 s. No run broke a promise in its checked history. The first fix for late answers made [less be answered, and the runs did not recover](75-new-connections-crowd-out-answers.md).
 "Now" is with that fixed too. All but `83ac87c` ran with the generator's own fix.
