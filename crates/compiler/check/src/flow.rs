@@ -65,13 +65,13 @@ impl<'a> Checker<'a> {
 
             let racy = self.fork(step, &inputs, &mut path);
             let fork =
-                |branch| racy.then_some(Fork { step: step.id, span: step.span, branch, setting: inputs.setting });
+                |branch, counted| Fork { step: step.id, span: step.span, branch, setting: inputs.setting, counted };
             for (index, arm) in step.arms.iter().enumerate() {
                 let mut path = path.clone();
-                path.forks.extend(fork(Branch::Arm(index)));
+                path.forks.extend(racy.then(|| fork(Branch::Arm(index), self.counted_anyway(step, &arm.outcome))));
                 self.arm(step, arm, &inputs, path);
             }
-            path.forks.extend(fork(Branch::Main));
+            path.forks.extend(racy.then(|| fork(Branch::Main, None)));
             path.go_on_from(step);
             self.streams.insert(step.id, path.stream.clone());
         }

@@ -3,25 +3,35 @@
 //! Before its `once` nothing is logged, so a retry takes its racy reads anew. It may also meet other settings, because
 //! they change by restarting one machine at a time.
 
-use becalm_ir::{Clause, Expr, Key, Merge, PathPart, Span, StateId, Step, StepId};
+use becalm_ir::{Clause, Expr, Key, Lattice, Merge, Op, Outcome, PathPart, Span, StateId, Step, StepId};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::flow::Path;
-use crate::merge::address;
+use crate::growth::Monotonicity;
+use crate::merge::{address, target};
 use crate::values::Number;
 
 const RUNS_TWICE: &str = "A retry would be taken for a new event: it would run, and make its calls, a second time.";
 const NEW_SETTING: &str = "a retry may come to a machine where this setting is different";
 
 /// A step before `once` at which a retry could have gone another way, and the way that this path went.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Fork {
     pub step: StepId,
     pub span: Span,
     pub branch: Branch,
     /// A setting that has a say in it.
     pub setting: Option<Span>,
+    /// What the step itself may have counted, although it was refused and took this arm.
+    pub counted: Option<CountedAnyway>,
+}
+
+/// The increment of a merge that was refused, and why it may be in its counter all the same.
+#[derive(Clone)]
+pub struct CountedAnyway {
+    increment: Increment,
+    reason: &'static str,
 }
 
 /// A way out of a step.
@@ -48,7 +58,7 @@ pub struct Increment {
     operands: Vec<Number>,
 }
 
-impl Checker<'_> {
+impl<'a> Checker<'a> {
     /// A retry must come to this very `once`, with the same key and identity, or it is not known for a retry.
     pub(crate) fn same_on_retry(&mut self, step: &Step, identity: &[Expr], key: &Key, path: &Path) {
         const TITLE: &str = "the identity of an event can differ on a retry";
@@ -81,16 +91,44 @@ impl Checker<'_> {
 
     /// A try that went another way must count nothing, or make this very increment.
     pub(crate) fn no_other_increment_on_retry(&mut self, step: &Step, merge: &Merge, path: &Path) {
+        let increment = self.increment_of(merge);
+        self.on_one_branch(step.span, Some(increment), path);
+    }
+
+    /// A refusal speaks for one try at one key. It shows that no try has counted anything only if it is `sealed`, which
+    /// is final, and every try brings the same facts to a single key, where they arrive together.
+    pub(crate) fn counted_anyway(&mut self, step: &'a Step, outcome: &Outcome) -> Option<CountedAnyway> {
+        let Op::Merge(merge) = &step.op else { return None };
+        if *target(self.program, merge) != Lattice::Counter {
+            return None;
+        }
+        let has_loop = merge.clauses.iter().any(|clause| matches!(clause, Clause::Each(..) | Clause::EachEntry(..)));
+        let reason = if step.op.has_several_keys() {
+            "One key that refuses is enough for this arm. The others keep what this try, or an earlier one, has added."
+        } else if *outcome == Outcome::Full {
+            "`full` speaks only for this try. An earlier one that got no answer may still arrive, and both would count."
+        } else if has_loop && self.values.growth.clauses(&merge.clauses) != Monotonicity::Fixed {
+            "An earlier try may have found fewer increments to make, and made them before the key was sealed."
+        } else {
+            return None;
+        };
+        Some(CountedAnyway { increment: self.increment_of(merge), reason })
+    }
+
+    fn increment_of(&mut self, merge: &Merge) -> Increment {
         let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
         let fields = merge.path.iter().filter_map(field).collect();
         let operands = address(merge).chain([&merge.value]).map(|operand| self.values.number(operand)).collect();
-        self.on_one_branch(step.span, Some(Increment { state: merge.state, fields, operands }), path);
+        Increment { state: merge.state, fields, operands }
     }
 
     /// Notes that something is run or counted at `here`. Only one branch of each fork on the way may do such things,
-    /// unless they are all one and the same increment.
+    /// unless they are all one and the same increment. What a merge counts itself belongs to its main line.
     fn on_one_branch(&mut self, here: Span, increment: Option<Increment>, path: &Path) {
         for fork in &path.forks {
+            if let Some(counted) = fork.counted.as_ref().filter(|it| Some(&it.increment) != increment.as_ref()) {
+                return self.errors.push(after_a_refusal(fork, here, counted.reason));
+            }
             let seen = self.effects.entry(fork.step).or_default();
             let differs = |effect: &&Effect| increment.is_none() || effect.increment != increment;
             if let Some(other) = seen.iter().filter(differs).find(|effect| effect.branch != fork.branch) {
@@ -117,6 +155,13 @@ fn on_two_branches(fork: &Fork, here: Span, other: Span, both_run: bool) -> Diag
             .explain("A counter knows a repeat only by its key, identity and amount, so both tries would take effect."),
     };
     error.hint("put one `once` before the paths part")
+}
+
+fn after_a_refusal(fork: &Fork, here: Span, reason: &str) -> Diagnostic {
+    Diagnostic::new("a retry can count a request twice", here, "this takes effect when the merge is refused")
+        .also(fork.span, "but this may have counted the request all the same")
+        .explain(reason)
+        .hint("put `once` first and merge into one key, so that a refusal is final; or give an `error` here")
 }
 
 fn decided_by(setting: Span, title: &str, operand: Span) -> Diagnostic {

@@ -195,6 +195,15 @@ pub struct Service {
     pub span: Span,
 }
 
+impl Service {
+    /// Whether a response with this status means the same whatever its body: it has one answer, which has no fields.
+    pub fn is_decided_by(&self, status: u16, program: &Program) -> bool {
+        let mut answers = self.answers.iter().filter(|answer| answer.status == status);
+        let has_no_fields = |answer: &Answer| program.variables[answer.body].ty == Type::Record(Vec::new());
+        answers.next().is_some_and(has_no_fields) && answers.next().is_none()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
     Form,

@@ -28,8 +28,13 @@ impl Resolver {
         if let Some(stray) = written(parts, "").chars().find(|&it| cannot_be_sent(it)) {
             return self.fail(has_a_stray_character(span, stray));
         }
-        if let Some(stray) = host(&written(parts, "")).chars().find(|&it| !it.is_ascii() || r"\^{|}".contains(it)) {
+        if let Some(stray) =
+            authority(&written(parts, "")).and_then(|it| it.chars().find(|&it| cannot_be_in_a_host(it)))
+        {
             return self.fail(has_a_stray_character_in_its_host(span, stray));
+        }
+        if authority(&written(parts, "\0")).is_some_and(|it| !it.contains('\0') && !is_a_host_and_port(it)) {
+            return self.fail(has_a_malformed_host(span));
         }
         for part in parts.iter_mut().filter(|part| matches!(part.ty, Type::Text(_)) && has_parameter(part)) {
             part.kind = ExprKind::Builtin(Builtin::Escaped, vec![part.clone()]);
@@ -61,10 +66,24 @@ fn cannot_be_sent(character: char) -> bool {
     character.is_ascii_control() || " \"<>`".contains(character)
 }
 
-/// The host and port of an address, or nothing if its scheme is not written out.
-fn host(address: &str) -> &str {
-    let rest = address.strip_prefix("https://").or(address.strip_prefix("http://")).unwrap_or("");
-    rest.find(['/', '?', '#']).map_or(rest, |end| &rest[..end])
+fn cannot_be_in_a_host(character: char) -> bool {
+    !character.is_ascii() || r"\^{|}".contains(character)
+}
+
+/// The host and port of an address, with any user, if the `://` before them is written out.
+fn authority(address: &str) -> Option<&str> {
+    let (_, rest) = address.split_once("://").filter(|(scheme, _)| !scheme.contains(['/', '?', '#']))?;
+    rest.split(['/', '?', '#']).next()
+}
+
+fn is_a_host_and_port(authority: &str) -> bool {
+    let rest = authority.rsplit('@').next().unwrap_or_default();
+    let (host, port) = rest.rsplit_once(':').filter(|(_, port)| !port.contains(']')).unwrap_or((rest, ""));
+    let is_a_host = match host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+        Some(literal) => literal.parse::<std::net::Ipv6Addr>().is_ok(),
+        None => !host.is_empty() && !host.contains(['%', '[', ']', ':']),
+    };
+    is_a_host && (port.is_empty() || port.parse::<u16>().is_ok())
 }
 
 /// The text of these parts, with `blank` for each that is computed.
@@ -88,6 +107,12 @@ fn has_a_stray_character_in_its_host(address: Span, stray: char) -> Diagnostic {
     Diagnostic::new(format!("a host cannot have the character {stray:?}"), address, "this one has")
         .explain("The call could never be sent, and its event would keep its holds until an operator ended it.")
         .hint("write an international name in its ASCII form, which begins with `xn--`")
+}
+
+fn has_a_malformed_host(address: Span) -> Diagnostic {
+    Diagnostic::new("this is not a host, or a host and a port", address, "after the `://`")
+        .explain("The call could never be sent, and its event would keep its holds until an operator ended it.")
+        .hint("write a name or an IP address, with an IPv6 address in brackets, and a port of at most 65535")
 }
 
 fn chooses_the_host(part: &Expr) -> Diagnostic {

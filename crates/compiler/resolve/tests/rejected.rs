@@ -203,6 +203,18 @@ fn a_host_with_a_character_that_cannot_be_sent() {
 }
 
 #[test]
+fn a_written_host_must_be_well_formed() {
+    let resolves = |address: &str| becalm_resolve::resolve(&(service_at(address) + DECLARATIONS)).is_ok();
+    for host in ["a.test:240900", "a%20b.test", "[::1", "::1:9000", "a]b", "", "u@"] {
+        assert!(!resolves(&format!("http://{host}/x")), "{host}");
+    }
+    assert!(!resolves("HTTPS://é.test/") && !resolves("{greeting}://é.test/"));
+    for host in ["a.test:65535", "a.test:", "[::1]", "u:p%20@a_b.test", "{greeting}", "a.test:{greeting}"] {
+        assert!(resolves(&format!("http://{host}/x")), "{host}");
+    }
+}
+
+#[test]
 fn streams() {
     rejected_pipelines(
         "streams",

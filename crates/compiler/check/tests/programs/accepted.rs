@@ -184,6 +184,25 @@ programs! { accept;
            |> once id at Desk[get([key], n) ?? "main"] ordered "first"
            |> read basket[key] as items else sealed => merge 1 into units[key] by id |> reply "late"
            |> merge 2 into units[key] by id |> reply "early""#
+    counting_elsewhere_what_was_full_after_once: r#"
+        state early at Box: Counter limit 2 ordered "the first count here"
+        go |> once id at Desk[key] ordered "first"
+           |> merge n into early[key] by id else full => merge n into total[key] by id |> reply "late"
+           |> reply "early""#
+    counting_elsewhere_what_one_sealed_key_refused: r#"
+        state early at Box: Counter limit 2 ordered "the first count here" sealed with Int
+        go |> merge n into early[key] by { id, it } for it in ids
+                else sealed => merge n into total[key] by id |> reply "late"
+                else full => merge id into names[key] |> reply "noted"
+           |> reply "early""#
+    counting_what_a_full_set_refused: r#"
+        state few at Box: Set<Text> limit 2 ordered "the first are kept"
+        go |> merge id into few[key] else full => merge 1 into total[key] by id |> reply "late" |> reply "early""#
+    counting_on_from_an_increment_that_can_be_refused: r#"
+        state early at Box: Counter limit 2 ordered "the first count here"
+        go |> merge 1 into spent[key] by id
+           |> merge n into early[key] by id else full => error 409 "full" "Full."
+           |> merge n into total[key] by id |> once id at Desk[key] ordered "first" |> reply {}"#
     a_once_on_each_side_of_a_plain_test: r#"
         go |> if n > 0 => once id at Desk[key] ordered "first" |> reply 1
            |> once id at Other[key] ordered "first" |> reply 2"#

@@ -149,6 +149,33 @@ programs! { reject;
     race_that_chooses_between_an_increment_and_a_once: r#"
         go |> read basket[key] as items else sealed => merge 1 into total[key] by id |> reply "late"
            |> once id at Desk[key] ordered "first" |> merge 2 into total[key] by id |> reply "early""#
+    increment_in_the_full_arm_of_another: r#"
+        state early at Box: Counter limit 2 ordered "the first count here"
+        go |> merge n into early[key] by id else full => merge n into total[key] by id |> reply "late"
+           |> reply "early""#
+    once_in_the_full_arm_of_an_increment: r#"
+        state early at Box: { by_name: Map<Text, Counter> } limit 2 ordered "the first count here"
+        go |> merge n into early[key].by_name[id] by id
+                else full => once id at Desk[key] ordered "first" |> merge n into total[key] by id |> reply "late"
+           |> reply "early""#
+    increment_deep_in_the_full_arm_of_the_same_one: r#"
+        state early at Box: Counter limit 2 ordered "the first count here"
+        go |> merge n into early[key] by id
+                else full => merge n into early[key] by id
+                  else full => if n > 0 => merge n into units[key] by id |> reply "late" |> error 409 "full" "Full."
+                |> reply "early"
+           |> reply "early""#
+    increment_in_the_sealed_arm_of_increments_to_several_keys: r#"
+        state early at Box: Counter sealed with Int
+        go |> merge n into early[it] by id for it in [key, id]
+                else sealed => merge n into total[key] by id |> reply "late"
+           |> reply "early""#
+    increment_in_the_sealed_arm_of_increments_that_grow_in_number: r#"
+        state early at Box: Counter sealed with Int
+        go |> read names[key] as all
+           |> merge 1 into early[key] by name for name in all
+                else sealed => merge 1 into total[key] by id |> reply "late"
+           |> reply "early""#
     setting_that_chooses_between_an_increment_and_a_once: r#"
         setting careful: Bool
         go |> if not careful => merge n into total[key] by id |> reply {}
