@@ -5,10 +5,11 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 7] = [
+const PROGRAMS: [(&str, &str); 8] = [
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
     ("limited", "programs/limited.calm"),
+    ("answers", "programs/answers.calm"),
     ("echo", "programs/echo.calm"),
     ("wide", "programs/wide.calm"),
     ("poll", "../../../examples/poll/poll.calm"),

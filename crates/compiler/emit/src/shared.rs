@@ -209,22 +209,27 @@ impl<'a> Emitter<'a> {
         let (name, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));
         let tests = self.program.services[service].answers.iter().map(|answer| {
             let (_, variant) = variants.iter().find(|(first, _)| first.name == answer.name).expect("it is among them");
-            self.function_scope(None, |this| this.answer(answer, variant))
+            self.function_scope(None, |this| this.answer(service, answer, variant))
         });
         let (tests, gap): (Vec<_>, _) = (tests.collect(), self.printer.gap());
         let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
-        let variants = variants.iter().map(|(_, variant)| variant);
+        let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
         quote! {
             #gap
+            #[derive(PartialEq)]
             pub enum #name { #(#variants(#bodies)),* }
             #gap
             impl Answer for #name {
                 fn of(response: (u16, &[u8])) -> Option<Self> { #(#tests)* None }
+                #gap
+                fn write_json(&self, out: &mut Vec<u8>) {
+                    match self { #(Self::#variants(it) => becalm_data::Value::write_json(it, out)),* }
+                }
             }
         }
     }
 
-    fn answer(&mut self, answer: &Answer, variant: &Ident) -> TokenStream {
+    fn answer(&mut self, service: ServiceId, answer: &Answer, variant: &Ident) -> TokenStream {
         let (comment, status) = (self.comment(answer.span), Literal::u16_unsuffixed(answer.status));
         let ty = &self.program.variables[answer.body].ty;
         let (rust, shape, it) = (self.types.rust(ty), self.types.shape(ty), self.bind(answer.body, Kind::Place));
@@ -233,9 +238,13 @@ impl<'a> Emitter<'a> {
             Some(condition) => quote!(if flow::holds(|| Ok(#condition)) { #accept }),
             None => accept,
         };
+        let parse = match self.program.services[service].is_decided_by(answer.status, self.program) {
+            true => quote!(parse_status),
+            false => quote!(parse_response),
+        };
         quote! {
             #comment
-            if let Some(#it) = becalm_data::parse_response::<#rust>(response, #status, &const { #shape }) { #accept }
+            if let Some(#it) = becalm_data::#parse::<#rust>(response, #status, &const { #shape }) { #accept }
         }
     }
 }

@@ -8,7 +8,7 @@ use std::fmt;
 use becalm_ir::{Enum, Program, TextRule, Type};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
-use serde_json::{Number, Value as Json, json};
+use serde_json::{Value as Json, json};
 
 use crate::Value;
 
@@ -80,7 +80,7 @@ impl Value {
         let parse = |json: &RawValue, ty: &Type| Value::from_json(json, ty, program);
         Ok(match ty {
             Type::Bool => Value::Bool(read(json).ok_or_else(|| Invalid::expected("true or false"))?),
-            Type::Int(range) => int(read(json).and_then(whole), *range)?,
+            Type::Int(range) => int(whole(json.get()), *range)?,
             Type::Text(rule) => text(read::<String>(json).as_deref(), rule.as_ref())?,
             Type::Secret => match read::<String>(json).as_deref() {
                 Some("") => return Err(Invalid::expected("a secret that is not empty")),
@@ -151,9 +151,21 @@ impl Value {
     }
 }
 
-/// `2.0` counts, up to the fifteen digits that a float is sure to keep.
-fn whole(number: Number) -> Option<i64> {
-    number.as_i64().or(number.as_f64().filter(|n| n.fract() == 0.0 && n.abs() < 1e15).map(|n| n as i64))
+/// `2.0` and `2e3` count, if they are exactly whole and have at most fifteen digits.
+fn whole(json: &str) -> Option<i64> {
+    if !json.contains(['.', 'e', 'E']) || !json.starts_with(|c: char| c == '-' || c.is_ascii_digit()) {
+        return json.parse().ok();
+    }
+    let (mantissa, exponent) = json.split_once(['e', 'E']).unwrap_or((json, "0"));
+    let (before, after) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = format!("{before}{after}");
+    if digits.trim_start_matches(['-', '0']).is_empty() {
+        return Some(0);
+    }
+    let significant = digits.trim_end_matches('0');
+    let power = exponent.parse::<i64>().ok()?.checked_add(before.len() as i64 - significant.len() as i64)?;
+    let n = significant.parse::<i64>().ok()?.checked_mul(10i64.checked_pow(power.try_into().ok()?)?)?;
+    (n.unsigned_abs() < 10u64.pow(15)).then_some(n)
 }
 
 fn int(given: Option<i64>, range: Option<(i64, i64)>) -> Result<Value, Invalid> {

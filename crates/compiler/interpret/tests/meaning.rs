@@ -105,6 +105,26 @@ fn a_full_or_sealed_key_accepts_only_what_it_has() {
 }
 
 #[test]
+fn each_once_has_identities_of_its_own() {
+    let source = r#"
+        role Fund by fund: Text, replicas 3
+        request book(fund: Text, id: Text, n: Int, refund: Bool) = POST "/{fund}/{id}/{n}"
+        book
+          |> if refund => once id at Fund[fund] ordered "the first counts" |> reply { refunded: n }
+          |> once id at Fund[fund] ordered "the first counts"
+          |> reply { paid: n }"#;
+    check(
+        &mut Machine::new(load(source)),
+        &[
+            (r#"POST /a/x/5 {"refund": false}"#, r#"200 {"paid":5}"#),
+            (r#"POST /a/x/3 {"refund": true}"#, r#"200 {"refunded":3}"#),
+            (r#"POST /a/x/7 {"refund": false}"#, r#"200 {"paid":5}"#),
+            (r#"POST /a/x/7 {"refund": true}"#, r#"200 {"refunded":3}"#),
+        ],
+    );
+}
+
+#[test]
 fn a_new_fact_waits_for_a_held_key_which_a_fault_releases() {
     let mut machine = operators();
     let [faulty, writer, reader, rival] =

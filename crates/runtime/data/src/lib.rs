@@ -30,7 +30,7 @@ pub use lattice::{FactPath, FactReader, Write};
 pub use parse::parse_json;
 pub use route::{Route, Segment, route};
 pub use rule::Rounds;
-pub use service::{Answer, Form, Service, parse_response};
+pub use service::{Answer, Form, Service, parse_response, parse_status};
 pub use shape::Shape;
 pub use state::{Bounded, Lattice, Merged, Ordered, Read, Sealing, Taking};
 pub use text::{Show, Text};

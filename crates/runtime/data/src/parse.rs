@@ -8,9 +8,11 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::ops::Range;
 
-use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 use smallvec::{SmallVec, smallvec};
 
+use crate::budget::UNIT;
 use crate::shape::Fields;
 use crate::{Shape, Value};
 
@@ -82,6 +84,21 @@ fn misfit<E: de::Error>() -> E {
     E::custom("")
 }
 
+/// The whole number that this JSON stands for. To JSON Schema `2.0` is one, and here it may have up to fifteen digits.
+fn whole(json: &str) -> Option<i64> {
+    json.parse().ok().or_else(|| {
+        let (sign, json) = json.strip_prefix('-').map_or((1, json), |rest| (-1, rest));
+        let (mantissa, exponent) = json.split_once(['e', 'E']).unwrap_or((json, "0"));
+        let point = mantissa.find('.').unwrap_or(mantissa.len()) as i64;
+        let mut digits = mantissa.chars().filter(|&it| it != '.').zip(1..).filter(|it| it.0 != '0');
+        let add = |sum: i64, (digit, place): (char, i64)| {
+            let power = exponent.parse::<i64>().ok()?.checked_add(point - place).filter(|it| (0..15).contains(it))?;
+            Some(sum + sign * i64::from(digit.to_digit(10)?) * 10i64.pow(power as u32))
+        };
+        digits.try_fold(0, add)
+    })
+}
+
 struct Expect<'s, 'a> {
     shape: &'s Shape,
     state: &'s mut State<'a>,
@@ -94,6 +111,8 @@ impl<'de> DeserializeSeed<'de> for Expect<'_, '_> {
         let Expect { shape, state } = self;
         let result = match shape {
             Shape::Option(_) => parser.deserialize_option(Expect { shape, state }),
+            Shape::Int { .. } => <&RawValue>::deserialize(parser)
+                .and_then(|json| whole(json.get()).and_then(|n| shape.admit_int(n, state.out)).ok_or_else(misfit)),
             _ => parser.deserialize_any(Expect { shape, state }),
         };
         if result.is_err() {
@@ -112,19 +131,6 @@ impl<'de> Visitor<'de> for Expect<'_, '_> {
 
     fn visit_bool<E: de::Error>(self, value: bool) -> Result<(), E> {
         matches!(self.shape, Shape::Bool).then(|| value.encode(self.state.out)).ok_or_else(misfit)
-    }
-
-    fn visit_i64<E: de::Error>(self, n: i64) -> Result<(), E> {
-        self.shape.admit_int(n, self.state.out).ok_or_else(misfit)
-    }
-
-    fn visit_u64<E: de::Error>(self, n: u64) -> Result<(), E> {
-        self.visit_i64(n.try_into().map_err(|_| misfit::<E>())?)
-    }
-
-    /// To JSON Schema `2.0` is a whole number. Beyond fifteen digits, it may not have been parsed as the one meant.
-    fn visit_f64<E: de::Error>(self, n: f64) -> Result<(), E> {
-        if n.fract() == 0.0 && n.abs() < 1e15 { self.visit_i64(n as i64) } else { Err(misfit()) }
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<(), E> {
@@ -183,6 +189,8 @@ fn record<'de, A: MapAccess<'de>>(fields: Fields, state: &mut State, mut object:
         }
         *found = Some(state.out.len()..state.out.len() + 1);
         false.encode(state.out);
+        // A field that is left out costs its sender no bytes, so the node would not otherwise know of this work.
+        becalm_node::count_work(UNIT);
     }
     if !found.iter().flatten().is_sorted_by_key(|range| range.start) {
         state.rearrange(start, found.into_iter().flatten());

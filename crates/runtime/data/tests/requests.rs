@@ -127,3 +127,13 @@ fn refusals_come_in_order() {
     assert_eq!(status("/", b"Bearer secret", None), "413");
     assert_eq!(status("/", b"Bearer secret", Some(b"\xFF")), "400");
 }
+
+#[test]
+fn a_field_that_is_left_out_is_reported_as_work() {
+    const RECORDS: Shape = Shape::List(&Shape::Record(&[("a", Shape::Option(&Shape::Bool))]));
+    let work = |json: &str| {
+        becalm_node::metered(|| becalm_data::parse_json::<List<Option<bool>>>(&RECORDS, json.as_bytes()).unwrap()).1
+    };
+    assert_eq!(work("[{}, {}, {}]"), 3 * becalm_data::budget::UNIT);
+    assert_eq!(work(r#"[{"a": true}]"#), 0);
+}

@@ -147,6 +147,14 @@ fn an_empty_response_is_an_empty_record() {
 }
 
 #[test]
+fn a_long_exponent_is_read_whole() {
+    let read = |exponent| {
+        becalm_data::parse_json::<i64>(&Shape::INT, format!("0.{}1e{exponent}", "0".repeat(65535)).as_bytes())
+    };
+    assert_eq!([65536, 655360].map(read), [Some(1), None]);
+}
+
+#[test]
 fn a_setting_is_held_to_its_range() {
     assert_eq!(Shape::int(1, 9).check_word("9"), Ok(()));
     assert_eq!(Shape::int(1, 9).check_word("10").unwrap_err(), "must be a whole number from 1 to 9");

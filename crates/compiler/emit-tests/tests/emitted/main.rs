@@ -5,6 +5,7 @@ mod closes;
 mod ids;
 mod largest_carts;
 mod requests;
+mod responses;
 mod rules;
 mod settings;
 mod twins;

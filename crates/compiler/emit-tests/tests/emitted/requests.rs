@@ -42,6 +42,23 @@ fn odd_bodies_get_the_documented_answers() {
     assert_eq!(twins.send("POST", "/", None, b"not JSON").status, 200);
 }
 
+#[test]
+fn a_number_is_whole_only_if_it_is_exactly_so() {
+    let mut twins = twins!(echo);
+    let mut read =
+        |n: &str| twins.send("POST", "/body", None, format!(r#"{{"n": {n}}}"#).as_bytes()).body["n"].as_i64();
+    let padded = format!("7.{}", "0".repeat(400));
+    for (json, n) in [("799832757406494.00", 799832757406494), ("-805378658593.000000", -805378658593), (&padded, 7)] {
+        assert_eq!(read(json), Some(n), "{json}");
+    }
+    for (json, n) in [("0.012E+3", 12), ("1200e-2", 12), ("-0.0", 0), ("0e99999999999999999999", 0)] {
+        assert_eq!(read(json), Some(n), "{json}");
+    }
+    for json in ["0.99999999999999999", "1.00000000000000001", "1e-999", "1e15", "\"1.0\"", "true", "[1.0]", "\"e\""] {
+        assert_eq!(read(json), None, "{json}");
+    }
+}
+
 /// Runs `test` on many inputs. A good share of them must be accepted, or the comparison would show little.
 fn check<S: Strategy>(inputs: S, test: impl Fn(&mut twins::Twins, S::Value) -> u16) {
     let cases = 20_000;

@@ -7,7 +7,8 @@ use becalm_data::budget;
 use becalm_interpret::{self as reference, Action, Answer, Context, Event, Held, HttpRequest, Resumed, Scope, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{
-    Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request, StepId, Verdict,
+    Abridger, Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request, StepId,
+    Verdict,
 };
 use serde_json::Value as Json;
 
@@ -56,6 +57,7 @@ impl Twins {
                 response: RESPONSE.into(),
                 calls: 0,
                 performed: Vec::new(),
+                abridger: None,
                 notes: None,
             },
             reference: Reference { context, facts: BTreeMap::new(), response: RESPONSE.into(), notes: None },
@@ -102,6 +104,8 @@ pub struct Emitted {
     pub calls: usize,
     /// Every operation so far, with its step.
     pub performed: Vec<(StepId, Op)>,
+    /// The abridger of the last call.
+    pub abridger: Option<Abridger>,
     /// The note on each sealed key, if seals are kept.
     notes: Option<BTreeMap<(u16, Bytes), Bytes>>,
 }
@@ -123,6 +127,7 @@ impl Emitted {
         loop {
             let next = flow.resume(outcome);
             spent.push(budget::spent());
+            self.abridger = flow.abridger().or(self.abridger);
             if let Next::Perform(step, op) = &next {
                 self.performed.push((*step, op.clone()));
             }
