@@ -89,6 +89,7 @@ impl Timeline {
             if outcome == Some(&Outcome::Full) {
                 return;
             }
+            self.reserve(outcome);
         }
         // No message overtakes one that is waiting for a commit.
         let is_held_back = !operation.messages.is_empty() && !self.unsent.is_empty();
@@ -114,6 +115,14 @@ impl Timeline {
             self.commit();
         }
         self.now = self.now + crate::Mechanism::MajorityRead.round_trip();
+    }
+
+    /// A reservation follows the commit of the merge's intent, and is stored like a merge, unless the key is sealed. Its
+    /// result is committed too.
+    fn reserve(&mut self, outcome: Option<&Outcome>) {
+        use crate::Mechanism::{MajorityMerge, MajorityRead};
+        self.commit();
+        self.now = self.now + if outcome == Some(&Outcome::Sealed) { MajorityRead } else { MajorityMerge }.round_trip();
     }
 
     fn answer(mut self) -> Latency {
