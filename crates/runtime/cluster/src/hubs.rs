@@ -7,6 +7,11 @@ use becalm_node::NodeId;
 use crate::{Cluster, Node};
 
 /// A cluster needs hubs from this many nodes. In a smaller one, each node has few enough peers to fill its packets.
+///
+/// Among 81 nodes at 30,000 requests a second, nine hubs cut the packets for a request from 5.4 to 2.4, and its CPU
+/// from 258 µs to 185. They are off in small clusters because they add waiting: in that run a view's median went from
+/// 2.4 ms to 14.5. Turn them on earlier, with `--nodes hub=N`, if most packets carry a single message and the nodes'
+/// time goes on packets. See `journal/hubs.md`.
 const HUBS_FROM: usize = 60;
 const DEFAULT_BATCH_MS: u8 = 4;
 

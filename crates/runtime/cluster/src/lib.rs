@@ -103,6 +103,8 @@ pub struct Cluster {
     /// The version of the layout. Nodes that differ in it do not talk to each other.
     pub version: u64,
     /// The Raft groups of each shard, if not 1. It never changes, because it decides which group owns each key.
+    ///
+    /// [`DEFAULT_GROUPS`] says what more gain, and when to ask for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<usize>,
     /// The version of the program that gateways and fronts serve, of those that their build carries. By default, the
@@ -113,24 +115,45 @@ pub struct Cluster {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory: Option<Size>,
     /// The longest that a busy node gathers input before it acts. More suits a network whose packets are expensive.
+    ///
+    /// It is 1 by default, because a longer batch delays every hop. On 150 small virtual machines, 4 shortened the tail
+    /// of quick requests, and cost a workflow 50 ms at the median. Raise it where packets are what fills the nodes. See
+    /// `journal/before-hubs.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batch_ms: Option<u8>,
     /// The time between a busy node's writes to its hub, and between a busy hub's turns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hub_batch_ms: Option<u8>,
     /// If there are any, only these pairs of roles talk through the hubs. The others pay more packets for less delay.
+    ///
+    /// On 150 machines, letting reads of counters go directly took their median from 65 ms to 25. It is empty by
+    /// default, because only the operator knows which traffic is light, and taking too much off the hubs filled the
+    /// workflows' leaders at 130,000 requests a second. Set it when light traffic makes several round trips within a
+    /// tight limit. See `journal/real-machines.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub through_hubs: Vec<[String; 2]>,
     /// The file of [`Secrets`], if it is not [`SECRETS_FILE`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secrets: Option<PathBuf>,
     /// The folder of certificates for mutual TLS, which is required off loopback.
+    ///
+    /// It keeps whoever is on the path between nodes from reading or changing their packets. It is off on loopback,
+    /// where nobody is on the path, because it costs 6 to 7% more CPU. Turn it on as soon as nodes are on several
+    /// machines. See `journal/authentication.md`, and `journal/many-machines.md` for the cost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<PathBuf>,
     /// Does without TLS off loopback. Whoever is on the path between two nodes can then read and change everything.
+    ///
+    /// It saves keeping certificates, and some CPU: 68 µs a request against 77, in one rough pair of trials. It is off
+    /// because of that risk. Turn it on only where the network itself encrypts and authenticates. See
+    /// `journal/authentication.md`, and `journal/real-machines.md` for the figures.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_network: bool,
     /// With this, gateways and fronts take clear text only from their own machine.
+    ///
+    /// It keeps clients' requests private. It is off because it needs a certificate for the site's name. In two runs, a
+    /// view over HTTP/1.1 cost a gateway 20.7 and 23.1 µs with it, and 20.3 and 18.4 without. Turn it on when clients,
+    /// or the load balancer, reach the gateways over a network that is not trusted. See `journal/http2.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub https: Option<Https>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -162,9 +185,15 @@ pub struct Node {
     pub peer_port: u16,
     pub admin_port: u16,
     /// Where the node serves clients. A gateway must, a hub cannot, and a node of a role that does is a front.
+    ///
+    /// [`DEFAULT_FRONTS`] says what fronts gain, and when to ask for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
     /// For a hub, the one role whose nodes it carries for. Otherwise hubs are shared out by the number of nodes.
+    ///
+    /// It puts hubs where the traffic is: on 600 machines, most had gone to roles in which two nodes of three are
+    /// followers. That gain was not measured on its own. It is off because only the operator knows which roles are
+    /// busy. Set it when some hubs are full while others idle. See `journal/real-machines.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serves: Option<String>,
 }

@@ -127,6 +127,10 @@ pub enum Verdict {
     Release,
 }
 
+/// Stands for the body of a response of which only the head came, with nothing to say whether more was to follow. It is
+/// not JSON, so it fits only an answer that the status alone decides.
+pub const UNKNOWN_BODY: &[u8] = b"\0";
+
 /// A request to an external service.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub struct Call {
@@ -211,6 +215,9 @@ pub struct HeldUnits {
 /// Turns a key's facts into the encoding of its value.
 pub type Reducer = Rc<dyn Fn(&Facts) -> Bytes>;
 
+/// Given a response's status and body, gives a shorter body that means the same to the flow, if it finds one.
+pub type Abridger = fn(u16, &[u8]) -> Option<Vec<u8>>;
+
 /// What is kept of one key's facts: what a [`Reducer`] made of them, and a digest by which to watch for a change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reduced {
@@ -268,6 +275,7 @@ struct Mailbox {
     schedule: Cell<Schedule>,
     other_calls: Cell<OtherCalls>,
     reducer: RefCell<Option<Reducer>>,
+    abridger: Cell<Option<Abridger>>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
     given: Cell<usize>,
@@ -276,8 +284,8 @@ struct Mailbox {
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
-        let (op, outcome, schedule, other_calls, reducer, given, gained) = Default::default();
-        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, other_calls, reducer, given, gained }))
+        let (op, outcome, schedule, other_calls, reducer, abridger, given, gained) = Default::default();
+        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, other_calls, reducer, abridger, given, gained }))
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -305,6 +313,11 @@ impl Cx {
     /// Sets the reducer of the next operation, which reads several keys, and of no other.
     pub fn reduce_with(&self, reducer: Reducer) {
         self.0.reducer.replace(Some(reducer));
+    }
+
+    /// Sets the abridger of the next operation, which is a call, and of no other.
+    pub fn abridge_with(&self, abridger: Abridger) {
+        self.0.abridger.set(Some(abridger));
     }
 
     pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
@@ -358,6 +371,11 @@ impl Coroutine {
         self.cx.0.reducer.borrow().clone()
     }
 
+    /// The abridger of the call that the flow is waiting for.
+    pub fn abridger(&self) -> Option<Abridger> {
+        self.cx.0.abridger.get()
+    }
+
     /// What the `Read` before an [`Op::Poll`] saw.
     pub(crate) fn last_read(&self) -> &LastRead {
         &self.last_read
@@ -378,6 +396,7 @@ impl Coroutine {
         self.cx.0.schedule.take();
         self.cx.0.other_calls.take();
         self.cx.0.reducer.take();
+        self.cx.0.abridger.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {

@@ -267,9 +267,10 @@ impl Reply {
         Reply::plain_problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
     }
 
-    /// The answer of a workflow that failed after an external call, once an operator has ended it.
+    /// The answer of a workflow that may have made an external call, once an operator has ended it.
     pub fn abandoned() -> Reply {
-        let detail = "This request failed after a call that may have taken effect, and an operator has ended it.";
+        let detail =
+            "This request may have made a call that took effect. It could not finish, and an operator has ended it.";
         Reply::plain_problem(500, "abandoned", detail)
     }
 

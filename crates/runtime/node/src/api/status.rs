@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Term, Version};
+use crate::{Micros, NodeId, SECOND, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -76,6 +76,8 @@ pub struct Status {
     pub awaiting_version: Vec<u64>,
     /// Workflows that met a runtime error after an external call. Only an operator can end them.
     pub errored: Vec<u64>,
+    /// Whether this node has taken over workflows that it has yet to examine, so that the lists here may lack some.
+    pub workflows_unexamined: bool,
     /// Takes that a forced recovery has left without a workflow. Only an operator can release their units.
     pub forgotten_takes: Vec<u64>,
     /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
@@ -95,7 +97,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 16] {
+    pub fn problems(&self) -> [(&'static str, u64); 17] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -112,6 +114,7 @@ impl Status {
             ("forgotten_takes", self.forgotten_takes.len() as u64),
             ("lacks_version", self.lacks_version.is_some().into()),
             ("rules_stopped", self.rules_stopped.into()),
+            ("workflows_unexamined", self.workflows_unexamined.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
         ]
     }
@@ -131,6 +134,37 @@ pub struct StuckCall {
     pub withheld: bool,
     /// The idempotency keys of other calls that the workflow may have made, in what a forced recovery forgot.
     pub forgotten_calls: Vec<String>,
+    /// Whether an operator may have resolved the call or cancelled its workflow, in what a forced recovery forgot.
+    pub may_have_been_decided: bool,
+    /// Whether an attempt may still be open at the service, so that what the service says of the key is not final.
+    pub may_be_in_flight: bool,
+}
+
+/// How long an attempt at a call may take. The host ends it then.
+pub const ATTEMPT_LIMIT: Micros = 30 * SECOND;
+
+/// Why a leader has not taken an operator's response to a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ResolveRefusal {
+    FitsNoAnswer,
+    /// An attempt may yet take effect, or the call had not been halted. It is now, so no other attempt follows.
+    MayBeInFlight,
+}
+
+/// How many of its latest decisions a group's leader can [confirm](crate::Node::confirms).
+pub const REMEMBERED_DECISIONS: usize = 4096;
+
+/// What an operator has told a leader to do with a workflow.
+#[derive(Hash)]
+pub enum Decision {
+    /// The response to the call that has this idempotency key.
+    Resolve {
+        key: String,
+        status: u16,
+        body: Vec<u8>,
+    },
+    Cancel,
 }
 
 /// A part of the list of a leader's workflows. One that moves meanwhile may be missed, or be listed twice.

@@ -25,7 +25,8 @@ pub enum Purpose {
     /// To reopen a key in doubt for an operator, unless it is sealed. A forgotten commit may have reached any one replica,
     /// so all must answer.
     EndDoubt,
-    /// To fence the key under the token, unless it is in doubt. That would erase the evidence.
+    /// To fence the key under the token, unless it is in doubt. That would erase the evidence. If any replica is sealed, its
+    /// seal is written back instead, since the workflow that was to spread it may be forgotten.
     Fence,
     /// To confirm that the token still holds the key. A release may have reached any one replica, so all must answer.
     /// The outcome is `Sealed` if this very hold has been committed, and `HoldLost` if it is lost.

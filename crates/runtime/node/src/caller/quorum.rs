@@ -7,8 +7,12 @@
 //! data. So a key never has more facts than its limit times its replicas.
 
 mod judging;
+mod rereading;
+mod reserving;
 
 use std::mem::replace;
+
+pub use reserving::Reserver;
 
 use super::peers::Peers;
 use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
@@ -59,6 +63,9 @@ pub struct Quorum {
     merger: Option<Merger>,
     /// On whose word this is, if it is a gateway's reopening.
     decider: Option<Box<Decider>>,
+    /// The merge or check that waits while its key is read, which happens at most once.
+    interrupted: Option<Box<rereading::Interrupted>>,
+    has_reread: bool,
 }
 
 pub enum Stage {
@@ -68,6 +75,10 @@ pub enum Stage {
     /// A dry run of a merge, which can find the key full with nothing sent that could land later.
     Check {
         waits_for_thaw: bool,
+    },
+    Reserve {
+        reserver: Reserver,
+        forced: bool,
     },
     Read,
     /// Read repair: a read whose replies differed writes their union back, and may show it only once a majority holds
@@ -121,6 +132,8 @@ impl Quorum {
             coordinator: None,
             merger: None,
             decider: None,
+            interrupted: None,
+            has_reread: false,
         }
     }
 
@@ -163,6 +176,17 @@ impl Quorum {
         self.coordinator
     }
 
+    /// Whether a reply is to the present round, and from an incarnation that is not known to have ended.
+    pub fn is_current(&self, correlation_id: CorrelationId, from: &Responder) -> bool {
+        correlation_id.round == self.round
+            && from.header.incarnations[from.replica_index] >= self.incarnations[from.replica_index]
+    }
+
+    /// Whether these replicas, which are a mask of replica indexes, make a majority with those that have voted.
+    pub fn has_majority_with(&self, env: &Env, replica_mask: u8) -> bool {
+        (self.votes | replica_mask).count_ones() as usize > env.replicas(self.shard).len() / 2
+    }
+
     pub fn bytes(&self) -> usize {
         self.facts.view().bytes().len()
     }
@@ -173,7 +197,8 @@ impl Quorum {
             _ => peers.incarnations(env, self.shard),
         };
         self.choose_recipients(env, peers);
-        let is_direct = matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. });
+        let is_direct =
+            matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. } | Stage::Reserve { .. }) || self.is_claim();
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
         if let Some(coordinator) = self.coordinator {
             self.asked = self.merger.map_or(0, |_| self.allowed);
@@ -191,6 +216,11 @@ impl Quorum {
         self.ask(env, peers, correlation_id, replica_mask);
     }
 
+    /// Whether this is a merge for which its workflow has tried to reserve a place.
+    fn is_claim(&self) -> bool {
+        matches!(self.merger, Some(Merger::Checked(_) | Merger::Inherited)) && self.facts.len() == 1
+    }
+
     fn choose_recipients(&mut self, env: &mut Env, peers: &mut Peers) {
         match (self.merger, &self.stage) {
             (Some(merger @ Merger::Holder), _) => self.allowed = merger.recipients(env, peers, self.shard),
@@ -203,7 +233,7 @@ impl Quorum {
 
     /// Sends the request. For a merge it matters which replicas then stay silent, so that is noted.
     fn ask(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId, replica_mask: u8) {
-        if let Stage::Merge { .. } | Stage::Check { .. } = self.stage {
+        if let Stage::Merge { .. } | Stage::Check { .. } | Stage::Reserve { .. } = self.stage {
             peers.expect_answers(env, self.shard, replica_mask & self.allowed);
         }
         self.send(env, correlation_id, replica_mask);
@@ -233,11 +263,13 @@ impl Quorum {
     fn request(&self) -> ToReplica<'_> {
         let facts = self.facts.view();
         match &self.stage {
+            Stage::Merge { forced: false } if self.is_claim() => ToReplica::Claim { facts },
             Stage::Merge { forced: false } => ToReplica::Merge { facts, suppliers: None },
             Stage::Merge { forced: true } | Stage::ReadRepair => {
                 ToReplica::Merge { facts, suppliers: Some(self.suppliers()) }
             }
             Stage::Check { .. } => ToReplica::Check { facts },
+            Stage::Reserve { forced, .. } => ToReplica::Reserve { facts, suppliers: forced.then(|| self.suppliers()) },
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => {
                 let heard = std::array::from_fn(|index| self.first_incarnations[index].max(self.incarnations[index]));
@@ -260,7 +292,11 @@ impl Quorum {
     }
 
     fn suppliers(&self) -> Suppliers {
-        let supplies = |index: usize| self.suppliers & 1 << index != 0;
+        self.suppliers_among(self.suppliers)
+    }
+
+    fn suppliers_among(&self, replica_mask: u8) -> Suppliers {
+        let supplies = |index: usize| replica_mask & 1 << index != 0;
         Suppliers(std::array::from_fn(
             |index| if supplies(index) { self.incarnations[index] } else { Incarnation::NONE },
         ))
@@ -288,7 +324,7 @@ impl Quorum {
         }
     }
 
-    pub fn handle_reply(
+    fn count_reply(
         &mut self,
         env: &mut Env,
         correlation_id: CorrelationId,
@@ -308,10 +344,21 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
+            (FromReplica::Facts(_, facts), Stage::Merge { .. } | Stage::Reserve { .. }) => {
+                self.fill_those_that_wait(env, correlation_id, voter, facts);
+                return SubRequestStatus::Waiting;
+            }
+            (_, &Stage::Reserve { reserver, forced }) => {
+                return self.handle_reserve_reply(env, correlation_id, (reserver, forced), voter, reply);
+            }
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
-            // A key is sealed only once, so one replica can tell whose seal it is.
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(Probe { purpose: Purpose::Confirm { .. }, .. })) => {
+            // A key is sealed only once, so one replica can tell whose seal it is. That is no vote for a fence, which the
+            // other replicas might answer alone.
+            (
+                FromReplica::Stored(Phase::SEALED),
+                Stage::Probe(Probe { purpose: Purpose::Confirm { .. } | Purpose::Fence, .. }),
+            ) => {
                 self.post(env, correlation_id, voter, ToReplica::Read);
                 return SubRequestStatus::Waiting;
             }
@@ -324,7 +371,8 @@ impl Quorum {
                 return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
             }
             (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
-            | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. } | Stage::Probe { .. }) => {
+            | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. })
+            | (FromReplica::Final(..), Stage::Probe(Probe { purpose: Purpose::Reopen | Purpose::EndDoubt, .. })) => {
                 return SubRequestStatus::Waiting;
             }
             // The merge itself will find out what becomes of facts that a sealed or a frozen key is sent.
@@ -349,7 +397,7 @@ impl Quorum {
                 self.frozen_at = self.frozen_at.max(phase);
                 self.send(env, correlation_id, !self.asked);
             }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(probe)) if probe.purpose != Purpose::Fence => {
+            (FromReplica::Stored(Phase::SEALED), Stage::Probe(_)) => {
                 covered("sealed key not reopened");
                 return SubRequestStatus::Done(Outcome::Sealed);
             }
@@ -390,7 +438,7 @@ impl Quorum {
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {
         let outcome = match self.stage {
             Stage::Merge { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
-            Stage::Merge { .. } | Stage::Fence { .. } => Some(Outcome::Sealed),
+            Stage::Merge { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),
             _ => None,
         };
         let before = Box::new((replace(&mut self.stage, Stage::Read), replace(&mut self.facts, facts.to_facts())));
@@ -413,8 +461,12 @@ impl Quorum {
         (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
             commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
+            Stage::Reserve { reserver, .. } => {
+                (Stage::Reserve { reserver, forced: false }, std::mem::take(&mut self.facts))
+            }
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),
             Stage::Fence { token } | Stage::FenceRepair { token } => (Stage::Fence { token }, Facts::default()),
+            probe @ Stage::Probe(_) => (probe, Facts::default()),
             _ => unreachable!("no other stage has suppliers"),
         };
         (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);

@@ -29,11 +29,26 @@ pub struct Sending {
     pub backoff: Micros,
     /// How often it has been sent. Being told to wait counts as enough.
     pub tries: u8,
+    /// How many of those sends have followed the last that is known to have been answered.
+    pub vain_tries: u8,
+    /// The replicas that have sent a receipt since then, as a mask of replica indexes.
+    pub receipts: u8,
 }
 
+/// The `vain_tries` of a sub-request that has been told to wait.
+const PARKED: u8 = u8::MAX;
+
 impl Sending {
-    pub const NEW: Sending =
-        Sending { credits: 0, sent_at: None, due: Time::MAX, is_queued: false, backoff: RESEND_DELAY, tries: 0 };
+    pub const NEW: Sending = Sending {
+        credits: 0,
+        sent_at: None,
+        due: Time::MAX,
+        is_queued: false,
+        backoff: RESEND_DELAY,
+        tries: 0,
+        vain_tries: 0,
+        receipts: 0,
+    };
 }
 
 /// A request's rank in the queue of every window. Ids are spread evenly over 16 ranks, by Fibonacci hashing.
@@ -53,6 +68,7 @@ impl Caller {
         let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
         let (debt, window) = (self.debts.of(sub_request.account), self.windows.of(sub_request.target));
         window.give_back(std::mem::take(&mut sub_request.sending.credits));
+        window.end_rest_if_due(env.now);
         let class = match rpc.owner {
             // A coordinator works under its owner's credits.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
@@ -87,6 +103,7 @@ impl Caller {
             self.rpcs.sub_request(id).expect("it is in flight");
         let is_first = sending.sent_at.replace(env.now).is_none();
         sending.tries = sending.tries.saturating_add(1);
+        sending.vain_tries = sending.vain_tries.saturating_add(1);
         // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
         let only_waits = is_forwarded && !is_first && matches!(exchange, Exchange::Leader(_));
         let only_waits = only_waits && !planted(Bug::ForwarderResends);
@@ -117,13 +134,17 @@ impl Caller {
                 self.windows.of(*target).measured(now - sent_at, now);
             }
         }
+        if sending.tries > 1 && sending.vain_tries != PARKED {
+            self.windows.of(*target).answered_late_at = Some(now);
+        }
         *sending = Sending { sent_at: sending.sent_at, ..Sending::NEW };
     }
 
     /// Leaves a sub-request alone until it is woken, or its lease ends.
     pub(super) fn park(&mut self, now: Time, id: CorrelationId) {
         self.stop_sending(now, id);
-        self.rpcs.sub_request(id).expect("it is in flight").sending.tries = ENOUGH_TRIES;
+        let sending = &mut self.rpcs.sub_request(id).expect("it is in flight").sending;
+        (sending.tries, sending.vain_tries) = (ENOUGH_TRIES, PARKED);
         if !planted(Bug::WaitWithoutLease) {
             self.rpcs.schedule(id, now + if planted(Bug::WaitersPolled) { WAIT_LEASE / 30 } else { WAIT_LEASE });
         }
@@ -142,6 +163,7 @@ impl Caller {
             self.handle_timer(env, id);
         }
         for target in std::mem::take(&mut self.windows.backlogged) {
+            self.windows.of(target).end_rest_if_due(env.now);
             while self.windows.of(target).may_dequeue()
                 && let Some((_, id)) = self.windows.of(target).queue.pop(env.now)
             {
@@ -220,18 +242,36 @@ impl Caller {
     }
 
     /// Whether some part of an RPC has been tried in vain, or waits for a receiver that has been. If not, only this node's
-    /// own queue or slowness has kept the RPC from ending.
-    pub fn has_tried_in_vain(&mut self, rpc: RpcId) -> bool {
+    /// own queue or slowness, or a want of room for answers, has kept the RPC from ending.
+    ///
+    /// Unanswered sends prove nothing of a receiver that has been answering others late in this `span` of time.
+    pub fn has_tried_in_vain(&mut self, rpc: RpcId, span: Micros, now: Time) -> bool {
         let all = self.rpcs.get(rpc).into_iter().flat_map(|rpc| &rpc.work.sub_requests);
         let mut unfinished = all.filter(|it| !matches!(it.exchange, Exchange::Done(_)));
-        unfinished.any(|it| it.sending.tries >= ENOUGH_TRIES || self.windows.of(it.target).is_silent())
+        unfinished.any(|it| {
+            let (window, tries) = (self.windows.of(it.target), it.sending.vain_tries);
+            let is_only_late = window.answered_late_at.max(window.answered_again_at).is_some_and(|at| now < at + span);
+            tries == PARKED || window.is_silent() || tries >= ENOUGH_TRIES && !is_only_late
+        })
     }
 
     /// Whether some part of an RPC waits for a receiver that has answered nobody in this span of time, up to `now`.
+    ///
+    /// One RPC for each such receiver is its *trial*, as in a half-open circuit breaker, and is told that it does not. An
+    /// answer to a cancelled RPC counts for nothing, so a slow receiver would seem dead for as long as all gave up on it.
     pub fn awaits_a_receiver_failing_for(&mut self, rpc: RpcId, span: Micros, now: Time) -> bool {
-        let all = self.rpcs.get(rpc).into_iter().flat_map(|rpc| &rpc.work.sub_requests);
-        let mut unfinished = all.filter(|it| !matches!(it.exchange, Exchange::Done(_)));
-        unfinished.any(|it| self.windows.of(it.target).has_failed_for(span, now))
+        let is_unfinished = |it: &SubRequest| !matches!(it.exchange, Exchange::Done(_));
+        let all = self.rpcs.get(rpc).into_iter().flat_map(|it| it.work.sub_requests.iter().zip(0..));
+        let failing = all.filter(|(it, _)| is_unfinished(it) && self.windows.of(it.target).has_failed_for(span, now));
+        let failing = Vec::from_iter(failing.map(|(it, index)| (it.target, CorrelationId::new(rpc, index))));
+        for &(target, id) in &failing {
+            let trial = self.windows.of(target).trial.and_then(|trial| self.rpcs.sub_request(trial));
+            if !trial.is_some_and(|it| is_unfinished(it)) {
+                self.windows.of(target).trial = Some(id);
+                self.hurry(now, rpc);
+            }
+        }
+        !failing.is_empty() && failing.iter().all(|&(target, id)| self.windows.of(target).trial != Some(id))
     }
 
     /// Moves an RPC's queued sub-requests ahead of all ordinary work. A standing queue may otherwise never come to them.

@@ -1,7 +1,10 @@
-//! A caller's windows: one for each shard's replicas, and one for each group's leader.
+//! A caller's windows: one for each shard's replicas, another for what rules write there, and one for each group's leader.
 //!
 //! Every send takes credits from its window, and a sub-request that finds too few waits in that window's queue. Windows
 //! are independent, so a slow shard holds up only what is meant for it.
+//!
+//! A receiver that is short of time is divided equally between its callers. All the replicas of a shard run the same rules
+//! and write the same facts, so they then count as one caller, and each uses only its share of the rules' window.
 
 use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
@@ -16,8 +19,8 @@ use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
 pub const URGENT: usize = 0;
 
 pub struct Windows {
-    /// The windows of each shard, by role and shard: that of its replicas, and then those of its groups' leaders.
-    all: Vec<Vec<[Window; 1 + MAX_GROUPS]>>,
+    /// The windows of each shard, by role and shard: that of its replicas, that for rules, and those of its groups' leaders.
+    all: Vec<Vec<[Window; 2 + MAX_GROUPS]>>,
     /// The windows whose queues may have entries.
     pub backlogged: Vec<Target>,
 }
@@ -29,6 +32,10 @@ pub struct Window {
     used: Credits,
     /// The most that a receiver grants.
     greatest: Credits,
+    /// How many other nodes send the same work.
+    twins: usize,
+    /// Until when nothing is sent, if this node's share is less than one credit.
+    rest_until: Option<Time>,
     pub queue: Queue<CorrelationId>,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
@@ -42,12 +49,23 @@ pub struct Window {
     timeouts: (u8, Time),
     /// Since when those rounds have followed each other without a break.
     failing_since: Time,
+    /// The last sub-request that was left to wait for a receiver which had failed for long, to find out if it is back.
+    pub trial: Option<CorrelationId>,
+    /// When receipts last showed that a sub-request which had been sent again was being answered.
+    pub answered_again_at: Option<Time>,
+    /// When such a sub-request was last answered, unless it had been told to wait.
+    pub answered_late_at: Option<Time>,
 }
 
 impl Windows {
     pub fn new(env: &Env) -> Windows {
         let greatest = *env.config.tuning.credits.end();
-        let shard = |_| std::array::from_fn(|_| Window { size: greatest, greatest, ..Window::default() });
+        let peers = env.shard_and_index(env.config.node).map_or(0, |(shard, _)| env.replicas(shard).len() - 1);
+        let window = |at| {
+            let twins = if at == index(Need::Rules) { peers } else { 0 };
+            Window { size: greatest, greatest, twins, ..Window::default() }
+        };
+        let shard = |_| std::array::from_fn(window);
         let all = env.config.layout.roles.iter().map(|shards| (0..shards.len()).map(shard).collect()).collect();
         Windows { all, backlogged: Vec::new() }
     }
@@ -75,14 +93,15 @@ impl Windows {
             .backlogged
             .iter()
             .map(|(shard, need)| &self.all[shard.role as usize][shard.index as usize][index(*need)]);
-        windows.map(|it| if it.may_dequeue() { Time::MIN } else { it.queue.next_expiry() }).fold(Time::MAX, Time::min)
+        windows.map(Window::next_timer).fold(Time::MAX, Time::min)
     }
 }
 
 fn index(need: Need) -> usize {
     match need {
         Need::Majority => 0,
-        Need::Leader(group) | Need::NewWorkflow(group) => 1 + usize::from(group),
+        Need::Rules => 1,
+        Need::Leader(group) | Need::NewWorkflow(group) => 2 + usize::from(group),
     }
 }
 
@@ -94,6 +113,14 @@ impl Window {
 
     pub fn may_dequeue(&self) -> bool {
         self.queue.first_class().is_some_and(|class| self.has_room(class))
+    }
+
+    fn next_timer(&self) -> Time {
+        if self.may_dequeue() { Time::MIN } else { self.queue.next_expiry().min(self.rest_until.unwrap_or(Time::MAX)) }
+    }
+
+    pub fn end_rest_if_due(&mut self, now: Time) {
+        self.rest_until.take_if(|until| *until <= now);
     }
 
     /// Expensive work may only begin in the first half of the window. With [`Window::take`], that leaves ordinary work
@@ -110,7 +137,16 @@ impl Window {
             let eased = size * std::iter::repeat_n(self.ease(), steps).product::<f64>();
             room = room.max(eased.min(size - size / 16.0 - f64::from(self.lacked.0)));
         }
-        f64::from(self.used) < room || planted(Bug::NoCredits)
+        f64::from(self.used) < room * self.share() && self.rest_until.is_none() || planted(Bug::NoCredits)
+    }
+
+    /// The part of the window that this node may use. It falls with the grant, until the node and its twins together
+    /// have what one caller has.
+    fn share(&self) -> f64 {
+        match self.twins {
+            0 => 1.0,
+            twins => (f64::from(self.size) / f64::from(self.greatest)).max(1.0 / (1 + twins) as f64),
+        }
     }
 
     /// This is 1 while the receiver grants all that it can and answers promptly, and falls to 0 as it does not. A
@@ -134,10 +170,21 @@ impl Window {
 
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
-        self.timeouts.0 = 0;
+        self.end_timeouts();
+        // To have half a credit is to have one for half of the time.
+        let credits = f64::from(self.size) * self.share();
+        if self.twins > 0 && credits < 1.0 {
+            let rest = now.since(sent_at) as f64 * (1.0 / credits - 1.0);
+            self.rest_until = Some(now + (rest as Micros).min(RESEND_DELAY));
+        }
         if now >= self.lacked.1 {
             self.lacked = (self.lacked.0 / 2, now + SECOND);
         }
+    }
+
+    /// Notes that the receiver has made an answer, whether or not that arrives.
+    pub fn end_timeouts(&mut self) {
+        self.timeouts.0 = 0;
     }
 
     /// Notes the round trip of a sub-request that was sent only once. Any other's answer may be to an earlier copy.
@@ -259,6 +306,22 @@ mod tests {
     #[test]
     fn expensive_work_is_held_back_even_if_its_receiver_is_not_short() {
         assert_eq!([32, 64, 1000].map(|cost| room(granted(64, 1), class_of(cost, 0))), [32, 16, 8]);
+    }
+
+    #[test]
+    fn the_rules_of_three_replicas_count_as_one_caller_only_as_far_as_their_receiver_is_short() {
+        let rules = |size| Window { twins: 2, ..granted(size, 1) };
+        assert_eq!([64, 32, 18, 2].map(|size| room(rules(size), ORDINARY)), [64, 16, 6, 1]);
+    }
+
+    #[test]
+    fn half_a_credit_is_used_for_half_of_the_time() {
+        let mut window = Window { twins: 3, ..granted(2, 1) };
+        window.answered(Time(0), Time(10 * MILLISECOND));
+        window.queue.push(Time(10 * MILLISECOND), ORDINARY, CorrelationId::new(0, 0));
+        assert_eq!((window.may_dequeue(), window.next_timer()), (false, Time(20 * MILLISECOND)));
+        window.end_rest_if_due(Time(20 * MILLISECOND));
+        assert!(window.may_dequeue());
     }
 
     #[test]

@@ -30,15 +30,18 @@ pub enum JournalEntry {
     Readmitted,
     /// The pending seal has found its key in doubt, and so never gives up.
     FoundDoubt,
-    /// The workflow has found that it committed a seal, and so may have made calls, in what a forced recovery forgot.
-    FoundCommit,
+    /// Like `Cancelled`, but the request may have made calls or commits in what a forced recovery forgot.
+    Abandoned,
+    /// The pending merge has its reservations, but for these further keys, which are full. It is committed before any
+    /// fact is sent.
+    Reserved(Vec<Bytes>),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Intent {
     /// An operation on the cluster's own state. `number` is a seal's fencing token, or a take's or a fold's operation id.
-    /// `full_keys` are those that a merge leaves out, because its check found no room in them.
+    /// `full_keys` are those that a merge leaves out, because its check or its reservation found no room in them.
     Op { op: Op, number: u64, full_keys: Vec<Bytes> },
     /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
     /// response, so it may as well rebuild the request too.
@@ -57,7 +60,8 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                     env.trace(|| Trace::Admitted { run, step, version, key, identity, event });
                 }
                 JournalEntry::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
-                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run }),
+                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run, is_in_doubt: false }),
+                JournalEntry::Abandoned => env.trace(|| Trace::Cancelled { run, is_in_doubt: true }),
                 JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
                     env.trace(|| Trace::MergeIntended { run, step })
                 }
@@ -65,7 +69,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::TimerRestarted(_)
                 | JournalEntry::Halted
                 | JournalEntry::FoundDoubt
-                | JournalEntry::FoundCommit
+                | JournalEntry::Reserved(_)
                 | JournalEntry::Readmitted => {}
             }
         }

@@ -3,6 +3,7 @@
 use super::log::Log;
 use super::{Group, Resident};
 use crate::bytes::{decode, encode};
+use crate::storage::key::hashes;
 use crate::storage::{Disk, GroupRecord, Meta, UndoState};
 use crate::wire::{LogEnd, RaftEntry, SnapshotMeta};
 use crate::{Bytes, Term};
@@ -69,6 +70,13 @@ impl Group {
     pub fn furthest_log_end(&self) -> LogEnd {
         let (term, index) = self.former.as_ref().map_or(self.raft.store(), |former| &former.log).end();
         (Term(term), index)
+    }
+
+    /// How this member ranks as the group's founder. That is [`Group::furthest_log_end`], unless it has no log. It is then
+    /// the length of its kept copy of a snapshot, in term 0, which is less than any log and more than a blank disk.
+    pub fn rank_as_founder(&self) -> LogEnd {
+        let kept = self.undo.whole_below.saturating_sub(hashes(&self.partitions).start);
+        if self.has_log() { self.furthest_log_end() } else { (Term(0), kept) }
     }
 
     /// See [`Saved::has_log`].

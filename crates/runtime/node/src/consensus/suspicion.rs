@@ -1,4 +1,5 @@
-//! An election without the wait for a timeout, when the host hints that the leader's process has died.
+//! An election without the wait for a timeout, when the host hints that the leader's process has died. It is a hint
+//! too when a peer that is behind asks for a pre-vote which it would otherwise have been granted.
 //!
 //! The hint may be wrong, so a follower first probes the leader, and only then starts an ordinary pre-vote. A follower
 //! that still hears the leader ignores that, as ever. Nothing here bears on Raft's safety: it only chooses when to stand,
@@ -9,7 +10,7 @@ use std::cmp::Reverse;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use super::{Group, TICK};
+use super::{ELECTION_TICKS, Group, TICK};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::covered;
@@ -64,7 +65,7 @@ impl Group {
     }
 
     /// Sees each message before Raft does, and returns whether Raft should have it.
-    pub(super) fn screen(&mut self, env: &Env, lifecycle: &Lifecycle, message: &Message) -> bool {
+    pub(super) fn screen(&mut self, env: &mut Env, lifecycle: &Lifecycle, message: &Message) -> bool {
         let raft = &mut self.raft.raft;
         match (self.suspicion, message.msg_type) {
             (Suspicion::Probing { leader, .. }, MessageType::MsgHeartbeat | MessageType::MsgAppend)
@@ -86,6 +87,17 @@ impl Group {
                 }
                 covered("gave way to a rival");
                 raft.become_follower(raft.term, raft::INVALID_ID);
+            }
+            // The peer that timed out first cannot win, and there is no need to wait for this member's longer timeout.
+            (_, MessageType::MsgRequestPreVote)
+                if message.term == raft.term + 1
+                    && raft.state == StateRole::Follower
+                    && raft.election_elapsed >= ELECTION_TICKS
+                    && !raft.raft_log.is_up_to_date(message.index, message.log_term) =>
+            {
+                if let Some((_, leader)) = self.leader() {
+                    self.suspect(env, leader.into(), env.replicas(self.id.shard)[usize::from(leader)]);
+                }
             }
             _ => {}
         }

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::undo::Sweep;
+use super::undo::{Sweep, overtakes};
 use super::validate::{are_changes, is_stored};
 use super::{Change, Group};
 use crate::bytes::{decode_each, put};
@@ -90,7 +90,7 @@ impl Group {
     }
 
     pub(super) fn drive_transfer(&mut self, env: &mut Env) {
-        let (applied, has_log) = (self.applied(), self.has_log());
+        let (applied, whole_below) = (self.applied(), (!self.has_log()).then_some(self.undo.whole_below));
         // A leader needs no snapshot, and may have to give one before it can apply anything.
         let is_leader = self.raft.raft.state == raft::StateRole::Leader;
         self.transfer.take_if(|transfer| transfer.applied != applied || is_leader);
@@ -98,7 +98,7 @@ impl Group {
             transfer.send_at = env.now + RESEND;
             let fetch = PeerMessage::Group(
                 self.id.index,
-                GroupMessage::Fetch { request: transfer.request, copied: transfer.copied, has_log },
+                GroupMessage::Fetch { request: transfer.request, copied: transfer.copied, whole_below },
             );
             env.outbox.send_durably(
                 env.replicas(self.id.shard)[Incarnation(transfer.leader).replica_index()],
@@ -114,7 +114,7 @@ impl Group {
         (replica_index, node): (usize, NodeId),
         request: u64,
         had: Copied,
-        has_log: bool,
+        whole_below: Option<u64>,
     ) {
         let all = hashes(&self.partitions);
         // Not `leading_term`: this follower may be needed to commit the term's first entry.
@@ -122,14 +122,16 @@ impl Group {
             return;
         }
         let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
-        let (writes, dedup_changes, mut copied) =
-            self.writes_since(had, has_log, WRITES_PER_CHUNK * budget).unwrap_or_else(|| {
-                (Vec::new(), if has_log { Vec::new() } else { self.resident.dedup_records.as_changes() }, anew)
-            });
+        let is_kept = whole_below.is_some_and(|below| below <= all.start + had.end);
+        let (writes, mut dedup_changes, mut copied) =
+            self.writes_since(had, is_kept, WRITES_PER_CHUNK * budget).unwrap_or((Vec::new(), Vec::new(), anew));
         let (first, mut keys) = (copied.end, Entries::new());
         if copied.index == self.applied() {
             let (found, end) = disk.cache.scan_groups(all.start + first..all.end, budget);
             (keys, copied.end) = (found, end - all.start);
+        }
+        if whole_below.is_some_and(|below| overtakes(&(all.start + first..all.start + copied.end), first == 0, below)) {
+            dedup_changes = self.resident.dedup_records.as_changes();
         }
         let needed = if first == 0 { anew } else { had };
         // A repeated fetch is answered from a later index, but the follower may have taken the first answer.
@@ -146,9 +148,9 @@ impl Group {
         );
     }
 
-    /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer, and the chunk's
-    /// [`Chunk::dedup_changes`]. `None` if nothing has been copied yet, or the log cannot tell.
-    fn writes_since(&self, mut copied: Copied, has_log: bool, budget: usize) -> Option<(Entries, Vec<u8>, Copied)> {
+    /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer, and the changes to the
+    /// deduplication records if that copy `is_kept`. `None` if nothing has been copied yet, or the log cannot tell.
+    fn writes_since(&self, mut copied: Copied, is_kept: bool, budget: usize) -> Option<(Entries, Vec<u8>, Copied)> {
         let (mut writes, mut dedup_changes, mut size) = (BTreeMap::<&[u8], &[u8]>::new(), Vec::new(), 0);
         for entry in self.raft.store().applied_after(copied.index).filter(|_| copied.end > 0)? {
             if size + dedup_changes.len() > budget {
@@ -161,7 +163,7 @@ impl Group {
                 {
                     covered("snapshot caught up with a write");
                     size += writes.insert(key, value).map_or(key.len() + value.len(), |_| 0);
-                } else if !has_log && is_of_dedup_table(&change) {
+                } else if is_kept && is_of_dedup_table(&change) {
                     put(&mut dedup_changes, &change);
                 }
             }
@@ -192,7 +194,8 @@ impl Group {
         let first = if planted(Bug::SnapshotErasesOtherGroups) && chunk.first == 0 { 0 } else { start + chunk.first };
         let Chunk { keys, writes, dedup_changes, .. } = chunk;
         let hashes = first..start + chunk.copied.end;
-        let fetched = FetchedChunk { is_first: chunk.first == 0, hashes, keys, writes, dedup_changes };
+        let fetched =
+            FetchedChunk { is_first: chunk.first == 0, group_start: start, hashes, keys, writes, dedup_changes };
         self.undo.store(&mut disk.cache, &mut self.resident, has_log, &fetched);
         self.sweep = Some(Sweep::NEW);
         disk.log(&Record::Group(self.id.index, GroupRecord::Fetched(fetched)));

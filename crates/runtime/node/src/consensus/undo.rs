@@ -7,6 +7,9 @@
 //!
 //! A member with no log has nothing to go back to, and what it has fetched may become the only copy. So it keeps each
 //! partition that it has whole, with the group's deduplication records of that moment, and undoes only the last.
+//!
+//! If it has to begin again, that *kept copy* is its own state until the new one has *overtaken* it, by coming as far.
+//! So whatever a group is founded from is of one moment.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +20,7 @@ use crate::api::BITS_IN_PARTITION;
 use crate::bytes::{decode, decode_each, encode};
 use crate::env::Env;
 use crate::sim_hooks::covered;
-use crate::storage::key::{Space, hash_of, hashes, in_space};
+use crate::storage::key::{Hashes, Space, hash_of, hashes, in_space};
 use crate::storage::{Cache, Disk, FetchedChunk, UndoState};
 use crate::{Bytes, MILLISECOND, Micros, Time};
 
@@ -51,27 +54,28 @@ impl UndoState {
         if chunk.is_first {
             // Only a replay finds any, and then no more than were deleted since the checkpoint.
             self.clear_whole_partitions(cache, usize::MAX);
-            self.cleared_below = chunk.hashes.start;
         }
         self.is_pending = true;
-        self.whole_below = if has_log { 0 } else { start_of_partition(chunk.hashes.end) };
-        if !has_log {
-            if chunk.is_first {
-                *resident = Resident::default();
+        let is_kept = !has_log && self.whole_below <= chunk.hashes.end;
+        if is_kept {
+            if overtakes(&chunk.hashes, chunk.is_first, self.whole_below) {
+                (*resident, self.cleared_below) = (Resident::default(), chunk.group_start);
             }
+            self.whole_below = start_of_partition(chunk.hashes.end);
             resident.apply(cache, &chunk.dedup_changes);
         }
+        let undone_from = if is_kept { self.whole_below } else { 0 };
         for (key, value) in &chunk.writes {
-            self.overwrite(cache, key, None, value);
+            self.overwrite(cache, undone_from, key, None, value);
         }
         let mut old = BTreeMap::from_iter(cache.scan_groups(chunk.hashes.clone(), usize::MAX).0);
         for (key, value) in &chunk.keys {
             let old = old.remove(key).unwrap_or_default();
             if old != *value {
-                self.overwrite(cache, key, Some(&old), value);
+                self.overwrite(cache, undone_from, key, Some(&old), value);
             }
         }
-        old.iter().for_each(|(key, old)| self.overwrite(cache, key, Some(old), &[]));
+        old.iter().for_each(|(key, old)| self.overwrite(cache, undone_from, key, Some(old), &[]));
     }
 
     /// Whether partitions that are whole still have undo records. No sweep and no new copy may begin until they have none.
@@ -88,10 +92,10 @@ impl UndoState {
         }
     }
 
-    /// `old` is the key's present value, if the caller has read it.
-    fn overwrite(&self, cache: &mut Cache, key: &[u8], old: Option<&[u8]>, new: &[u8]) {
+    /// Keys from the hash `undone_from` on get undo records. `old` is the key's present value, if the caller has read it.
+    fn overwrite(&self, cache: &mut Cache, undone_from: u64, key: &[u8], old: Option<&[u8]>, new: &[u8]) {
         let undo_key = in_space(Space::Undo, key);
-        if u64::from(hash_of(key)) >= self.whole_below && self.own_value(&cache.get_uncached(&undo_key)).is_none() {
+        if u64::from(hash_of(key)) >= undone_from && self.own_value(&cache.get_uncached(&undo_key)).is_none() {
             let old = old.map_or_else(|| cache.get_uncached(key), Into::into);
             let record = encode(&UndoRecord { generation: self.generation, value: &old });
             cache.put(&undo_key, &record);
@@ -163,6 +167,11 @@ impl Group {
         self.sweep = (end < all.end).then_some(Sweep { done: end - all.start, next_step_at });
         self.undo.is_pending &= self.sweep.is_some();
     }
+}
+
+/// Whether the chunk with these hashes is the first of its copy to come as far as the kept one, which ends at `whole_below`.
+pub(super) fn overtakes(chunk: &Hashes, is_first: bool, whole_below: u64) -> bool {
+    (is_first || chunk.start < whole_below) && whole_below <= chunk.end
 }
 
 fn start_of_partition(hash: u64) -> u64 {

@@ -15,10 +15,19 @@ use crate::storage::key::Keys;
 use crate::{Facts, FactsRef};
 
 /// The large stored values that have been merged into since the last checkpoint, and so are in the cache.
-pub struct LargeValues(HashMap<Vec<u8>, LargeValue>);
+#[cfg_attr(test, derive(Default))]
+pub struct LargeValues {
+    values: HashMap<Vec<u8>, LargeValue>,
+    /// How many indexes have been made.
+    made: u64,
+}
 
 pub struct LargeValue {
     index: Index,
+    /// No other index has this number. A value loses no path for as long as it keeps its index.
+    number: u64,
+    /// The number of another value's index, and some of this value's facts. The other has the paths of all the rest.
+    unmatched: Option<(u64, Facts)>,
     /// The facts that are logged and digested, but not yet in the cached bytes.
     buffered: Facts,
     /// The number of facts in the value, and its length in bytes, counting those that are buffered.
@@ -36,39 +45,76 @@ pub struct Change {
 
 impl LargeValues {
     pub fn new(env: &Env) -> LargeValues {
-        LargeValues(env.new_map())
+        LargeValues { values: env.new_map(), made: 0 }
     }
 
     pub fn indexed(&mut self, key: &[u8], stored: &[u8]) -> &mut LargeValue {
-        self.0.entry_ref(key).or_insert_with(|| LargeValue::of(stored))
+        self.values.entry_ref(key).or_insert_with(|| {
+            self.made += 1;
+            LargeValue { number: self.made, ..LargeValue::of(stored) }
+        })
+    }
+
+    /// How many facts a key has, and those of `facts` whose paths it lacks. The key's value need not be large.
+    pub fn lacking(&mut self, cache: &mut Cache, key: &[u8], facts: FactsRef, large_bytes: usize) -> (usize, Facts) {
+        let stored = cache.get(key);
+        if !is_large(stored, large_bytes) {
+            let own = StoredValue::decode(stored).facts;
+            return (own.iter().count(), without_paths_of(facts, own));
+        }
+        let large = self.indexed(key, stored);
+        let change = large.change(stored, facts);
+        (large.facts, without_paths_of(change.new.view(), change.replaced.view()))
+    }
+
+    /// The facts of `key` whose paths `other` lacks. If both values are large, the next call looks only at those, and at
+    /// the facts that `key` has gained since.
+    pub fn unmatched(&mut self, cache: &mut Cache, key: &[u8], other: &[u8], large_bytes: usize) -> Facts {
+        let [own_number, number] = [key, other].map(|key| {
+            let stored = cache.get(key);
+            is_large(stored, large_bytes).then(|| self.indexed(key, stored).number)
+        });
+        let known = self.values.get_mut(key).and_then(|large| large.unmatched.take());
+        let candidates = match known {
+            Some((against, facts)) if Some(against) == number => facts,
+            _ => {
+                self.write_back(cache, key);
+                StoredValue::decode(cache.get(key)).facts.to_facts()
+            }
+        };
+        let (_, unmatched) = self.lacking(cache, other, candidates.view(), large_bytes);
+        if let Some(number) = own_number.and(number) {
+            self.values.get_mut(key).expect("it is indexed").unmatched = Some((number, unmatched.clone()));
+        }
+        unmatched
     }
 
     /// A key's facts whose paths begin with `prefix`. The key's value need not be large.
     pub fn facts_under(&self, cache: &mut Cache, key: &[u8], prefix: &[u8]) -> Facts {
         let stored = cache.get(key);
-        match self.0.get(key) {
+        match self.values.get(key) {
             Some(large) => large.facts_under(stored, prefix),
             None => StoredValue::decode(stored).facts.under(prefix).to_facts(),
         }
     }
 
     pub fn write_back(&mut self, cache: &mut Cache, key: &[u8]) {
-        self.0.get_mut(key).into_iter().for_each(|large| large.write_back(cache, key));
+        self.values.get_mut(key).into_iter().for_each(|large| large.write_back(cache, key));
     }
 
     pub fn write_back_all(&mut self, cache: &mut Cache) {
-        self.0.iter_mut().for_each(|(key, large)| large.write_back(cache, key));
+        self.values.iter_mut().for_each(|(key, large)| large.write_back(cache, key));
     }
 
     /// Leaves a key's value to the cache alone, so that it can be changed there.
     pub fn release(&mut self, cache: &mut Cache, key: &[u8]) {
-        self.0.remove(key).into_iter().for_each(|mut large| large.write_back(cache, key));
+        self.values.remove(key).into_iter().for_each(|mut large| large.write_back(cache, key));
     }
 
     pub fn release_all(&mut self, cache: &mut Cache) {
         if !planted(Bug::CheckpointLacksBufferedFacts) {
             self.write_back_all(cache);
-            self.0.clear();
+            self.values.clear();
         }
     }
 }
@@ -77,7 +123,8 @@ impl LargeValue {
     fn of(stored: &[u8]) -> LargeValue {
         let facts = StoredValue::decode(stored).facts;
         let index = Index(starts(facts, stored.len() - facts.bytes().len()).chain([stored.len() as u32]).collect());
-        LargeValue { facts: index.facts(), length: stored.len(), index, buffered: Facts::default() }
+        let (facts, length) = (index.facts(), stored.len());
+        LargeValue { index, number: 0, unmatched: None, buffered: Facts::default(), facts, length }
     }
 
     fn facts_under(&self, stored: &[u8], prefix: &[u8]) -> Facts {
@@ -115,6 +162,9 @@ impl LargeValue {
     fn buffer(&mut self, change: &Change) {
         (self.facts, self.length) = (self.facts + change.added(), change.length_after(self.length));
         self.buffered.merge(&change.new);
+        if let Some((_, unmatched)) = &mut self.unmatched {
+            unmatched.merge(&change.new);
+        }
     }
 
     fn write_back(&mut self, cache: &mut Cache, key: &[u8]) {
@@ -200,6 +250,15 @@ fn starts(facts: FactsRef, mut next: usize) -> impl Iterator<Item = u32> {
         next += fact.bytes().len();
         start as u32
     })
+}
+
+/// Those of `facts` whose paths are not in `others`.
+pub fn without_paths_of(facts: FactsRef, others: FactsRef) -> Facts {
+    let mut others = others.iter().peekable();
+    Facts::of_sorted(facts.iter().filter(|fact| {
+        while others.next_if(|other| other.0 < fact.0).is_some() {}
+        others.peek().is_none_or(|other| other.0 != fact.0)
+    }))
 }
 
 /// Whether a stored value is indexed, and digested fact by fact. Only an open one takes a few facts at a time, so only

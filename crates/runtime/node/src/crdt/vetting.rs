@@ -70,7 +70,8 @@ impl Replica {
             for (key, stored) in disk.cache.scan_buckets(bucket..bucket + 1, usize::MAX).0 {
                 let theirs = evidence.facts.get(&key).map(Facts::view).unwrap_or_default();
                 let mine = StoredValue::decode(&stored);
-                let has_limit = split(Space::Lattice, &key).is_some_and(|(table, _)| env.has_limit(table));
+                let has_limit = split(Space::Lattice, &key).is_some_and(|(table, _)| env.has_limit(table))
+                    || self.reservations.are_stored_at(&key);
                 // A majority has held a sealed value, so none of it was refused.
                 if has_limit && mine.phase != Phase::SEALED && !theirs.covers(mine.facts) {
                     covered("gave up facts that only a returning volume had");

@@ -13,12 +13,14 @@ use hashbrown::HashMap;
 use super::Queue;
 use super::congestion::Congestion;
 use crate::sim_hooks::covered;
-use crate::{CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
+use crate::{Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
 const OVERDUE: Micros = 4;
 /// How much of a call's body, or of its response, one place stands for.
 pub const BYTES_PER_PLACE: usize = 16 << 10;
+/// A response of up to this size is not worth abridging.
+const KEPT_WHOLE: usize = 4 << 10;
 
 pub struct Services {
     places: usize,
@@ -49,10 +51,22 @@ pub struct Ticket {
     /// Whether this is the first attempt of a workflow that has holds.
     pub is_holding_up: bool,
     pub resolves: fn(u16, &[u8]) -> bool,
+    pub abridger: Option<Abridger>,
+    /// From then on no response is dropped, since the call might not be retried in time.
+    pub half_over_at: Time,
     pub body_bytes: usize,
 }
 
 impl Ticket {
+    /// What is to be kept of a response, if it resolves the call.
+    pub fn accept(&self, status: u16, body: Vec<u8>) -> Option<(u16, Vec<u8>)> {
+        let abridger = self.abridger.filter(|_| body.len() > KEPT_WHOLE);
+        match abridger.and_then(|abridge| abridge(status, &body)) {
+            Some(abridged) => Some((status, abridged)),
+            None => (self.resolves)(status, &body).then_some((status, body)),
+        }
+    }
+
     fn places(&self) -> usize {
         1 + self.body_bytes / BYTES_PER_PLACE
     }
@@ -143,6 +157,10 @@ impl Services {
         })
     }
 
+    pub fn is_congested(&self, now: Time, service: &str) -> bool {
+        self.windows.get(service).is_some_and(|window| window.congestion.is_congested(now))
+    }
+
     /// Whether a workflow that will call this service, with holds, may be admitted. Attempts that are overdue count as
     /// room, so calls that hang cannot close admission.
     pub fn admits(&mut self, now: Time, service: &str) -> bool {
@@ -180,6 +198,10 @@ impl Services {
 
     pub fn is_in_flight(&self, id: CallId) -> bool {
         self.attempts.get(&id).is_some_and(|place| place.sent_at.is_some())
+    }
+
+    pub fn has_one_in_flight_for(&self, workflow: WorkflowId) -> bool {
+        self.attempts.values().any(|place| place.ticket.workflow == workflow && place.sent_at.is_some())
     }
 
     /// Takes back an attempt's place, unless the attempt is in flight.

@@ -51,10 +51,20 @@ impl Lifecycle {
         self.is_majority(self.peers_caught_up(now) + usize::from(self.is_caught_up(groups)))
     }
 
+    /// Notes whether this replica is one of a majority. A disk that was replaced matches its anchor like any other, and lacks
+    /// the halts that every replica has logged since. So a replica that is caught up counts as *intact* only after this.
+    pub fn note_majority(&mut self, now: Time, groups: &GroupProgress) {
+        self.has_been_in_a_majority |= self.is_caught_up(groups) && self.sees_a_majority_caught_up(now, groups);
+    }
+
     /// Begins to ask the peers to stop. A repeated command keeps the nonce, so that slow peers can still echo it.
     pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool, groups: &GroupProgress) {
         if self.intent.is_none() {
-            self.has_intact_data = self.is_caught_up(groups) || self.peers_caught_up(env.now) > 0;
+            let is_intact = |&(peer, _): &(usize, _)| {
+                self.says_caught_up(env.now, peer) && self.heard[peer].heartbeat.has_been_in_a_majority
+            };
+            self.has_intact_data =
+                self.is_caught_up(groups) && self.has_been_in_a_majority || self.peers.iter().any(is_intact);
         }
         self.intent.get_or_insert(env.random());
         self.founds_a_new_shard = is_new;

@@ -58,7 +58,9 @@ pub struct Lifecycle {
     last_obeyed: Option<u64>,
     /// Whether the operator's last command to found the shard said that it has never had data.
     pub founds_a_new_shard: bool,
-    /// Whether some replica was caught up when that intent began.
+    /// Whether this process has been one of a majority that was caught up. Until then, its disk may be one that was replaced.
+    has_been_in_a_majority: bool,
+    /// Whether some replica was intact when the intent began.
     has_intact_data: bool,
     pub is_draining: bool,
 }
@@ -102,6 +104,7 @@ impl Lifecycle {
             intent: None,
             last_obeyed: None,
             founds_a_new_shard: false,
+            has_been_in_a_majority: false,
             has_intact_data: false,
             is_draining: false,
         };

@@ -3,6 +3,8 @@
 //! Each run of a program's code is within its budget, but nothing limits how many are due at once. An iteration that
 //! ran them all would hold up heartbeats, and depose the leader, and then its successor.
 
+use std::collections::BTreeSet;
+
 use crate::env::Env;
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
@@ -12,6 +14,8 @@ use crate::{NodeId, Outcome, StepId, Time, WorkflowId};
 #[derive(Default)]
 pub struct RunQueue {
     jobs: Queue<(JobClass, Job)>,
+    /// The workflows that have a response among the jobs.
+    responses: BTreeSet<WorkflowId>,
     /// The work done in the iteration with this number.
     done: usize,
     iteration: u64,
@@ -57,6 +61,9 @@ impl RunQueue {
 
     pub fn push(&mut self, env: &Env, class: JobClass, job: Job) {
         covered("work put off to a later iteration");
+        if let Job::Response(id, ..) = job {
+            self.responses.insert(id);
+        }
         self.jobs.push(env.now, class as usize, (class, job));
     }
 
@@ -68,7 +75,15 @@ impl RunQueue {
                 self.push(env, class, job);
             }
         }
-        self.has_time(env).then(|| self.jobs.pop(env.now))?.map(|(_, (_, job))| job)
+        let (_, (_, job)) = self.has_time(env).then(|| self.jobs.pop(env.now))??;
+        if let Job::Response(id, ..) = &job {
+            self.responses.remove(id);
+        }
+        Some(job)
+    }
+
+    pub fn has_response_for(&self, id: WorkflowId) -> bool {
+        self.responses.contains(&id)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -27,6 +27,8 @@ type Packet = (NodeId, Vec<u8>);
 
 pub struct Outbox {
     own: NodeId,
+    /// Whether each node is a replica. Only those run workflows, and so have a use for receipts.
+    is_replica: Vec<bool>,
     ready: Packets,
     /// Answers with much data, and the room that they have. Any client can ask for more of them than a link can carry,
     /// and they must not take votes and heartbeats with them when they are dropped.
@@ -58,6 +60,7 @@ impl Outbox {
         let packets = || Packets { list: Vec::new(), latest: vec![0; nodes], queued: vec![0; nodes] };
         Outbox {
             own,
+            is_replica: (0..nodes).map(|node| layout.shard_and_index(node as NodeId).is_some()).collect(),
             ready: packets(),
             bulk: packets(),
             bulk_charges: Vec::new(),
@@ -71,6 +74,9 @@ impl Outbox {
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
+        if let Some(receipt) = self.receipt_for(to, message) {
+            self.send(to, &receipt);
+        }
         self.messages_sent += 1;
         if let Some(parcel) = self.ready.put_or_wrap(&self.room, to, message) {
             self.dispatch(parcel, None);
@@ -98,11 +104,20 @@ impl Outbox {
         if planted(Bug::AckBeforeSync) {
             return self.send(to, message);
         }
+        if let Some(receipt) = self.receipt_for(to, message) {
+            self.send_durably(to, &receipt);
+        }
         self.messages_sent += 1;
         if let Some(parcel) = self.held.put_or_wrap(&self.room, to, message) {
             self.held.queued[to as usize] += parcel.uncharged_bytes();
             self.held_parcels.push(parcel);
         }
+    }
+
+    /// The receipt that goes ahead of a message, if that is an answer which may be dropped for want of room.
+    fn receipt_for(&self, to: NodeId, message: &Message) -> Option<Message<'static>> {
+        let (&Message::FromReplica(id, _) | &Message::Outcome(id, _)) = message else { return None };
+        (answer_bytes(message) > BULK_BYTES && self.is_replica[to as usize]).then_some(Message::Receipt(id))
     }
 
     fn dispatch(&mut self, parcel: Parcel, place: Option<Place>) {

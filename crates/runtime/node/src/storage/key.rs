@@ -57,6 +57,11 @@ impl Keys {
         Keys { seed, bucket_bits, first, end, stretch: (1 << 32) / (end - first) }
     }
 
+    #[cfg(test)]
+    pub fn of_one_shard() -> Keys {
+        Keys { seed: 0, bucket_bits: 4, first: 0, end: 1 << 32, stretch: 1 }
+    }
+
     /// The stored key of a lattice's key.
     pub fn lattice(self, table: TableId, key: &[u8]) -> Key {
         assemble(Space::Lattice, self.hash(key), table, key)
@@ -131,6 +136,12 @@ pub fn in_space(space: Space, key: &[u8]) -> Key {
     let mut key = Key::from_slice(key);
     key[0] = space as u8;
     key
+}
+
+/// The key of another table that has the same space and hash. Its name is this key's table and name.
+pub fn under_table(table: TableId, key: &[u8]) -> Key {
+    let (space_and_hash, table_and_name) = key.split_at(PREFIX - size_of::<TableId>());
+    [space_and_hash, &table.to_be_bytes(), table_and_name].into_iter().flatten().copied().collect()
 }
 
 pub fn hashes(partitions: &Range<Partition>) -> Hashes {

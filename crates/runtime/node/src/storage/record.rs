@@ -93,6 +93,8 @@ pub enum GroupRecord<'a> {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FetchedChunk {
     pub is_first: bool,
+    /// The first of the group's hashes.
+    pub group_start: u64,
     /// Every stored key with one of these hashes is deleted, unless it is in `keys`. The whole range is logged, and not the
     /// keys that it has now: a restart brings back those that entries have deleted since the last checkpoint, and does not
     /// apply the entries that a snapshot has replaced.
@@ -109,7 +111,8 @@ pub struct UndoState {
     pub generation: u64,
     /// Whether some may count. The stored keys must not be read until they have been put back.
     pub is_pending: bool,
-    /// If the member has no log, the hash below which it has fetched whole partitions, which it keeps. Otherwise 0.
+    /// The hash below which the member fetched whole partitions while it had no log. It keeps those, so this never falls
+    /// until a snapshot is installed.
     pub whole_below: u64,
     /// The undo records from this hash up to `whole_below` no longer count, and have yet to be deleted.
     pub cleared_below: u64,

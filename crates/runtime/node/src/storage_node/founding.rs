@@ -37,6 +37,7 @@ impl StorageNode {
             return;
         }
         let progress = self.group_progress();
+        self.lifecycle.note_majority(env.now, &progress);
         self.lifecycle.review_intent(env.now, || progress);
         if self.lifecycle.stop_if_asked(env, &mut self.disk, peer, &progress) {
             covered("stopped for a founding");
@@ -50,6 +51,7 @@ impl StorageNode {
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
             self.lifecycle.note_predecessor(env.now, peer, header);
             self.begin_new_incarnation(env, heartbeat.founding, delegated);
+            self.replica.reservations.cancel_promotions(env, caller);
             if self.lifecycle.identity.is_unvetted {
                 self.replica.evaluator.abandon_jobs(env, caller);
             }
@@ -63,6 +65,7 @@ impl StorageNode {
         self.lifecycle.found(env, &mut self.disk, progress);
         self.catch_up = None;
         self.replica.frozen.mute_all();
+        self.replica.reservations.cancel_promotions(env, caller);
         let delegated = self.lifecycle.identity.delegated;
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),

@@ -48,8 +48,8 @@ impl Member {
                     leader.handle_confirmed(lifecycle, group, sender, round, from.header.clock);
                 }
             }
-            GroupMessage::Fetch { request, copied, has_log } => {
-                group.handle_fetch(env, disk, (from.replica_index, from.node), request, copied, has_log)
+            GroupMessage::Fetch { request, copied, whole_below } => {
+                group.handle_fetch(env, disk, (from.replica_index, from.node), request, copied, whole_below)
             }
             GroupMessage::Fetched { request, chunk } => {
                 group.handle_chunk(env, disk, sender, request, chunk);

@@ -32,6 +32,10 @@ impl StorageNode {
         header
     }
 
+    pub fn bytes_of_long_responses(&self) -> usize {
+        self.members.iter().filter_map(|member| member.leader.as_ref()).map(|it| it.bytes_of_long_responses()).sum()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress())
     }
@@ -82,7 +86,8 @@ impl StorageNode {
         status.needs_founding = self.lifecycle.needs_founding(now, &progress);
         status.blank = self.lifecycle.is_blank();
         status.highest_term = self.lifecycle.identity.highest_term;
-        status.log_ends = progress.log_ends[..env.groups].to_vec();
+        status.log_ends = groups().map(Group::furthest_log_end).collect();
+        status.log_ends.resize(env.groups, Default::default());
         status.data_missing = self.is_waiting();
         status.another_history = self.lifecycle.has_another_history(now, &progress);
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));

@@ -79,8 +79,8 @@ pub struct Chunk {
     /// The writes since the last chunk to the keys before `first`.
     pub writes: Entries,
     pub keys: Entries,
-    /// For a member with no log, the encoded changes that bring its deduplication records to `copied.index`: from none if
-    /// `first` is 0, and otherwise from those of the last chunk.
+    /// For a member with no log, the encoded changes that bring its deduplication records to `copied.index`. They begin
+    /// from none in the chunk that overtakes the copy which it keeps. The chunks before that one have no such changes.
     pub dedup_changes: Bytes,
     pub copied: Copied,
     pub snapshot_meta: Option<SnapshotMeta>,

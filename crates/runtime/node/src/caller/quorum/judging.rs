@@ -57,6 +57,7 @@ impl Quorum {
             Stage::Read | Stage::ReadRepair if enough => {
                 return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
             }
+            Stage::Check { .. } if majority(self.flagged) && self.must_reread() => self.reread(env, correlation_id),
             Stage::Check { .. } if enough => {
                 let full = majority(self.flagged).then(|| self.key.clone());
                 return SubRequestStatus::Done(Outcome::FullKeys(Vec::from_iter(full)));
@@ -64,7 +65,10 @@ impl Quorum {
             // A coordinator may be one of several for the same merge, so what to do at a size limit is left to the owner.
             Stage::Merge { .. } if matches!(self.merger, Some(Merger::Forwarder(_))) => {}
             Stage::Merge { forced: false } if self.is_full(replicas) && !self.stays_unknown() => {
-                return SubRequestStatus::Done(Outcome::Full);
+                if !self.must_reread() {
+                    return SubRequestStatus::Done(Outcome::Full);
+                }
+                self.reread(env, correlation_id);
             }
             Stage::Merge { forced: false }
                 if self.votes != 0 && (self.flagged != 0 || self.merger == Some(Merger::Holder)) =>
@@ -93,7 +97,7 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::InDoubt { table: self.table, key: self.key.clone(), token });
             }
             // No replica answers a fence that a later phase has passed.
-            (Purpose::Fence, None) if self.probed > Phase::frozen(token) && self.probed != Phase::SEALED => {
+            (Purpose::Fence, None) if self.probed > Phase::frozen(token) => {
                 return SubRequestStatus::Done(Outcome::Unavailable);
             }
             (Purpose::Fence, None) => Stage::Fence { token },
@@ -106,7 +110,7 @@ impl Quorum {
         SubRequestStatus::Waiting
     }
 
-    fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
+    pub(super) fn wait(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
         if self.frozen != 0 && self.open > self.frozen_at {
             covered("unfroze a replica that missed a release");
             // The replica then says that the key has changed. Its reply to this must not pass for a vote.
@@ -114,6 +118,7 @@ impl Quorum {
             self.post(env, CorrelationId { sub_request: u32::MAX, ..correlation_id }, self.frozen, reopen);
             return SubRequestStatus::RetryIn(RESEND_DELAY);
         }
+        self.read_for_those_that_wait(env, correlation_id);
         let replicas = env.replicas(self.shard).len() as u32;
         match self.stage {
             // No majority can be had until some replica thaws, and says so.

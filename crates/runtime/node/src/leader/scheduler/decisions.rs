@@ -1,38 +1,49 @@
 //! Operators' decisions, each of which waits until every replica has logged that its workflow is halted.
 //!
 //! They are lost with their leader. Their workflows stay halted and are listed, so the operator decides again.
+//!
+//! A workflow may leave the list although the decision did not count, as when its service has answered first. So a command
+//! reports success only if the leader confirms that very decision.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Scheduler;
 use crate::consensus::Group;
 use crate::leader::Context;
 use crate::leader::proposer::Then;
-use crate::leader::workflow::Decision;
 use crate::sim_hooks::covered;
-use crate::{NodeId, WorkflowId, WorkflowSummary};
+use crate::{Decision, NodeId, REMEMBERED_DECISIONS, ResolveRefusal, WorkflowId, WorkflowSummary};
 
 #[derive(Default)]
 pub struct Decisions {
-    /// Each workflow's latest decision, and how many of its halts have yet to reach every replica.
-    waiting: BTreeMap<WorkflowId, (Decision, usize)>,
+    /// Each workflow's latest decision, unless that was refused, and how many of its halts have yet to reach every replica.
+    waiting: BTreeMap<WorkflowId, (Option<Decision>, usize)>,
     /// The halts that are committed, oldest first, each with the index of the log that every replica must reach.
     halts: VecDeque<(u64, WorkflowId)>,
     /// The replicas that the oldest is waiting for.
     awaited: Vec<NodeId>,
     /// The workflows whose decisions are carried out but not yet committed. They are listed as they were before, since a
-    /// command reports success once they are not.
+    /// command waits until they are not.
     pub uncommitted: BTreeMap<WorkflowId, WorkflowSummary>,
+    /// The digests of the latest decisions that were carried out, oldest first.
+    carried_out: VecDeque<u64>,
+    /// Why the very last decision was refused, if it was.
+    refusal: Option<ResolveRefusal>,
 }
 
 impl Decisions {
+    pub fn has_one_for(&self, id: WorkflowId) -> bool {
+        self.waiting.contains_key(&id)
+    }
+
     /// Notes in a listing which workflows have decisions under way.
     pub fn describe(&self, summaries: &mut [WorkflowSummary]) {
         for summary in summaries {
             let id = WorkflowId(summary.workflow);
             if let Some(before) = self.uncommitted.get(&id) {
                 *summary = WorkflowSummary { decision_waits_for: Some(Vec::new()), ..before.clone() };
-            } else if self.waiting.contains_key(&id) {
+            } else if self.waiting.get(&id).is_some_and(|(decision, _)| decision.is_some()) {
                 summary.decision_waits_for = Some(self.awaited.clone());
             }
         }
@@ -46,13 +57,24 @@ impl Scheduler {
             self.end_doubt(cx, id);
             self.release_forgotten_take(cx, id);
         }
-        let mut is_halted = false;
-        self.with_any(cx, id, |workflow, cx, shared| is_halted = workflow.halt_for(cx, shared, &decision));
-        if is_halted {
+        let (mut refusal, mut is_halted) = (None, false);
+        self.with_any(cx, id, |workflow, cx, shared| {
+            refusal = workflow.refusal_of(cx, &decision);
+            is_halted = workflow.halt_for(cx, shared, &decision);
+        });
+        self.decisions.refusal = refusal;
+        if refusal.is_some() {
+            // The operator no longer stands by an earlier decision.
+            self.decisions.waiting.entry(id).and_modify(|earlier| earlier.0 = None);
+        } else if is_halted {
             let halts = self.decisions.waiting.get(&id).map_or(0, |earlier| earlier.1);
-            self.decisions.waiting.insert(id, (decision, halts + 1));
+            self.decisions.waiting.insert(id, (Some(decision), halts + 1));
             cx.proposer.then(Then::Halted(id));
         }
+    }
+
+    pub fn last_refusal(&self) -> Option<ResolveRefusal> {
+        self.decisions.refusal
     }
 
     /// Notes that a workflow's halt is among the entries up to this index, which are committed.
@@ -63,12 +85,13 @@ impl Scheduler {
     pub fn carry_out_decisions(&mut self, cx: &mut Context, group: &Group) {
         while let Some(&(index, id)) = self.decisions.halts.front() {
             self.decisions.awaited = group.replicas_without(cx.env, index);
-            if !self.decisions.awaited.is_empty() {
+            if !self.decisions.awaited.is_empty() || self.may_have_an_unread_response(cx.env, id) {
                 return;
             }
             self.decisions.halts.pop_front();
             match self.decisions.waiting.remove(&id).expect("each halt has its decision") {
-                (decision, 1) => self.carry_out(cx, id, decision),
+                (Some(decision), 1) => self.carry_out(cx, id, decision),
+                (None, 1) => {}
                 (decision, halts) => _ = self.decisions.waiting.insert(id, (decision, halts - 1)),
             }
         }
@@ -76,11 +99,15 @@ impl Scheduler {
 
     fn carry_out(&mut self, cx: &mut Context, id: WorkflowId, decision: Decision) {
         covered("operator's decision carried out");
-        let mut before = None;
+        let (digest, mut before, mut has_counted) = (digest(id, &decision), None, false);
         self.with_any(cx, id, |workflow, cx, shared| {
             before = Some((id, workflow.summary(cx.env, cx.env.now)));
-            workflow.carry_out(cx, shared, decision);
+            has_counted = workflow.carry_out(cx, shared, decision);
         });
+        self.decisions.carried_out.extend(has_counted.then_some(digest));
+        if self.decisions.carried_out.len() > REMEMBERED_DECISIONS {
+            self.decisions.carried_out.pop_front();
+        }
         self.decisions.uncommitted.extend(before);
         cx.proposer.then(Then::Decided(id));
     }
@@ -88,4 +115,14 @@ impl Scheduler {
     pub fn decision_committed(&mut self, id: WorkflowId) {
         self.decisions.uncommitted.remove(&id);
     }
+
+    pub fn confirms(&self, id: WorkflowId, decision: &Decision) -> bool {
+        !self.decisions.uncommitted.contains_key(&id) && self.decisions.carried_out.contains(&digest(id, decision))
+    }
+}
+
+fn digest(id: WorkflowId, decision: &Decision) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (id, decision).hash(&mut hasher);
+    hasher.finish()
 }

@@ -43,6 +43,8 @@ struct Audit {
     /// When the next round begins, or `Time::MAX` while one is under way.
     due: Time,
     has_seen_a_hold: bool,
+    /// Whether the takes that were forgotten when it began are listed, which needs two rounds if there are any.
+    has_reported: bool,
     /// The holds without an owner: of this round so far, of the last round, and of both of the last two.
     found: Holds,
     found_before: Holds,
@@ -63,6 +65,10 @@ impl ForgottenTakes {
             units.truncate(MOST_UNITS_LISTED);
             WorkflowSummary { holds, units, ..WorkflowSummary::for_an_operator(workflow) }
         })
+    }
+
+    pub fn may_be_incomplete(&self) -> bool {
+        self.audits.values().any(|audit| !audit.has_reported)
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = u64> {
@@ -109,7 +115,15 @@ impl Scheduler {
     fn audit(&mut self, group: GroupId) {
         let earlier = self.forgotten_takes.audits.extract_if(.., |_, audit| audit.group == group).last();
         let (found_before, listed) = earlier.map(|(_, it)| (it.found_before, it.listed)).unwrap_or_default();
-        let audit = Audit { group, due: Time::MIN, has_seen_a_hold: false, found: Holds::new(), found_before, listed };
+        let audit = Audit {
+            group,
+            due: Time::MIN,
+            has_seen_a_hold: false,
+            has_reported: false,
+            found: Holds::new(),
+            found_before,
+            listed,
+        };
         self.forgotten_takes.audits.insert(WorkflowId(self.shared.numbers.next()), audit);
     }
 
@@ -171,6 +185,7 @@ impl Audit {
         let found = std::mem::take(&mut self.found);
         self.listed = std::mem::replace(&mut self.found_before, found);
         self.listed.retain(|number, _| self.found_before.contains_key(number));
+        self.has_reported |= !self.listed.is_empty() || self.found_before.is_empty();
         self.due =
             now + if self.listed.len() < self.found_before.len() { BEFORE_A_SECOND_LOOK } else { BETWEEN_ROUNDS };
     }

@@ -25,6 +25,8 @@ impl Scheduler {
         status.awaiting_version.extend(waiting_for(WaitsFor::Program).chain(unreadable));
         status.errored.extend(waiting_for(WaitsFor::Operator).chain(self.thaws.in_doubt.keys().map(|token| token.0)));
         status.forgotten_takes.extend(BTreeSet::from_iter(self.forgotten_takes.numbers()));
+        status.workflows_unexamined |=
+            self.unreplayed > 0 || !self.survey.is_over() || self.forgotten_takes.may_be_incomplete();
         let lacked = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.lacks_version = status.lacks_version.or(lacked);
         status.stuck_calls.extend(troubled.into_values().filter_map(|it| it.stuck_call));

@@ -10,7 +10,7 @@ use crate::consensus::{Answer, Resident};
 use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Context;
-use crate::leader::suspended::{StoredJournal, WORK_OF_A_LOOK};
+use crate::leader::suspended::{MAX_REPORTED, StoredJournal, WORK_OF_A_LOOK, ends_at_a_call};
 use crate::leader::workflow::{Footprint, Workflow};
 use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
@@ -25,9 +25,12 @@ const LOOKING_RATE: usize = 200;
 /// The work that it takes to find that a reminder is stale.
 const WORK_OF_A_STALE_REMINDER: usize = WORK_OF_A_LOOK / 10;
 
+/// The survey has at least one in this many turns. It is even, so that the others go on alternating.
+const SURVEY_EVERY: u8 = 8;
+
 #[derive(Default)]
 pub struct Paging {
-    total: Footprint,
+    pub total: Footprint,
     is_short: bool,
     search_at: Time,
     /// The workflows that the last search found waiting, with the largest last.
@@ -38,7 +41,8 @@ pub struct Paging {
     refunded: usize,
     /// Whether the next look waits for something other than the time.
     is_held_up: bool,
-    is_calendars_turn: bool,
+    /// Counts the turns that looks have taken, up to [`SURVEY_EVERY`].
+    turn: u8,
 }
 
 impl Paging {
@@ -48,6 +52,8 @@ impl Paging {
         self.total.memory = self.total.memory + after.memory - before.memory;
         self.total.looked_at = self.total.looked_at + after.looked_at - before.looked_at;
         self.total.expected_cost = self.total.expected_cost + after.expected_cost - before.expected_cost;
+        self.total.room_taken = self.total.room_taken + after.room_taken - before.room_taken;
+        self.total.room_awaited = self.total.room_awaited + after.room_awaited - before.room_awaited;
         env.memory.update(Holder::Workflows, before.memory, after.memory);
     }
 
@@ -78,7 +84,7 @@ impl Scheduler {
 
     /// Whether the group can take no new workflow. Suspension begins well before this, so it has not helped.
     pub fn is_full(&self, env: &Env) -> bool {
-        self.is_over_its_limit(env) || !self.responses.is_empty()
+        self.is_over_its_limit(env) || self.has_long_wait_for_room(env) || !self.responses.is_empty()
     }
 
     pub(super) fn is_over_its_limit(&self, env: &Env) -> bool {
@@ -147,10 +153,13 @@ impl Scheduler {
         let is_short = self.is_short(cx.env);
         if now >= self.paging.search_at {
             self.paging.search_at = now + SEARCH_EVERY;
-            if is_short {
-                self.stop_waiting_for_dead_shards(cx);
+            if is_short || !self.awaiting_room.is_empty() {
+                self.stop_waiting_for_dead_shards(cx, is_short);
             }
-            let waiting = self.running.values().filter(|it| it.should_be_suspended(now, suspend_after, is_short));
+            let waiting = self
+                .running
+                .values()
+                .filter(|it| it.should_be_suspended(now, suspend_after, is_short || self.is_in_the_way(it)));
             self.paging.waiting = waiting.map(|workflow| (workflow.footprint().memory, workflow.id)).collect();
             self.paging.waiting.sort_unstable();
         }
@@ -158,7 +167,10 @@ impl Scheduler {
             && let Some((_, id)) = self.paging.waiting.pop()
         {
             let is_short = self.is_short(cx.env);
-            let workflow = self.running.get(&id).filter(|it| it.should_be_suspended(now, suspend_after, is_short));
+            let workflow = self
+                .running
+                .get(&id)
+                .filter(|it| it.should_be_suspended(now, suspend_after, is_short || self.is_in_the_way(it)));
             let Some(workflow) = workflow.filter(|it| !it.is_advancing(cx)) else { continue };
             if workflow.awaits_a_shard() && self.looks.is_patient(now, id) {
                 continue;
@@ -174,8 +186,9 @@ impl Scheduler {
     }
 
     /// Workflows that kept coming for a dead shard would otherwise fill the group, with seconds of waiting each.
-    fn stop_waiting_for_dead_shards(&mut self, cx: &mut Context) {
-        let in_vain = self.running.values().filter(|it| it.awaits_a_dead_shard(cx));
+    fn stop_waiting_for_dead_shards(&mut self, cx: &mut Context, is_short: bool) {
+        let in_vain =
+            self.running.values().filter(|it| (is_short || self.is_in_the_way(it)) && it.awaits_a_dead_shard(cx));
         for id in BTreeSet::from_iter(in_vain.map(|workflow| workflow.id)) {
             self.with(cx, id, Workflow::lose_patience);
         }
@@ -185,16 +198,36 @@ impl Scheduler {
         self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty() || self.survey.is_due()
     }
 
-    /// Those that their keys have woken take turns with those whose reminders are due. The survey has the turns that are left.
+    /// Those that their keys have woken take turns with those whose reminders are due. The survey has the turns that are left,
+    /// and a few of the calendar's, since that may never catch up, and `status` fails until the survey is over.
     fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
-        self.paging.is_calendars_turn = !self.paging.is_calendars_turn;
-        let is_calendars_turn = self.paging.is_calendars_turn && self.shared.suspended.calendar.is_behind();
+        self.paging.turn = (self.paging.turn + 1) % SURVEY_EVERY;
+        let is_surveys_turn = self.paging.turn == 0;
+        let is_calendars_turn = self.paging.turn % 2 == 1 && self.shared.suspended.calendar.is_behind();
         match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
             Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
-            None if !self.shared.suspended.calendar.is_behind() && self.survey.is_due() => {
-                self.survey.next(cx, &self.shared.suspended).filter(|(id, _)| !self.watches.has(*id))
+            None if (is_surveys_turn || !self.shared.suspended.calendar.is_behind()) && self.survey.is_due() => {
+                let (id, journal) = self.survey.next(cx, &self.shared.suspended)?;
+                if ends_at_a_call(&journal.bytes) {
+                    self.examine(cx, id, &journal);
+                    return None;
+                }
+                (!self.watches.has(id)).then_some((id, journal))
             }
             None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
+        }
+    }
+
+    /// Finds out whether a suspended workflow's call is stuck. A look would cut short the pause before its retry.
+    fn examine(&mut self, cx: &mut Context, id: WorkflowId, journal: &StoredJournal) {
+        if self.shared.suspended.troubled.len() < MAX_REPORTED {
+            let (replayed, work) = metered(|| self.replay(cx, id, &journal.bytes, Some(journal.notes)));
+            cx.run_queue.charge(cx.env, work);
+            self.paging.charge(cx.env, work);
+            if let Some(replayed) = replayed {
+                let summary = replayed.summary(cx.env, &self.shared, cx.env.now);
+                self.shared.suspended.note(summary);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! The responses that wait for room, because their workflows are suspended and memory is full.
+//! The responses that wait for room, because they are long or their workflows are suspended.
 //!
 //! While any waits, neither a new workflow nor one that a client asks for is let into memory, so room comes as those that
 //! are there end or are suspended. Like a response that is still in flight, one that waits is lost with its leader.
@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::Scheduler;
 use crate::env::Env;
-use crate::flow_control::services::BYTES_PER_PLACE;
+use crate::flow_control::services::{BYTES_PER_PLACE, Ticket};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::{Micros, SECOND, StepId, Time, WorkflowId};
@@ -21,6 +21,8 @@ pub struct Responses {
     calls: BTreeSet<(WorkflowId, StepId)>,
     /// How many places for calls they would take.
     places: usize,
+    /// The size of the long ones.
+    long_bytes: usize,
     /// When the first is delivered, room or no room.
     due_at: Time,
     /// Whether the first waits only for the next iteration.
@@ -34,7 +36,16 @@ struct Response {
     body: Vec<u8>,
 }
 
+/// A long response takes more memory than its workflow was admitted with, and much of an entry of the log.
+pub fn is_long(body: &[u8]) -> bool {
+    body.len() >= BYTES_PER_PLACE
+}
+
 impl Response {
+    fn long_bytes(&self) -> usize {
+        if is_long(&self.body) { self.body.len() } else { 0 }
+    }
+
     fn places(&self) -> usize {
         1 + self.body.len() / BYTES_PER_PLACE
     }
@@ -69,6 +80,7 @@ impl Responses {
         }
         if self.calls.insert((response.workflow, response.step)) {
             self.places += response.places();
+            self.long_bytes += response.long_bytes();
             self.queue.push_back(response);
         }
     }
@@ -77,30 +89,56 @@ impl Responses {
         let response = self.queue.remove(index).expect("it is waiting");
         self.calls.remove(&(response.workflow, response.step));
         self.places -= response.places();
+        self.long_bytes -= response.long_bytes();
         response
     }
 }
 
 impl Scheduler {
-    /// Gives a workflow the response that resolves its call, as soon as there is room for the workflow.
+    /// Gives a workflow the short response that resolves its call, as soon as there is room for the workflow.
     pub fn respond(&mut self, cx: &mut Context, workflow: WorkflowId, step: StepId, status: u16, body: Vec<u8>) {
         let response = Response { workflow, step, status, body };
         if self.running.contains_key(&workflow) || !self.is_full(cx.env) {
             self.deliver(cx, response);
-        } else if response.places() > 1 && self.responses.are_too_many(cx.env) {
-            // The places for calls bound how many there can be, but not how large. A look makes this call again.
-            covered("large response dropped for want of room");
         } else {
             covered("response waited for room");
             self.responses.push(cx.env.now, response);
         }
     }
 
+    /// Likewise for a long one, which needs room even if its workflow is in memory.
+    pub(super) fn respond_at_length(&mut self, cx: &mut Context, ticket: Ticket, status: u16, body: Vec<u8>) {
+        let Ticket { workflow, step, half_over_at, .. } = ticket;
+        let response = Response { workflow, step, status, body };
+        let must_be_kept =
+            self.responses.has_one_for(workflow) || self.decisions.has_one_for(workflow) || cx.env.now >= half_over_at;
+        if !self.is_full(cx.env) && cx.proposer.has_room() && cx.run_queue.is_clear(cx.env) {
+            self.deliver(cx, response);
+        } else if self.responses.are_too_many(cx.env) && !must_be_kept {
+            // The places for calls bound how many there can be, but not how large. The attempt counts as having failed.
+            covered("large response dropped for want of room");
+            self.with(cx, workflow, |workflow, cx, shared| workflow.called(cx, shared, step, None));
+        } else {
+            covered("response waited for room");
+            self.responses.push(cx.env.now, response);
+        }
+    }
+
+    pub fn bytes_of_long_responses(&self) -> usize {
+        self.responses.long_bytes
+    }
+
+    /// While long responses wait here, the host may leave others unread. No operator may overrule those either.
+    pub(super) fn may_have_an_unread_response(&self, env: &Env, id: WorkflowId) -> bool {
+        self.responses.long_bytes > 0 && env.services.has_one_in_flight_for(id)
+    }
+
     /// The first needs no time to be left in the iteration, since the run queue may take all of every one.
     pub(super) fn deliver_waiting_responses(&mut self, cx: &mut Context) {
         let mut is_first = true;
-        while !self.responses.is_empty() {
-            self.responses.is_ready = cx.env.now >= self.responses.due_at || !self.is_over_its_limit(cx.env);
+        while let Some(next) = self.responses.queue.front() {
+            let has_room = !self.is_over_its_limit(cx.env) && (!is_long(&next.body) || cx.proposer.has_room());
+            self.responses.is_ready = has_room || cx.env.now >= self.responses.due_at;
             if !self.responses.is_ready || !is_first && !cx.run_queue.has_time(cx.env) {
                 return;
             }

@@ -1,10 +1,11 @@
-//! A new leader's one round of looks at the suspended workflows that it has inherited, by which it learns what to watch.
+//! A new leader's one round of looks at the suspended workflows that it has inherited, by which it learns what to watch,
+//! and what to report.
 //!
 //! It only brings looks forward. It takes the turns that woken workflows and reminders leave, and makes way for clients.
 
 use crate::caller::WAIT_LEASE;
 use crate::leader::Context;
-use crate::leader::suspended::{StoredJournal, SuspendedSet, ends_at_a_call};
+use crate::leader::suspended::{StoredJournal, SuspendedSet};
 use crate::sim_hooks::covered;
 use crate::{Time, WorkflowId};
 
@@ -24,7 +25,11 @@ impl Survey {
     }
 
     pub fn is_due(&self) -> bool {
-        self.paused_until.is_none() && (!self.page.is_empty() || self.next_page.is_some())
+        self.paused_until.is_none() && !self.is_over()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.page.is_empty() && self.next_page.is_none()
     }
 
     /// Leaves the time that looks have to spare to a client that was turned away for lack of it, and will ask again.
@@ -37,8 +42,7 @@ impl Survey {
         self.paused_until.take_if(|until| now >= *until);
     }
 
-    /// Takes one small step, which may give a workflow to look at. One that waits at a call has no key to watch, and a
-    /// look would cut short the pause before its retry.
+    /// Takes one small step, which may give a workflow to look at.
     pub fn next(&mut self, cx: &mut Context, suspended: &SuspendedSet) -> Option<(WorkflowId, StoredJournal)> {
         let Some(id) = self.page.pop() else {
             let (found, next_page) = suspended.list(cx, self.next_page?, PAGE_BYTES);
@@ -49,6 +53,6 @@ impl Survey {
         let journal = suspended.journal(cx, id)?;
         cx.run_queue.charge(cx.env, journal.bytes.len());
         covered("suspended workflow surveyed by a new leader");
-        (!ends_at_a_call(&journal.bytes)).then_some((id, journal))
+        Some((id, journal))
     }
 }

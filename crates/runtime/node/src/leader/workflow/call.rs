@@ -17,10 +17,12 @@ use crate::clocks::{ClockReadings, slack};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::flow_control::services::{Ticket, Urgency};
-use crate::leader::Context;
 use crate::leader::proposer::Then;
+use crate::leader::{Context, Numbers};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId};
+use crate::{
+    ATTEMPT_LIMIT, Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
+};
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
@@ -29,9 +31,13 @@ const STUCK_AFTER: Micros = 60 * SECOND;
 
 pub struct Calling {
     pub call: Call,
+    id: CallId,
+    /// Until when an attempt that an earlier leader sent may be open.
+    inherited_attempts_end_at: Time,
     pub key: String,
     /// The keys of other calls that the workflow may have made, in what a forced recovery forgot.
     forgotten_calls: Vec<String>,
+    may_have_been_decided: bool,
     pub resolves: fn(u16, &[u8]) -> bool,
     pub since: ClockReadings,
     /// The readings that this leader had when it last asked for a ReadIndex round.
@@ -89,16 +95,22 @@ impl Workflow {
         let Op::Call { call, retry_seconds, resolves } = op else { return None };
         let key_of = |step| idempotency_key(&env.config.cluster, &self.name, step);
         let is_withheld = !env.credentials.may_send(&call, &self.secrets);
+        let may_have_been_decided = self.may_have_forgotten_decisions(shared);
         Some(Calling {
             call: *call,
+            id: shared.call_id(self.id, step),
+            inherited_attempts_end_at: shared.inherited_attempts_end_at(self.id),
             key: key_of(step),
             forgotten_calls: self.forgotten_calls(shared).into_iter().map(key_of).collect(),
+            may_have_been_decided,
             resolves,
             since,
             asked: since,
             retry_for: retry_seconds.saturating_mul(SECOND),
             is_withheld,
+            // A suspended workflow is listed before a look has halted it.
             is_left_to_operator: self.obligations.is_halted
+                || may_have_been_decided
                 || self.has_forced_intent
                 || self.was_released == Some(true),
             attempt,
@@ -152,10 +164,22 @@ impl Workflow {
             _ => Urgency::Background,
         };
         let (service, resolves, body_bytes) = (calling.call.service, calling.resolves, calling.call.body.len());
-        let ticket =
-            Ticket { id, workflow: self.id, step: *step, service, urgency, is_holding_up, resolves, body_bytes };
+        let (workflow, abridger, half_over_at) = (self.id, self.body.abridger(), calling.half_over_at(env));
+        let ticket = Ticket {
+            id,
+            workflow,
+            step: *step,
+            service,
+            urgency,
+            is_holding_up,
+            resolves,
+            abridger,
+            half_over_at,
+            body_bytes,
+        };
         if has_holds {
-            shared.called_with_holds.insert((self.step, service));
+            let first_call = (!self.obligations.has_failed_before_calling).then(|| self.obligations.calls[0]);
+            shared.called_with_holds.insert((self.step, first_call, service));
         }
         let needs_no_round = calling.needs_no_round(env);
         if env.services.is_in_flight(id) {
@@ -290,10 +314,20 @@ impl Calling {
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
 
+    /// When half of the time for retries may be over. That is now, if the clocks cannot tell.
+    fn half_over_at(&self, env: &Env) -> Time {
+        let age = env.clocks.reachable(env.now).age_at_most(&self.since);
+        Time(env.now.0.saturating_add((self.retry_for / 2).saturating_sub(age)))
+    }
+
     /// Whether a peer is reachable, and no two of the reachable clocks can say that the call is young.
     fn is_expired(&self, env: &Env, now: Time) -> bool {
         let readings = env.clocks.reachable(now);
         readings.clocks() >= 2 && readings.age_at_most(&self.since) >= self.retry_for
+    }
+
+    pub(super) fn may_be_in_flight(&self, env: &Env, now: Time) -> bool {
+        env.services.is_in_flight(self.id) || now < self.inherited_attempts_end_at
     }
 
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
@@ -310,15 +344,25 @@ impl Calling {
             expired,
             withheld,
             forgotten_calls: self.forgotten_calls.clone(),
+            may_have_been_decided: self.may_have_been_decided,
+            may_be_in_flight: self.may_be_in_flight(env, now),
         };
         (age > STUCK_AFTER || expired || withheld).then(stuck)
     }
 }
 
 impl SchedulerState {
-    /// The services that workflows of this `once` step have been seen to call while they had holds.
-    pub fn services_of(&self, step: StepId) -> impl Iterator<Item = &'static str> {
-        self.called_with_holds.range((step, "")..).take_while(move |it| it.0 == step).map(|it| it.1)
+    /// The services that workflows of this `once` step have been seen to call while they had holds, each after the step
+    /// of such a workflow's first call. That is `None` if a failed step led to it, which may happen to any workflow.
+    pub fn services_of(&self, step: StepId) -> impl Iterator<Item = (Option<StepId>, &'static str)> {
+        self.called_with_holds.range((step, None, "")..).take_while(move |it| it.0 == step).map(|it| (it.1, it.2))
+    }
+
+    /// An earlier leader may have sent an attempt just as this one was elected. Its response would reach no workflow.
+    /// What was sent for a workflow from before a forced recovery is for the operator to find out.
+    fn inherited_attempts_end_at(&self, workflow: WorkflowId) -> Time {
+        let is_inherited = (self.doubted_below.0..Numbers::start_of(self.term)).contains(&workflow.0);
+        if is_inherited { self.elected_at + ROUND_LIMIT + ATTEMPT_LIMIT } else { Time::MIN }
     }
 
     /// Whether this attempt is of this leader's term.

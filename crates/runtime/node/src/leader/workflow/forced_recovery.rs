@@ -6,8 +6,8 @@
 //!
 //! Nor does it release a key that it finds sealed by that very hold, since its answer would say that nothing was done.
 //!
-//! An operator's answer is not given again, and may have released the key, unknown to a backup. So an attempt at a call
-//! that has begun confirms too, and if a hold is lost, the call is left for an operator to resolve.
+//! An attempt at a call that has begun confirms too. If a hold is lost, the call could pay for a key that the workflow can
+//! never commit, so it is left for an operator to resolve.
 //!
 //! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
@@ -38,9 +38,15 @@ impl Workflow {
         matches!(self.obligations.pending, Some((_, Intent::Call { .. })))
     }
 
+    /// Whether the request may have done more than its journal says, in what a forced recovery forgot.
+    pub(super) fn may_have_forgotten_effects(&self, shared: &SchedulerState) -> bool {
+        self.id.0 < shared.doubted_below.0 || self.obligations.is_readmitted || self.obligations.may_be_a_repeat
+    }
+
     /// Notes that the pending seal has found its key in doubt, and waits to probe again.
     pub(super) fn wait_for_end_of_doubt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
-        if !std::mem::replace(&mut self.obligations.has_found_doubt, true) {
+        if !self.obligations.has_found_doubt {
+            self.obligations.note_doubt();
             self.log(cx, shared, &encode(&JournalEntry::FoundDoubt));
         }
         self.state = State::Doubting { until: cx.env.now + WAIT_LEASE };
@@ -149,9 +155,7 @@ impl Workflow {
 
     /// Goes on with the attempt, or else leaves the call for an operator to resolve.
     pub(super) fn probed_before_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
-        // An operator's word may have ended the hold with a commit too, although the service has never heard of the call.
-        let may_be_resolved = outcome == Outcome::Sealed && self.may_have_forgotten_decisions(shared);
-        let was_released = outcome == Outcome::HoldLost || may_be_resolved;
+        let was_released = outcome == Outcome::HoldLost;
         let State::Calling(_, calling) = &mut self.state else { unreachable!("only a call has attempts") };
         (self.was_released, calling.is_left_to_operator, calling.attempt) =
             (Some(was_released), was_released, Attempt::Inherited);
@@ -185,9 +189,6 @@ impl Workflow {
         }
         covered("hold lost in a forced recovery");
         self.unsuspend(cx, shared);
-        if outcome == Outcome::Sealed && !std::mem::replace(&mut self.obligations.has_found_commit, true) {
-            self.log(cx, shared, &encode(&JournalEntry::FoundCommit));
-        }
         self.obligations.withdraw_settlement(&mut shared.locks);
         (self.body, self.has_lost_a_hold) = (Body::Errored, true);
         self.perform(cx, shared, None);

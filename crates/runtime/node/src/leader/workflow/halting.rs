@@ -4,7 +4,8 @@
 //! decision first only halts its workflow, and is carried out once every replica has logged that. Any survivor then knows
 //! that it must ask. The decision itself is not logged, since a deposed leader's could not be told from one that counted.
 //!
-//! A workflow is halted too at a call in whose place it may have made another, in what a forced recovery forgot.
+//! A recovery with no intact replica may forget even that, so a workflow from before one is halted at every call. After any
+//! recovery, it is halted at a call in whose place it may have made another.
 
 use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
@@ -12,17 +13,7 @@ use crate::bytes::encode;
 use crate::consensus::journal::JournalEntry;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{OtherCalls, Outcome, StepId};
-
-pub enum Decision {
-    /// The response to the call that has this idempotency key.
-    Resolve {
-        key: String,
-        status: u16,
-        body: Vec<u8>,
-    },
-    Cancel,
-}
+use crate::{Decision, OtherCalls, Outcome, ResolveRefusal, StepId};
 
 impl Workflow {
     /// Halts the workflow, and returns true, if this decision is one that it allows.
@@ -44,8 +35,27 @@ impl Workflow {
         true
     }
 
-    /// Carries out a decision, unless the service's own response or an earlier decision has come first.
-    pub fn carry_out(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: Decision) {
+    /// Why this decision must not be carried out, if it is a response to the pending call. An operator who asked the
+    /// service while an attempt was open knows nothing of that attempt, so it would not do to wait for its end.
+    pub fn refusal_of(&self, cx: &Context, decision: &Decision) -> Option<ResolveRefusal> {
+        let (Decision::Resolve { key, status, body }, State::Calling(_, calling)) = (decision, &self.state) else {
+            return None;
+        };
+        if calling.key != *key {
+            None
+        } else if !(calling.resolves)(*status, body) {
+            Some(ResolveRefusal::FitsNoAnswer)
+        } else {
+            // A call that is not halted may have been attempted since the operator asked, even if it has expired since.
+            let is_open = !calling.is_left_to_operator
+                || calling.may_be_in_flight(cx.env, cx.env.now)
+                || cx.run_queue.has_response_for(self.id);
+            is_open.then_some(ResolveRefusal::MayBeInFlight)
+        }
+    }
+
+    /// Carries out a decision, unless the service's own response or an earlier decision has come first. Returns whether it did.
+    pub fn carry_out(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: Decision) -> bool {
         match (self.allows(&decision), decision, &self.state) {
             (true, Decision::Resolve { status, body, .. }, &State::Calling(step, _)) => {
                 // This bypasses the run queue, so that the response is in the entry whose commit the command waits for.
@@ -53,8 +63,9 @@ impl Workflow {
                 self.finish(cx, shared, step, Outcome::Response { status, body: body.into() })
             }
             (true, Decision::Cancel, _) => self.cancel(cx, shared),
-            _ => {}
+            _ => return false,
         }
+        true
     }
 
     fn allows(&self, decision: &Decision) -> bool {
@@ -72,17 +83,12 @@ impl Workflow {
         self.log(cx, shared, &encode(&JournalEntry::Readmitted));
     }
 
-    /// Halts the workflow at its pending call, if it has one and may have made another instead. The call `is_certain` if
-    /// its intent was committed already, and not by a forced recovery.
-    pub(super) fn halt_if_another_call_may_be_forgotten(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut SchedulerState,
-        is_certain: bool,
-    ) {
-        let is_safe = is_certain && !self.may_have_forgotten_decisions(shared);
-        if self.is_at_a_call() && !is_safe && !self.forgotten_calls(shared).is_empty() {
-            covered("halted, since another call may be forgotten");
+    /// Halts the workflow at its pending call, if it has one, and an operator's decision or another call may have taken its
+    /// place. The call `is_certain` if its intent was committed already, and not by a forced recovery.
+    pub(super) fn halt_if_call_is_in_doubt(&mut self, cx: &mut Context, shared: &mut SchedulerState, is_certain: bool) {
+        let may_have_a_rival = !is_certain && !self.forgotten_calls(shared).is_empty();
+        if self.is_at_a_call() && (may_have_a_rival || self.may_have_forgotten_decisions(shared)) {
+            covered("halted at a call in doubt");
             self.log_halt(cx, shared);
         }
     }

@@ -62,9 +62,12 @@ impl Workflow {
             | State::Blocked
             | State::Answering(_)
             | State::Answered => true,
-            State::Running | State::Ready { .. } | State::Logging(_) | State::Queued { .. } | State::Retiming(..) => {
-                false
-            }
+            State::Running
+            | State::Ready { .. }
+            | State::Logging(_)
+            | State::Queued { .. }
+            | State::AwaitingRoom { .. }
+            | State::Retiming(..) => false,
         };
         only_waits && self.obligations.unsent.is_empty() && !self.has_forced_intent
     }
@@ -216,6 +219,7 @@ impl Workflow {
                 | State::Checking { .. }
                 | State::Confirming { .. }
                 | State::Queued { .. }
+                | State::AwaitingRoom { .. }
                 | State::Watching { .. }
                 | State::Blocked
         );
@@ -229,9 +233,11 @@ impl Workflow {
     /// Ends a workflow that is halted, or has errored.
     pub(super) fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         covered("workflow cancelled");
-        self.log(cx, shared, &encode(&JournalEntry::Cancelled));
+        let entry =
+            if self.may_have_forgotten_effects(shared) { JournalEntry::Abandoned } else { JournalEntry::Cancelled };
+        self.log(cx, shared, &encode(&entry));
         self.obligations.is_cancelled = true;
-        (self.body, self.state) = (Body::cancelled(&self.obligations), State::Running);
+        (self.body, self.state) = (Body::cancelled(&self.obligations, &entry), State::Running);
         (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
         // An answer may have been stored with a decision that has been withdrawn.
         if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
