@@ -110,7 +110,7 @@ pub struct Cluster {
     pub stuck: Option<&'static str>,
     /// Stuck calls stay in flight permanently, where otherwise they fail at once.
     pub hangs: bool,
-    hanging: BTreeSet<(NodeId, CallId)>,
+    pub hanging: BTreeSet<(NodeId, CallId)>,
     /// The most work that any node has done in one iteration, or for one page of a listing.
     pub most_work: usize,
     work_so_far: usize,
@@ -282,6 +282,11 @@ impl Cluster {
         self.nodes[&node].group_digest(0)
     }
 
+    #[cfg(feature = "sim")]
+    pub fn group_digests(&self, node: NodeId) -> Vec<Option<(u64, u64)>> {
+        (0..self.groups.max(1) as u8).map(|group| self.nodes[&node].group_digest(group)).collect()
+    }
+
     /// A counter or a gauge.
     pub fn figure(&self, node: NodeId, name: &str) -> u64 {
         let status = self.status(node);
@@ -297,6 +302,14 @@ impl Cluster {
             next = page.next;
         }
         all
+    }
+
+    pub fn last_refusal(&self, node: NodeId, workflow: u64) -> Option<ResolveRefusal> {
+        self.nodes[&node].last_refusal(workflow)
+    }
+
+    pub fn confirms(&self, node: NodeId, workflow: u64, decision: &Decision) -> bool {
+        self.nodes[&node].confirms(workflow, decision)
     }
 
     pub fn page_of_workflows(&mut self, node: NodeId, from: u64) -> WorkflowPage {
@@ -316,6 +329,12 @@ impl Cluster {
     /// Answers the calls that hang, as a slow service does in the end.
     pub fn answer_calls(&mut self) {
         self.answer_calls_with(&[]);
+    }
+
+    pub fn decline_calls(&mut self) {
+        for (node, id) in std::mem::take(&mut self.hanging) {
+            self.input(node, Input::Called { id, response: Some((402, Vec::new())) });
+        }
     }
 
     pub fn answer_calls_with(&mut self, body: &[u8]) {
@@ -419,7 +438,21 @@ impl Cluster {
         }
     }
 
+    /// The first `resolve` of a call only halts it, so the operator here gives that twice.
     pub fn input(&mut self, node: NodeId, input: Input) {
+        if let Input::Resolve { workflow, idempotency_key, status, body } = &input {
+            let (workflow, status) = (*workflow, *status);
+            let (idempotency_key, body) = (idempotency_key.clone(), body.clone());
+            self.input_once(node, Input::Resolve { workflow, idempotency_key, status, body });
+            let refusal = self.nodes.get(&node).and_then(|running| running.last_refusal(workflow));
+            if refusal != Some(ResolveRefusal::MayBeInFlight) {
+                return;
+            }
+        }
+        self.input_once(node, input)
+    }
+
+    pub fn input_once(&mut self, node: NodeId, input: Input) {
         let now = self.clock(node);
         if let Some(running) = self.nodes.get_mut(&node) {
             self.work_so_far = metered(|| running.handle(now, input)).1;

@@ -8,7 +8,7 @@ use crate::program::{role, show};
 use crate::stocked;
 use crate::suspension::{cramped, suspended};
 
-static DECLINES: Program = role(1, &[(0, 1, declined)]);
+pub static DECLINES: Program = role(1, &[(0, 1, declined)]);
 
 /// Seals the set, and releases it once the service has answered.
 fn declined(cx: Cx, event: &[u8]) -> Flow {

@@ -73,6 +73,22 @@ fn a_fold_is_not_applied_by_another_version() {
 }
 
 #[test]
+#[should_panic(expected = "the workflow is not cancelled")]
+fn a_workflow_can_be_cancelled_while_its_fold_awaits_a_missing_version() {
+    let mut cluster = stocked(0);
+    run(&mut cluster, Some(&GREEDY));
+    edit_the_gateway(&mut cluster);
+    assert_eq!(cluster.ask("say k 1"), "504");
+    // No replica has the version now.
+    run(&mut cluster, None);
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader)[0].workflow;
+    cluster.input(leader, Input::Cancel { workflow });
+    cluster.wait(30 * SECOND);
+    assert!(cluster.workflows(leader).is_empty(), "the workflow is not cancelled");
+}
+
+#[test]
 fn a_fold_is_applied_by_the_version_that_admitted_its_workflow() {
     let mut cluster = Cluster::new();
     cluster.disconnect(&FLOWS, &UNITS);

@@ -104,6 +104,27 @@ fn a_silent_leader_is_replaced_within_a_second_and_a_quarter_even_if_the_next_in
     assert!(cluster.status(last).leader);
 }
 
+/// A follower first gives the leader 30 ms to answer a probe. Among five, three followers then stand together.
+#[test]
+fn an_election_does_not_wait_for_another_timeout_because_the_next_in_rank_is_behind() {
+    for shard in [UNITS.to_vec(), [&UNITS[..], &[GATE + 1, GATE + 2]].concat()] {
+        let time_to_replace = |behind: &[NodeId]| {
+            let roles = vec![vec![SETS.into()], vec![FLOWS.into()], vec![shard.clone()]];
+            let (mut cluster, leader) = (Cluster::with_shards(1, roles), shard[0]);
+            cluster.wait(SECOND);
+            cluster.disconnect(&[leader], behind);
+            assert_eq!(cluster.ask("increment u more"), "Done");
+            cluster.cut_off.insert(leader);
+            let (began, before) = (cluster.now, term(&cluster, leader));
+            cluster.run_until(|cluster| !leaders(cluster, &shard[1..]).is_empty());
+            assert_eq!(term(&cluster, leaders(&cluster, &shard[1..])[0]).0, before.0 + 1);
+            (cluster.now - began) / MILLISECOND
+        };
+        let (level, behind) = (time_to_replace(&[]), time_to_replace(&[shard[1]]));
+        assert!(behind <= level + 30, "it took {behind} ms, and not {level}");
+    }
+}
+
 #[test]
 fn a_leader_that_is_low_on_space_gives_way_to_a_peer_that_is_not() {
     let (mut cluster, [leader, low, roomy]) = (settled(), UNITS);

@@ -17,12 +17,6 @@ fn with_a_frozen_key() -> Cluster {
     cluster
 }
 
-fn resolve_the_call(cluster: &mut Cluster) {
-    let leader = cluster.leader(FLOWS);
-    let workflow = cluster.workflows(leader).remove(0);
-    cluster.resolve_by_hand(leader, workflow.workflow, workflow.calls[0].clone());
-}
-
 #[test]
 fn a_frozen_key_is_read_at_once_and_acknowledges_what_it_holds() {
     let mut cluster = with_a_frozen_key();
@@ -40,7 +34,7 @@ fn a_merge_at_a_frozen_key_sends_nothing_until_it_is_woken() {
     cluster.history.clear();
     cluster.wait(SECOND / 2);
     assert_eq!(cluster.packets(&[GATE], &SETS), []);
-    resolve_the_call(&mut cluster);
+    cluster.answer_calls();
     let began = cluster.now;
     assert_eq!(cluster.answer(add), "Sealed");
     assert!(cluster.now < began + MILLISECOND);
@@ -52,7 +46,7 @@ fn a_waiter_whose_wake_up_is_lost_asks_again_when_its_lease_ends() {
     let add = cluster.send("add k b");
     cluster.drain();
     cluster.disconnect(&SETS, &[GATE]);
-    resolve_the_call(&mut cluster);
+    cluster.answer_calls();
     cluster.wait(SECOND / 10);
     cluster.cut_links.clear();
     assert_eq!(cluster.answer(add), "Sealed");
@@ -108,7 +102,7 @@ fn a_client_that_hangs_up_frees_its_wait_and_its_merge_is_not_sent_again() {
     cluster.input(GATE, Input::HungUp { id });
     assert_eq!(cluster.figure(GATE, "requests_in_flight"), before - 1);
     cluster.history.clear();
-    resolve_the_call(&mut cluster);
+    cluster.answer_calls();
     cluster.wait(2 * SECOND);
     assert_eq!(cluster.packets(&[GATE], &SETS), []);
 }
@@ -269,6 +263,22 @@ fn so_do_keys_whose_first_workflows_are_expensive() {
     cluster.wait(SECOND / 2);
     let admitted = cluster.figure(cluster.leader(FLOWS), "workflows_in_flight");
     assert!(admitted <= 1, "a first wave of expensive keys is admitted all at once");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a first wave of large sealed values goes on all at once")]
+fn so_do_keys_whose_first_workflows_seal_large_values() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.credits = 64..=64);
+    for key in 0..5 {
+        assert_eq!(cluster.ask(&format!("increment u {key}")), "Done");
+        assert_eq!(cluster.ask(&format!("raise k{key} a{}", "x".repeat(100_000))), "Done");
+    }
+    cluster.ask("pay ordinary");
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    (0..5).for_each(|key| _ = cluster.send(&format!("buy k{key} 1")));
+    cluster.wait(SECOND / 2);
+    assert!(cluster.calls.len() <= 1, "a first wave of large sealed values goes on all at once");
 }
 
 /// The counters' leader lacks the version of the folds, so it never answers them, and they fill the window to it.

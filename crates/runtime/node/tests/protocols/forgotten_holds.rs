@@ -110,7 +110,7 @@ fn a_workflow_whose_release_was_forgotten_does_not_commit_over_later_adds() {
     recover(&mut cluster);
     assert_eq!((cluster.ask("read k"), charges(&cluster)), ("open ab".into(), 0));
     cancel_what_is_listed(&mut cluster);
-    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
 }
 
 #[test]
@@ -249,4 +249,40 @@ fn a_key_is_paid_for_once_when_every_disk_that_knew_of_its_checkout_is_lost() {
     cluster.wait(10 * SECOND);
     cluster.ask("buy k 2");
     assert_eq!(charges(&cluster), 1, "the key is paid for twice");
+}
+
+/// The sealed replica is cut off at each point of the rival's seal, so that it may answer the probe and not the fence.
+#[test]
+fn a_key_whose_forgotten_commit_reached_one_replica_is_not_paid_for_again() {
+    for (sealed, packets) in SETS.into_iter().flat_map(|node| (0..3).map(move |packets| (node, packets))) {
+        let mut cluster = stocked(2);
+        assert_eq!(cluster.ask("add k a"), "Done");
+        cluster.cut_off.insert(FLOWS[2]);
+        (cluster.stuck, cluster.hangs) = (Some("k"), true);
+        assert_eq!(cluster.ask("buy k 1"), "504");
+        let others = Vec::from_iter(SETS.into_iter().filter(|&it| it != sealed));
+        cluster.cut_off.extend(&others);
+        cluster.stuck = None;
+        cluster.answer_calls();
+        cluster.drain();
+        FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+        cluster.cut_off.clear();
+        cluster.disconnect(&SETS, &SETS);
+        cluster.found(SURVIVOR);
+        cluster.wait(10 * SECOND);
+
+        cluster.cut_off.insert(others[0]);
+        cluster.history.clear();
+        cluster.send("buy k 2");
+        let limit = cluster.now + SECOND;
+        cluster.run_until(|it| it.packets(&FLOWS, &[sealed]).len() > packets || it.now >= limit);
+        cluster.disconnect(&FLOWS, &[sealed]);
+        cluster.wait(SECOND / 10);
+        cluster.cut_off.clear();
+        cluster.wait(10 * SECOND);
+        assert_eq!(charges(&cluster), 1, "the key is paid for twice after {packets} packets");
+        cluster.cut_links.clear();
+        cluster.wait(10 * SECOND);
+        assert_eq!((cluster.ask("read k"), charges(&cluster)), ("sealed a".into(), 1));
+    }
 }

@@ -148,19 +148,20 @@ fn pay_or_notify(cx: Cx, event: &[u8]) -> Flow {
 #[test]
 fn a_lost_hold_does_not_stop_a_call_that_follows_its_release() {
     let mut cluster = running(&NOTIFYING);
-    let decline = |cluster: &mut Cluster| {
-        let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
-        decline_by_hand(cluster, call);
-    };
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
+    // The survivor is intact, since after a backup no call is made at all. So it is the service that declines.
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.hangs = true;
     cluster.wait(70 * SECOND);
-    decline_unknown_to_the_survivor(&mut cluster);
     cluster.stuck = None;
+    cluster.decline_calls();
     assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["Unavailable", "sealed a"]);
     recover(&mut cluster);
     cluster.wait(70 * SECOND);
-    decline(&mut cluster);
+    let call = cluster.status(cluster.leader(FLOWS)).stuck_calls.remove(0);
+    assert!(call.expired);
+    decline_by_hand(&mut cluster, call);
     cluster.wait(200 * SECOND);
     assert_eq!(cluster.ask("buy k 1"), "Unavailable");
 }
@@ -251,4 +252,21 @@ fn a_call_that_an_operator_has_resolved_as_paid_is_not_made_after_its_seal_was_c
     assert!(cluster.calls.is_empty(), "the key is paid for twice");
     pay_by_hand(&mut cluster);
     cluster.quiesce();
+}
+
+/// A workflow confirms its hold only once, so a release that the lost leader had sent must not be taken after that.
+#[test]
+fn a_forgotten_release_that_arrives_late_does_not_open_a_key_that_is_being_paid_for() {
+    let mut cluster = running(&DECLINABLE);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    let leader = cluster.leader(FLOWS);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.disconnect(&FLOWS, &SETS);
+    cluster.decline_calls();
+    cluster.wait(SECOND);
+    recover(&mut cluster);
+    assert!(cluster.lost.iter().any(|packet| packet.0 == leader));
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(leader, node));
+    assert_eq!(cluster.ask("add k b"), "504");
 }

@@ -3,6 +3,7 @@
 use becalm_node::{Input, NodeId, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, FLOWS, UNITS};
+use crate::new_leaders_status::successor_ever_seems_well;
 use crate::stocked;
 
 fn recover(cluster: &mut Cluster, shard: [NodeId; 3]) {
@@ -115,4 +116,30 @@ fn so_are_those_of_a_take_that_only_half_a_snapshot_has() {
         release_what_is_listed(&mut cluster);
         assert_ne!(cluster.ask("buy j 1"), "Busy", "after {packets} packets, a unit is held and nothing lists it");
     }
+}
+
+#[test]
+fn a_new_leader_never_seems_well_while_a_take_that_its_shard_forgot_is_held() {
+    let mut cluster = stocked(1);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.wait(3 * SECOND);
+    cluster.send("book forgotten 1");
+    cluster.wait(SECOND);
+    recover(&mut cluster, FLOWS);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).forgotten_takes.len(), 1);
+    assert!(!successor_ever_seems_well(&mut cluster));
+}
+
+#[test]
+#[should_panic(expected = "the new leader seems well")]
+fn a_new_leader_never_seems_well_while_a_take_whose_settlement_was_forgotten_is_held() {
+    let mut cluster = stocked(1);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    cluster.cut_off.insert(UNITS[2]);
+    cluster.stuck = None;
+    cluster.wait(5 * SECOND);
+    recover(&mut cluster, UNITS);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).forgotten_takes.len(), 1);
+    assert!(!successor_ever_seems_well(&mut cluster), "the new leader seems well");
 }

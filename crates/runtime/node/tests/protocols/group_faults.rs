@@ -106,7 +106,8 @@ fn calls_left_after_a_forced_recovery(group: u8) -> usize {
     let mut left: BTreeSet<_> = cluster.calls.drain(..).collect();
     assert_eq!(left.len(), CALLS);
     cluster.stuck = None;
-    lose_anchors(&mut cluster, &FLOWS);
+    // If no replica went on running, the data could be backups or replaced disks, and no call would be retried.
+    lose_anchors(&mut cluster, &FLOWS[1..]);
     let founder = founder(&mut cluster, &FLOWS);
     cluster.found(founder);
     cluster.wait(40 * SECOND);

@@ -20,7 +20,7 @@ fn from_either_disk(miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluste
     at_each_point_from(true, miss, &mut check);
 }
 
-fn at_each_point_from(is_blank: bool, miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
+pub fn at_each_point_from(is_blank: bool, miss: fn(&mut Cluster, NodeId), mut check: impl FnMut(Cluster, usize)) {
     for packets in 1.. {
         let mut cluster = stocked(3);
         let leader = cluster.leader(FLOWS);
@@ -107,8 +107,9 @@ fn a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered() {
     }
 }
 
+/// The founder's log ends at the calls, and the snapshot has the answers. A blank disk keeps some of those, and no journal.
 #[test]
-fn a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call() {
+fn a_request_that_was_answered_in_the_snapshot_leaves_no_workflow_that_cannot_end() {
     let miss = |cluster: &mut Cluster, founder| {
         cluster.stuck = Some("k");
         (0..3).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
@@ -117,7 +118,7 @@ fn a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call() 
         cluster.stuck = None;
         begin(cluster, (0..20).map(|n| format!("pay j{n}")).chain(["ship never".into()]));
     };
-    at_each_point(miss, |mut cluster, packets| {
+    let answers = |mut cluster: Cluster, packets| {
         let leader = cluster.leader(FLOWS);
         for listed in cluster.workflows(leader) {
             listed.calls.into_iter().for_each(|key| cluster.resolve_by_hand(leader, listed.workflow, key));
@@ -126,8 +127,19 @@ fn a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call() 
         cluster.wait(5 * SECOND);
         let left = cluster.workflows(leader);
         assert!(left.is_empty(), "after {packets} packets, no operator can end {left:?}");
-        (0..3).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 1")), "sealed ", "after {packets} packets"));
+        [0, 1, 2].map(|n| cluster.ask(&format!("buy k{n} 1")))
+    };
+    at_each_point(miss, |cluster, packets| {
+        assert_eq!(answers(cluster, packets), ["sealed "; 3], "after {packets} packets")
     });
+    // A request whose answer had yet to be fetched runs again, and finds its key sealed.
+    let mut kept = Vec::new();
+    at_each_point_from(true, miss, |cluster, packets| {
+        let answers = answers(cluster, packets);
+        assert!(answers.iter().all(|it| it == "sealed " || it == "Sealed"), "after {packets} packets: {answers:?}");
+        kept.push(answers.iter().filter(|it| *it == "sealed ").count());
+    });
+    assert!(kept.is_sorted() && kept.last() > kept.first(), "{kept:?}");
 }
 
 #[test]

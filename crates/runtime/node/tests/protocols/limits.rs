@@ -3,8 +3,13 @@
 use becalm_node::{Input, MILLISECOND, NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
+use crate::history::{Volume, mount};
 use crate::quorums::{ROTATIONS, lose_the_disk, separate_the_replicas};
+use crate::stand_ins::force_recovery;
 use crate::stocked;
+
+/// Workflows that merge into `k`. The first brings one fact, and reserves its place. The second brings two, and does not.
+const WORKFLOWS: [&str; 2] = ["pay k 1", "tip k 1"];
 
 fn with_a_full_key() -> Cluster {
     let mut cluster = stocked(1);
@@ -67,9 +72,9 @@ fn a_workflow_that_waits_at_a_frozen_key_can_be_cancelled_and_stores_nothing() {
 }
 
 /// Starts a workflow whose check finds room in `k`, and fills the key before its merge can arrive.
-fn fill_the_key_after_the_check(cluster: &mut Cluster) {
+fn fill_the_key_after_the_check(cluster: &mut Cluster, request: &str) {
     cluster.disconnect(&SETS, &FLOWS);
-    cluster.send("pay k 1");
+    cluster.send(request);
     cluster.wait(10 * MILLISECOND);
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.cut_links.clear();
@@ -81,11 +86,13 @@ fn fill_the_key_after_the_check(cluster: &mut Cluster) {
 
 #[test]
 fn an_inherited_merge_is_full_once_every_replica_says_so() {
-    let mut cluster = Cluster::new();
-    fill_the_key_after_the_check(&mut cluster);
-    cluster.kill(cluster.leader(FLOWS));
-    cluster.cut_links.clear();
-    assert_eq!([cluster.ask("pay k 1"), cluster.ask("read k")], ["Full", "open abc"]);
+    for request in WORKFLOWS {
+        let mut cluster = Cluster::new();
+        fill_the_key_after_the_check(&mut cluster, request);
+        cluster.kill(cluster.leader(FLOWS));
+        cluster.cut_links.clear();
+        assert_eq!([cluster.ask(request), cluster.ask("read k")], ["Full", "open abc"]);
+    }
 }
 
 #[test]
@@ -95,7 +102,7 @@ fn an_inherited_merge_is_not_called_full_while_a_replica_that_has_it_is_away() {
     separate_the_replicas(&mut cluster);
     cluster.disconnect(&[GATE], &[holder]);
     cluster.disconnect(&SETS, &FLOWS);
-    cluster.send("pay k 1");
+    cluster.send("tip k 1");
     cluster.wait(10 * MILLISECOND);
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     let leader = cluster.leader(FLOWS);
@@ -104,45 +111,58 @@ fn an_inherited_merge_is_not_called_full_while_a_replica_that_has_it_is_away() {
     cluster.kill(leader);
     cluster.cut_off.insert(holder);
     cluster.cut_links.clear();
-    assert_eq!(cluster.ask("pay k 1"), "504");
+    assert_eq!(cluster.ask("tip k 1"), "504");
     cluster.cut_off.clear();
-    assert_eq!([cluster.ask("pay k 1"), cluster.ask("read k")], ["Done", "open abcpaid"]);
+    assert_eq!([cluster.ask("tip k 1"), cluster.ask("read k")], ["Done", "open abcpaidtipped"]);
 }
 
 #[test]
 fn a_merge_whose_key_filled_after_its_check_ends_while_a_replica_is_away() {
-    let mut cluster = Cluster::new();
-    fill_the_key_after_the_check(&mut cluster);
-    cluster.kill(SETS[0]);
-    cluster.cut_links.clear();
-    assert_ne!(cluster.ask("pay k 1"), "504", "a majority is enough to end the workflow");
+    for request in WORKFLOWS {
+        let mut cluster = Cluster::new();
+        fill_the_key_after_the_check(&mut cluster, request);
+        cluster.kill(SETS[0]);
+        cluster.cut_links.clear();
+        assert_ne!(cluster.ask(request), "504", "a majority is enough to end the workflow");
+    }
 }
 
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "a majority is enough to end the workflow")]
-fn a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full() {
+fn fill_the_key_and_kill_a_replica_that_nobody_knows_to_be_full(request: &str) {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
     cluster.disconnect(&SETS, &FLOWS);
-    cluster.send("pay k 1");
+    cluster.send(request);
     cluster.wait(10 * MILLISECOND);
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.kill(SETS[0]);
     let leader = cluster.leader(FLOWS);
     SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
     cluster.cut_links.clear();
-    assert_ne!(cluster.ask("pay k 1"), "504", "a majority is enough to end the workflow");
+    assert_eq!(cluster.ask(request), "Full", "a majority is enough to end the workflow");
+}
+
+#[test]
+fn a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full() {
+    fill_the_key_and_kill_a_replica_that_nobody_knows_to_be_full("pay k 1");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a majority is enough to end the workflow")]
+fn so_does_a_merge_of_several_facts_into_one_key() {
+    fill_the_key_and_kill_a_replica_that_nobody_knows_to_be_full("tip k 1");
 }
 
 #[test]
 fn a_merge_leaves_out_a_replica_that_has_not_answered_its_check() {
-    let mut cluster = Cluster::new();
-    assert_eq!(cluster.ask("pay j 1"), "Done");
-    cluster.kill(SETS[0]);
-    fill_the_key_after_the_check(&mut cluster);
-    cluster.cut_links.clear();
-    assert_eq!(cluster.ask("pay k 1"), "Full");
+    for request in WORKFLOWS {
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.ask("pay j 1"), "Done");
+        cluster.kill(SETS[0]);
+        fill_the_key_after_the_check(&mut cluster, request);
+        cluster.cut_links.clear();
+        assert_eq!(cluster.ask(request), "Full");
+    }
 }
 
 #[test]
@@ -241,31 +261,33 @@ fn a_fences_late_write_back_does_not_bring_back_a_fact_that_only_a_lost_disk_had
 
 #[test]
 fn a_merge_that_was_forced_on_the_word_of_a_lost_disk_starts_again_and_is_full() {
-    let [loser, second, third] = SETS;
-    let mut cluster = Cluster::new();
-    separate_the_replicas(&mut cluster);
-    cluster.disconnect(&[GATE], &[loser]);
-    cluster.disconnect(&SETS, &FLOWS);
-    let pay = cluster.send("pay k 1");
-    cluster.wait(10 * MILLISECOND);
-    assert_eq!(cluster.ask("add k a,b,c"), "Done");
-    let leader = cluster.leader(FLOWS);
-    // The first replies are to the check, and the next to the merge, which only `loser` stores.
-    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
-    cluster.wait(10 * MILLISECOND);
-    cluster.disconnect(&FLOWS, &SETS);
-    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
-    let mut forced = std::mem::take(&mut cluster.lost);
-    forced.retain(|packet| (packet.0, packet.1) == (leader, third));
-    assert!(!forced.is_empty());
+    for request in WORKFLOWS {
+        let [loser, second, third] = SETS;
+        let mut cluster = Cluster::new();
+        separate_the_replicas(&mut cluster);
+        cluster.disconnect(&[GATE], &[loser]);
+        cluster.disconnect(&SETS, &FLOWS);
+        let pay = cluster.send(request);
+        cluster.wait(10 * MILLISECOND);
+        assert_eq!(cluster.ask("add k a,b,c"), "Done");
+        let leader = cluster.leader(FLOWS);
+        // The first replies are to the check, and the next to the merge, which only `loser` stores.
+        SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+        cluster.wait(10 * MILLISECOND);
+        cluster.disconnect(&FLOWS, &SETS);
+        SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+        let mut forced = std::mem::take(&mut cluster.lost);
+        forced.retain(|packet| (packet.0, packet.1) == (leader, third));
+        assert!(!forced.is_empty());
 
-    cluster.cut_links.retain(|&(from, to)| from != loser && to != loser || from == leader || to == leader);
-    lose_the_disk(&mut cluster, loser);
-    cluster.cut_links.clear();
-    assert_eq!(cluster.answer(pay), "Full");
-    cluster.deliver_again(forced);
-    cluster.kill(second);
-    assert_eq!(cluster.ask("read k"), "open abc");
+        cluster.cut_links.retain(|&(from, to)| from != loser && to != loser || from == leader || to == leader);
+        lose_the_disk(&mut cluster, loser);
+        cluster.cut_links.clear();
+        assert_eq!(cluster.answer(pay), "Full");
+        cluster.deliver_again(forced);
+        cluster.kill(second);
+        assert_eq!(cluster.ask("read k"), "open abc");
+    }
 }
 
 #[test]
@@ -306,13 +328,15 @@ fn a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_to
 
 #[test]
 fn an_inherited_merge_is_full_without_a_replica_that_is_known_to_be_full_too() {
-    let mut cluster = Cluster::new();
-    fill_the_key_after_the_check(&mut cluster);
-    cluster.wait(SECOND);
-    cluster.kill(SETS[0]);
-    cluster.kill(cluster.leader(FLOWS));
-    cluster.cut_links.clear();
-    assert_eq!(cluster.ask("pay k 1"), "Full");
+    for request in WORKFLOWS {
+        let mut cluster = Cluster::new();
+        fill_the_key_after_the_check(&mut cluster, request);
+        cluster.wait(SECOND);
+        cluster.kill(SETS[0]);
+        cluster.kill(cluster.leader(FLOWS));
+        cluster.cut_links.clear();
+        assert_eq!(cluster.ask(request), "Full");
+    }
 }
 
 #[test]
@@ -338,4 +362,74 @@ fn nobody_vouches_for_a_replica_that_has_missed_the_last_fact() {
     cluster.cut_links.clear();
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abcd");
+}
+
+/// Why a gateway cannot be told `full` while a replica is silent that may have stored its fact, whatever the others do.
+#[test]
+fn a_replica_cannot_tell_an_acknowledged_fact_from_one_that_its_peers_had_no_room_for() {
+    let [silent, peers @ ..] = SETS;
+    let histories = [("add k a", "Done"), ("add k a,b,c", "504")].map(|(missed, answer)| {
+        let mut cluster = Cluster::new();
+        separate_the_replicas(&mut cluster);
+        cluster.disconnect(&[GATE], &[silent]);
+        assert_eq!(cluster.ask(missed), "Done");
+        cluster.cut_links.remove(&(GATE, silent));
+        cluster.disconnect(&[silent], &[GATE]);
+        assert_eq!(cluster.ask("add k d"), answer);
+        let digest = cluster.status(silent).digest;
+
+        peers.into_iter().for_each(|node| _ = mount(&mut cluster, node, Volume::default()));
+        cluster.cut_links.clear();
+        force_recovery(&mut cluster);
+        cluster.quiesce();
+        (digest, cluster.ask("read k"))
+    });
+    assert_eq!(histories[0], histories[1]);
+    assert_eq!(histories[0].1, "open d", "a forced recovery keeps what the present data has acknowledged");
+}
+
+#[test]
+fn a_merge_of_facts_that_were_all_acknowledged_is_not_full() {
+    let mut cluster = stocked(1);
+    assert_eq!(cluster.ask("add k a,b"), "Done");
+    cluster.quiesce();
+    separate_the_replicas(&mut cluster);
+    // Each of two facts takes the last place at one replica, and only the one between them gets both.
+    for (absent, request) in [(SETS[2], "add k paid"), (SETS[0], "add k tipped")] {
+        cluster.cut_off.insert(absent);
+        assert_eq!(cluster.ask(request), "Done");
+        cluster.wait(MILLISECOND);
+        cluster.cut_off.clear();
+    }
+    cluster.cut_off.insert(SETS[1]);
+    assert_eq!(cluster.ask("tip k 1"), "Done", "the key has both facts");
+}
+
+/// The answer to an add, 3 s after its key has filled while one replica syncs nothing, and reads go on.
+fn add_beside_a_replica_that_does_not_sync(its_clock_stops: bool) -> Option<String> {
+    let mut cluster = Cluster::new();
+    cluster.fast.insert(SETS[0], 3600 * SECOND);
+    assert_eq!(cluster.ask("add k a,b"), "Done");
+    cluster.quiesce();
+    cluster.hung_logs.insert(SETS[0], Default::default());
+    let adds = ["add k c", "add k d"].map(|request| {
+        let add = cluster.send(request);
+        for _ in 0..300 {
+            let before = cluster.now;
+            cluster.send("read j");
+            cluster.wait(10 * MILLISECOND);
+            *cluster.fast.get_mut(&SETS[0]).unwrap() -= if its_clock_stops { cluster.now - before } else { 0 };
+        }
+        add
+    });
+    cluster.answer_so_far(adds[1])
+}
+
+// Expected to fail: see "Known issues" in the README. A clock that has stopped keeps a replica's next sync from coming due.
+#[test]
+#[should_panic(expected = "a majority is enough to say `full`")]
+fn a_gateway_is_told_full_while_a_replicas_clock_is_stopped() {
+    assert_eq!(add_beside_a_replica_that_does_not_sync(false).as_deref(), Some("Full"), "the control");
+    let answer = add_beside_a_replica_that_does_not_sync(true);
+    assert_eq!(answer.as_deref(), Some("Full"), "a majority is enough to say `full`");
 }

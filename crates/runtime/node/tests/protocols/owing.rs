@@ -38,6 +38,86 @@ fn workflows_that_keep_coming_for_a_dead_shard_leave_room_for_others() {
     cluster.quiesce();
 }
 
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "workflows that need no counter are refused")]
+fn workflows_that_keep_coming_for_a_slow_shard_leave_room_for_others() {
+    let refusals = |delay: usize| {
+        let mut cluster = cramped(100);
+        cluster.disconnect(&UNITS, &FLOWS);
+        // The counters' answers take this many steps of 10 ms.
+        let mut on_the_way = std::collections::VecDeque::from(vec![Vec::new(); delay]);
+        let mut others = Vec::new();
+        for n in 0..1000 {
+            match n % 10 {
+                0 => _ = cluster.send(&format!("buy k{n} 1")),
+                5 => others.push(cluster.send(&format!("pay j{n} 1"))),
+                _ => {}
+            }
+            cluster.wait(10 * MILLISECOND);
+            on_the_way.push_back(std::mem::take(&mut cluster.lost));
+            for (from, to, packet) in on_the_way.pop_front().unwrap() {
+                cluster.input(to, Input::Packet { from, bytes: &packet });
+            }
+        }
+        others.into_iter().filter_map(|id| cluster.answer_so_far(id)).filter(|answer| answer != "Done").count()
+    };
+    assert_eq!(refusals(0), 0, "the load is too heavy even with a quick shard");
+    assert_eq!(refusals(100), 0, "workflows that need no counter are refused");
+}
+
+/// A program whose workflows read the set, and whose `pay` reads the counter. Both may give up, and then owe nothing.
+static READING: Program = role(
+    1,
+    &[
+        (0, 1, |cx, event| {
+            let read = Op::Read { table: 0, keys: vec![event.into()], may_give_up: true };
+            Box::pin(async move { show(cx.perform(1, read).await) })
+        }),
+        (20, 1, |cx, event| {
+            let read = Op::LeaderRead { table: 1, keys: vec![event.into()], may_give_up: true };
+            Box::pin(async move { show(cx.perform(21, read).await) })
+        }),
+    ],
+);
+
+/// A shard is down for 5 s and then back, but its answers take longer than a step waits for a shard that it thinks dead.
+fn check_that_late_answers_count(shard: [NodeId; 3], command: &str) {
+    let mut cluster = cramped(1);
+    run(&mut cluster, Some(&READING));
+    cluster.disconnect(&shard, &FLOWS);
+    let mut on_the_way = std::collections::VecDeque::from(vec![Vec::new(); 30]);
+    let mut requests = Vec::new();
+    for n in 0..1500 {
+        requests.push(cluster.send(&format!("{command} k{n} 1")));
+        cluster.wait(10 * MILLISECOND);
+        let packets = std::mem::take(&mut cluster.lost);
+        on_the_way.push_back(if n < 500 { Vec::new() } else { packets });
+        for (from, to, packet) in on_the_way.pop_front().unwrap() {
+            cluster.input(to, Input::Packet { from, bytes: &packet });
+        }
+    }
+    let answers = Vec::from_iter(requests[700..].iter().filter_map(|&id| cluster.answer_so_far(id)));
+    let count = |start: &str| answers.iter().filter(|it| it.starts_with(start)).count();
+    assert_eq!(
+        count("Unavailable"),
+        0,
+        "steps give up on a shard that answers; {} succeed",
+        count("open") + count("Units")
+    );
+    assert!(count("open") + count("Units") > 0);
+}
+
+#[test]
+fn replicas_whose_answers_come_after_their_steps_gave_up_are_not_dead() {
+    check_that_late_answers_count(SETS, "buy");
+}
+
+#[test]
+fn a_leader_whose_answers_come_after_their_steps_gave_up_is_not_dead() {
+    check_that_late_answers_count(UNITS, "pay");
+}
+
 #[test]
 fn a_suspended_workflow_answers_only_once_its_unit_is_released() {
     let mut cluster = stocked(1);

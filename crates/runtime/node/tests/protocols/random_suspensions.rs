@@ -154,6 +154,9 @@ impl Run {
         FLOWS.into_iter().for_each(|node| self.restart(node));
         self.cluster.wait(10 * SECOND);
         self.repeat_decisions();
+        // A new leader takes no answer to a call while an attempt of its predecessor's may be open.
+        self.cluster.wait(ATTEMPT_LIMIT);
+        self.repeat_decisions();
         ('A'..='Z').for_each(|key| assert_eq!(self.cluster.ask(&format!("add go{key} now")), "Done"));
         self.cluster.quiesce();
         let late = std::mem::take(&mut self.cluster.lost);

@@ -28,6 +28,8 @@ struct Run {
     shard: Vec<NodeId>,
     sent: Vec<(String, RequestId)>,
     visits: usize,
+    /// The calls that the service had never received, and whose money the operator has therefore taken.
+    paid_by_hand: Vec<String>,
 }
 
 impl Run {
@@ -38,7 +40,7 @@ impl Run {
         (0..STOCK).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
         // The payments of every other visit stay open until the end.
         (cluster.stuck, cluster.hangs) = (Some("slow"), true);
-        Run { cluster, shard, sent: Vec::new(), visits: 0 }
+        Run { cluster, shard, sent: Vec::new(), visits: 0, paid_by_hand: Vec::new() }
     }
 
     /// Adds to a new key, counts the visit, and begins two rival checkouts of the key before.
@@ -123,6 +125,9 @@ impl Run {
                 for row in listed {
                     match row.stuck_call {
                         Some(call) if call.expired => {
+                            if !self.cluster.calls.contains(&call.idempotency_key) {
+                                self.paid_by_hand.push(call.idempotency_key.clone());
+                            }
                             self.cluster.resolve_by_hand(node, row.workflow, call.idempotency_key)
                         }
                         _ if row.waits_for == WaitsFor::Operator => {
@@ -164,7 +169,10 @@ impl Run {
         let mut count = |key: &str| cluster.ask(&format!("count {key}")).replace(|it: char| !it.is_ascii_digit(), "");
         let counts = ["c0", "c1", "c2", "c3", "u"].map(|key| count(key).parse::<usize>().unwrap());
         assert_eq!((counts[..4].iter().sum(), counts[4]), (counted, STOCK - bought.len()), "{case:?}");
-        assert_eq!(BTreeSet::from_iter(&cluster.calls).len(), bought.len(), "charges in {case:?}");
+        let charges = BTreeSet::from_iter(&cluster.calls).len() + self.paid_by_hand.len();
+        assert_eq!(charges, bought.len(), "charges in {case:?}");
+        let may_be_backups = case.role == 1 && !case.loses_data;
+        assert!(may_be_backups || self.paid_by_hand.is_empty(), "a call is never sent in {case:?}");
     }
 }
 

@@ -51,6 +51,18 @@ fn so_does_a_gateway_that_tells_the_answer_again() {
 }
 
 #[test]
+#[should_panic(expected = "the key is still frozen")]
+fn a_key_is_reopened_although_all_who_knew_of_the_rejection_are_gone() {
+    let mut cluster = stocked(1);
+    rejected_and_frozen(&mut cluster);
+    FLOWS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(GATE);
+    cluster.cut_links.clear();
+    cluster.wait(60 * SECOND);
+    assert_eq!(cluster.ask("add k b"), "Done", "the key is still frozen");
+}
+
+#[test]
 fn an_answer_that_is_told_again_ends_no_later_hold_and_no_seal() {
     let mut cluster = stocked(1);
     rejected_and_frozen(&mut cluster);

@@ -14,11 +14,16 @@ static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, .
 
 /// A cluster in which this replica has a new volume, and the old one, with a fact for which a workflow was told `full`.
 pub fn with_a_refused_fact(replica: NodeId) -> (Cluster, Volume) {
+    with_a_refused_workflow(replica, "tip k 1")
+}
+
+/// The same for this workflow. If it brings only one fact, the old volume has only its reservation.
+pub fn with_a_refused_workflow(replica: NodeId, request: &str) -> (Cluster, Volume) {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
     cluster.disconnect(&[GATE], &[replica]);
     cluster.disconnect(&SETS, &FLOWS);
-    let pay = cluster.send("pay k 1");
+    let pay = cluster.send(request);
     cluster.wait(10 * MILLISECOND);
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     // The check finds room. Only `replica` stores the merge, and the leader does not hear so.

@@ -39,14 +39,14 @@ fn charge(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-fn restart(cluster: &mut Cluster, nodes: &[NodeId], address: &str, secret: &str) {
+pub fn restart(cluster: &mut Cluster, nodes: &[NodeId], address: &str, secret: &str) {
     cluster.settings = vec![address.into(), secret.into()];
     nodes.iter().for_each(|&node| cluster.start(node));
     cluster.wait(5 * SECOND);
 }
 
 /// A cluster in which a call to the address `old`, with the secret `first`, has failed, and would now be answered.
-fn with_a_call_in_flight() -> Cluster {
+pub fn with_a_call_in_flight() -> Cluster {
     let mut cluster = Cluster::new();
     (cluster.edited, cluster.edited_gateway, cluster.stuck) = (Some(&PAYING), Some(&GATEWAY), Some(""));
     restart(&mut cluster, &[FLOWS[0], FLOWS[1], FLOWS[2], GATE], "old", "first");

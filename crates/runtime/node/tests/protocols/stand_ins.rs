@@ -9,7 +9,7 @@ use crate::quorums::ROTATIONS;
 use crate::remounted::{assert_all_have, await_admission, stand_in, store_only_at, with_a_refused_fact};
 use crate::stocked;
 
-fn force_recovery(cluster: &mut Cluster) {
+pub fn force_recovery(cluster: &mut Cluster) {
     cluster.wait(3 * SECOND);
     let mut founders = cluster.layout().roles[0][0].clone();
     founders.retain(|&node| cluster.status(node).needs_founding);

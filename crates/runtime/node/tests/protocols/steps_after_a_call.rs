@@ -13,7 +13,7 @@ static KEEPS_THE_UNIT: Program = role(1, &[(0, 1, keep_the_unit)]);
 static BACKORDERS: Program = role(1, &[(0, 1, order_or_backorder)]);
 static REPORTS: Program = role(1, &[(0, 1, pay_or_report)]);
 
-fn call(body: &[u8]) -> Op {
+pub fn call(body: &[u8]) -> Op {
     let (url, body) = (String::new(), body.into());
     let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
     Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }

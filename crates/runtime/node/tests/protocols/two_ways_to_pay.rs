@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 use crate::edits::run;
 use crate::forgotten_resolutions::{decline_by_hand, decline_unknown_to_the_survivor};
-use crate::half_snapshots::at_each_point;
+use crate::half_snapshots::{at_each_point, at_each_point_from};
+use crate::history::{Volume, mount};
 use crate::program::{role, ship, show};
 use crate::steps_after_a_call::{recover, running};
 
-static TWO_WAYS: Program =
+pub static TWO_WAYS: Program =
     role(1, &[(0, 1, pay_or_fall_back), (20, 1, pay_by_stock), (30, 1, wait_and_pay), (40, 1, wait_and_fall_back)]);
 
 /// Calls a service with the way to pay, followed by the key.
@@ -230,8 +231,12 @@ fn a_shard_that_goes_on_from_a_backup_leaves_a_call_with_a_fallback_to_an_operat
         cluster.wait(70 * SECOND);
         assert_paid_once(&cluster);
     }
-    assert_eq!(only_workflow(&mut cluster).stuck_call.unwrap().forgotten_calls, [voucher]);
+    assert_eq!(only_workflow(&mut cluster).stuck_call.unwrap().forgotten_calls, std::slice::from_ref(&voucher));
     decline(&mut cluster);
+    // An operator may have resolved the fallback too.
+    let fallback = only_workflow(&mut cluster).stuck_call.unwrap();
+    assert!(fallback.expired && fallback.idempotency_key == voucher);
+    cluster.resolve_by_hand(cluster.leader(FLOWS), fallback.workflow, voucher);
     assert_eq!(cluster.ask("buy k 1"), "Done");
     assert_paid_once(&cluster);
 }
@@ -253,8 +258,35 @@ fn so_it_does_if_the_backup_is_from_before_the_call() {
     assert!(only_workflow(&mut cluster).stuck_call.unwrap().expired);
 }
 
+/// A blank disk keeps no resident journal. Only its answer's key shows that such a workflow was once suspended.
 #[test]
 fn so_it_does_if_half_a_snapshot_has_lost_the_workflow() {
+    let miss = |cluster: &mut Cluster, _| {
+        run(cluster, Some(&TWO_WAYS));
+        (0..6).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 0")), "Done"));
+        cluster.stuck = Some("");
+        (0..6).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+        cluster.wait(70 * SECOND);
+        decline_all(cluster, &FLOWS);
+    };
+    let mut halted = 0;
+    at_each_point_from(true, miss, |mut cluster, packets| {
+        assert!(cluster.workflows(cluster.leader(FLOWS)).is_empty(), "the workflows are not lost");
+        for n in 0..6 {
+            // An earlier request for the key is answered from the store only if the founder has that partition.
+            cluster.bodies.clear();
+            if cluster.ask(&format!("buy k{n} 0")) == "Done" && cluster.bodies.is_empty() {
+                assert_eq!(cluster.ask(&format!("buy k{n} 1")), "504");
+                assert!(cluster.bodies.is_empty(), "after {packets} packets, a request is paid for in two ways");
+                halted += 1;
+            }
+        }
+    });
+    assert!(halted > 0);
+}
+
+#[test]
+fn so_it_does_if_a_founder_with_a_log_was_fetching_a_snapshot() {
     let miss = |cluster: &mut Cluster, founder| {
         run(cluster, Some(&TWO_WAYS));
         cluster.stuck = Some("");
@@ -272,6 +304,87 @@ fn so_it_does_if_half_a_snapshot_has_lost_the_workflow() {
         (0..6).for_each(|n| _ = cluster.ask(&format!("buy k{n} 1")));
         assert_eq!(payments(&cluster).len(), 6, "after {packets} packets, a request is paid for in two ways");
     });
+}
+
+/// The workflows are back in memory, so a blank disk gets none of their journals. Its copy of a request's answer says that
+/// the workflow is suspended, and a request of which it lacks even that runs as a new one.
+#[test]
+fn the_repeat_of_a_request_of_which_only_a_trace_is_left_makes_no_call() {
+    let miss = |cluster: &mut Cluster, _| {
+        run(cluster, Some(&TWO_WAYS));
+        cluster.stuck = Some("");
+        (0..6).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+        cluster.wait(70 * SECOND);
+        decline_all(cluster, &FLOWS);
+    };
+    let mut most_halted = 0;
+    at_each_point_from(true, miss, |mut cluster, _| {
+        assert!(cluster.workflows(cluster.leader(FLOWS)).is_empty());
+        cluster.bodies.clear();
+        let halted = (0..6).filter(|n| cluster.ask(&format!("buy k{n} 1")) == "504").count();
+        let listed = cluster.status(cluster.leader(FLOWS)).stuck_calls;
+        assert!(listed.len() == halted && listed.iter().all(|it| it.expired && it.may_have_been_decided));
+        assert_eq!(payments(&cluster).len(), 6 - halted);
+        most_halted = most_halted.max(halted);
+    });
+    assert!(most_halted > 0, "every repeat has paid by card, although an operator had declined that");
+}
+
+#[test]
+fn a_call_with_no_seal_that_was_declined_is_not_made_after_a_recovery_from_a_backup() {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.stuck = Some("card");
+    assert_eq!(["add j a", "order j 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    cluster.wait(70 * SECOND);
+    decline_unknown_to_the_survivor(&mut cluster);
+    mend_the_service(&mut cluster);
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    assert!(payments(&cluster).is_empty(), "a call that an operator has declined is made");
+    decline(&mut cluster);
+    assert_eq!((cluster.ask("order j 1"), payments(&cluster).len()), ("Done".into(), 0));
+    cluster.quiesce();
+}
+
+#[test]
+fn nor_is_the_call_of_a_cancelled_workflow_although_a_new_requests_is() {
+    let mut cluster = running(&TWO_WAYS);
+    assert_eq!(cluster.ask("order j 1"), "504");
+    let (backup, workflow) = (cluster.data(FLOWS[2]), only_workflow(&mut cluster).workflow);
+    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    assert_eq!(["order j 1", "add j a"].map(|it| cluster.ask(it)), ["409", "Done"]);
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.restart_with(FLOWS[2], backup);
+    recover(&mut cluster);
+    cluster.wait(70 * SECOND);
+    assert!(payments(&cluster).is_empty(), "a cancelled workflow has paid");
+    assert!(only_workflow(&mut cluster).stuck_call.unwrap().expired);
+    assert_eq!((cluster.ask("order k 1"), payments(&cluster)), ("Done".into(), ["card k".into()].into()));
+}
+
+/// A workflow is cancelled after `FLOWS[2]` has been replaced. Then all is lost but the replaced disk and its anchor, and no
+/// node remembers its successor.
+#[test]
+fn nor_is_it_if_a_replaced_disk_is_put_back_with_its_anchor() {
+    let mut cluster = running(&TWO_WAYS);
+    assert_eq!(cluster.ask("order j 1"), "504");
+    let workflow = only_workflow(&mut cluster).workflow;
+    cluster.cut_off.extend(SETS.into_iter().chain(UNITS));
+    let replaced = mount(&mut cluster, FLOWS[2], Volume::default());
+    cluster.wait(10 * SECOND);
+    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    assert_eq!(cluster.ask("order j 1"), "409");
+
+    FLOWS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(GATE);
+    mount(&mut cluster, FLOWS[2], replaced);
+    FLOWS[..2].iter().for_each(|&node| _ = mount(&mut cluster, node, Volume::default()));
+    cluster.cut_off.clear();
+    cluster.found(FLOWS[2]);
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.wait(70 * SECOND);
+    assert!(payments(&cluster).is_empty(), "a cancelled workflow has paid");
+    assert!(only_workflow(&mut cluster).stuck_call.unwrap().may_have_been_decided);
 }
 
 #[test]
@@ -337,19 +450,4 @@ fn a_request_is_paid_for_in_one_way_when_every_disk_that_knew_of_it_is_lost() {
     recover(&mut cluster);
     cluster.ask("pay k 1");
     assert_paid_once(&cluster);
-}
-
-// Expected to fail: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "a call that an operator has declined is made")]
-fn a_call_with_no_seal_that_was_declined_is_not_made_after_a_recovery_from_a_backup() {
-    let mut cluster = running(&TWO_WAYS);
-    cluster.stuck = Some("card");
-    assert_eq!(["add j a", "order j 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
-    cluster.wait(70 * SECOND);
-    decline_unknown_to_the_survivor(&mut cluster);
-    mend_the_service(&mut cluster);
-    recover(&mut cluster);
-    cluster.wait(70 * SECOND);
-    assert!(payments(&cluster).is_empty(), "a call that an operator has declined is made");
 }

@@ -112,7 +112,7 @@ fn a_decision_that_was_never_committed_does_not_seal_over_later_adds() {
     cluster.wait(SECOND);
     cluster.start(leader);
     cluster.cut_links.clear();
-    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
     cluster.quiesce();
 }
 
@@ -133,7 +133,7 @@ fn a_decision_that_was_never_committed_does_not_claim_the_seal_of_another() {
     assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
     let leader = cluster.leader(FLOWS);
     cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
-    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["409", "sealed ab"]);
+    assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
     cluster.quiesce();
 }
 

@@ -1,5 +1,7 @@
 //! A founder that was fetching a snapshot goes on from one moment, so that nothing is counted twice, or left out.
 
+use std::collections::BTreeSet;
+
 use becalm_node::{Layout, NodeId, Part, Program, SECOND};
 
 use crate::cluster::{Cluster, Data, UNITS};
@@ -147,15 +149,15 @@ fn a_founder_with_no_log_has_the_holds_on_the_counters_that_it_keeps() {
     assert!(was_kept);
 }
 
-// Expected to fail: see "Known issues" in the README.
+/// Lets a founder with no log hear so many packets from the leader, and returns whether its snapshot is still not whole.
+fn fetch(cluster: &mut Cluster, packets: usize) -> bool {
+    cluster.history.clear();
+    cluster.run_until(|cluster| cluster.packets(&UNITS[..1], &[FOUNDER]).len() >= packets);
+    cluster.status(FOUNDER).log_ends[0].1 == 0
+}
+
 #[test]
-#[should_panic(expected = "units stay held, and nothing is listed")]
 fn a_founder_with_no_log_has_the_holds_of_a_copy_that_it_had_begun_again() {
-    let fetch = |cluster: &mut Cluster, packets| {
-        cluster.history.clear();
-        cluster.run_until(|cluster| cluster.packets(&UNITS[..1], &[FOUNDER]).len() >= packets);
-        cluster.status(FOUNDER).log_ends[0].1 == 0
-    };
     for (first, second) in (4..40).flat_map(|first| (1..8).map(move |second| (first, second))) {
         let mut cluster = Cluster::new();
         hold(&mut cluster);
@@ -172,6 +174,88 @@ fn a_founder_with_no_log_has_the_holds_of_a_copy_that_it_had_begun_again() {
         cluster.wait(5 * SECOND);
         let is_held = cluster.ask("count u") == "Units([11])";
         assert!(!is_held || cluster.figure(FOUNDER, "dedup_records") == 1, "units stay held, and nothing is listed");
+    }
+}
+
+/// Recovers from a first copy of so many packets, and from a second that has later increments and a hold on `u`.
+fn recover_from_two_copies(first: usize, second: usize, restarts: bool) -> Option<Cluster> {
+    let mut cluster = Cluster::new();
+    increment_a_later_counter_too(&mut cluster);
+    cluster.restart_with(FOUNDER, Data::default());
+    fetch(&mut cluster, first).then_some(())?;
+    cluster.kill(FOUNDER);
+    increment::<14>(&mut cluster);
+    hold(&mut cluster);
+    cluster.wait(SECOND);
+    cluster.start(FOUNDER);
+    fetch(&mut cluster, second).then_some(())?;
+    [UNITS[0], UNITS[2]].into_iter().for_each(|node| cluster.restart_with(node, Data::default()));
+    if restarts {
+        cluster.start(FOUNDER);
+    }
+    cluster.found(FOUNDER);
+    cluster.wait(5 * SECOND);
+    Some(cluster)
+}
+
+#[test]
+fn a_copy_that_begins_again_takes_the_place_of_the_first_once_it_has_come_as_far() {
+    let kept = |counts: &[String; 3]| counts.iter().filter(|count| *count != "Units([0])").count();
+    let mut seen = BTreeSet::new();
+    for (first, restarts) in [(10, false), (14, true), (18, false), (22, true)] {
+        let at_first = kept(&counts(&mut recover_from_two_copies(first, 0, restarts).unwrap()));
+        for second in 1.. {
+            let Some(mut cluster) = recover_from_two_copies(first, second, restarts) else { break };
+            let found = counts(&mut cluster);
+            let when = format!("{found:?}, after {first} and {second} packets");
+            let [older, newer] = [&["12"][..], &["13", "14"]]
+                .map(|units| units.iter().any(|units| found.contains(&format!("Units([{units}])"))));
+            assert!(!(older && newer), "the counters are of two moments: {when}");
+            assert!(kept(&found) >= at_first, "a counter that was whole is gone: {when}");
+            let is_held = found[0] == "Units([13])";
+            assert_eq!(cluster.figure(FOUNDER, "dedup_records"), u64::from(is_held), "{when}");
+            increment::<14>(&mut cluster);
+            cluster.stuck = None;
+            cluster.quiesce();
+            let expected = [14 - u8::from(is_held), 14, 14].map(|units| format!("Units([{units}])"));
+            assert_eq!(counts(&mut cluster), expected, "{when}");
+            seen.insert((older, is_held));
+        }
+    }
+    assert!(seen.contains(&(true, false)) && seen.contains(&(false, true)), "{seen:?}");
+}
+
+/// Two replicas of five have only a part of the last group when the others are lost. With three groups, the one that is
+/// behind is the founder, and must delegate that group.
+#[test]
+fn of_two_replicas_with_no_log_the_one_that_has_fetched_more_founds_the_group() {
+    let shard @ [.., behind, ahead] = [6, 7, 8, 10, 11];
+    let recover = |groups: u8, packets, lost: &[NodeId]| {
+        let roles = vec![vec![crate::SETS.into()], vec![crate::FLOWS.into()], vec![shard.into()]];
+        let mut cluster = Cluster::with_shards(groups.into(), roles);
+        increment::<40>(&mut cluster);
+        increment_a_later_counter_too(&mut cluster);
+        // By then each group is led by its preferred replica.
+        cluster.wait(60 * SECOND);
+        let leader = UNITS.into_iter().find(|&node| cluster.status(node).leads.contains(&(groups - 1))).unwrap();
+        for (node, packets) in [(ahead, packets), (behind, if groups == 1 { 25 } else { 4 })] {
+            cluster.restart_with(node, Data::default());
+            cluster.run_until(|cluster| !cluster.status(node).data_missing);
+            cluster.history.clear();
+            cluster.run_until(|cluster| cluster.packets(&[leader], &[node]).len() >= packets);
+            cluster.disconnect(&[leader], &[node]);
+            cluster.wait(SECOND / 2);
+        }
+        UNITS.iter().chain(lost).for_each(|&node| cluster.restart_with(node, Data::default()));
+        cluster.cut_links.clear();
+        cluster.wait(2 * SECOND);
+        cluster.found(shard.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap());
+        cluster.quiesce();
+        counts(&mut cluster)
+    };
+    for (groups, packets) in [(1, 32), (1, 36), (3, 20), (3, 24)] {
+        let from_ahead_alone = recover(groups, packets, &[behind]);
+        assert_eq!(recover(groups, packets, &[]), from_ahead_alone, "{groups} groups, after {packets} packets");
     }
 }
 
