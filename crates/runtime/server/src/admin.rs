@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::fmt::Write;
 use std::time::SystemTime;
 
-use becalm_node::{Input, MAX_GROUPS, Node, Request, Status, Term, Time};
+use becalm_node::{Decision, Input, MAX_GROUPS, Node, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -127,6 +127,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
         ("POST", "/cancel") => cancel(now, node, body),
         ("POST", "/resolve") => resolve(now, node, body),
+        ("POST", "/confirm") => confirm(node.as_deref(), body),
         ("POST", "/found") => found(now, node, body),
         ("POST", "/roll-call") => {
             node.into_iter().for_each(|node| node.call_the_roll(now));
@@ -161,6 +162,7 @@ fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
     Response::json(200, &b"{}"[..])
 }
 
+/// Answers with the reason why the response was refused, or with `null`.
 fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     let Ok(Resolve { workflow, idempotency_key, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow, idempotency_key, status and body.");
@@ -168,7 +170,19 @@ fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static>
     let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
-    Response::json(200, &b"{}"[..])
+    Response::json(200, serde_json::to_vec(&node.last_refusal(workflow)).expect("plain data"))
+}
+
+/// Says whether the command that had this body took effect.
+fn confirm(node: Option<&Node>, body: &[u8]) -> Response<'static> {
+    let (workflow, decision) = match (serde_json::from_slice(body), serde_json::from_slice(body)) {
+        (Ok(Resolve { workflow, idempotency_key: key, status, body }), _) => {
+            (workflow, Decision::Resolve { key, status, body: body.into_bytes() })
+        }
+        (_, Ok(Cancel { workflow })) => (workflow, Decision::Cancel),
+        _ => return Response::problem(400, "invalid", "Send the body of a /resolve or a /cancel."),
+    };
+    Response::json(200, node.is_some_and(|node| node.confirms(workflow, &decision)).to_string().into_bytes())
 }
 
 fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {

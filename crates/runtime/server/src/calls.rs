@@ -1,9 +1,11 @@
 //! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own. The node decides how
 //! many there may be.
 
+mod backlog;
 mod certificates;
 mod connection;
 mod connector;
+mod pace;
 #[cfg(test)]
 mod pool_tests;
 mod resolver;
@@ -19,7 +21,7 @@ use std::time::{Duration, Instant};
 use becalm_node::{Call, CallId, Time};
 use http_body_util::Full;
 use hyper::body::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -28,17 +30,20 @@ use tokio::sync::{oneshot, watch};
 
 use crate::mailbox::{Mailbox, Report};
 use crate::os;
+use backlog::Backlog;
 use certificates::Verifier;
 use connection::{Connections, Lease};
 use connector::{Abrupt, CALL, TiedToCall};
 use resolver::Resolver;
 use responses::Responses;
 
-const TIME_LIMIT: Duration = Duration::from_secs(30);
+const TIME_LIMIT: Duration = Duration::from_micros(becalm_node::ATTEMPT_LIMIT);
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 /// A connection keeps the buffer that its longest response has needed, up to this size. A response's head must fit in it.
 const READ_BUFFER: usize = 32 << 10;
+/// A header takes about 100 bytes once it is parsed, however short it is, so their number has a limit too.
+const MAX_HEADERS: usize = READ_BUFFER / 32;
 
 type Client = hyper_util::client::legacy::Client<TiedToCall, Full<Bytes>>;
 type Failure = Box<dyn Error + Send + Sync>;
@@ -46,6 +51,7 @@ type Failure = Box<dyn Error + Send + Sync>;
 pub struct Calls {
     /// The runtime of the calling thread. The first call starts it, because most nodes never make one.
     runtime: Option<Handle>,
+    created: Instant,
     verifier: Arc<Verifier>,
     shared: Arc<CallsState>,
 }
@@ -56,9 +62,18 @@ struct CallsState {
     remote: Client,
     /// A way to abandon each call that is in flight, which is to drop it.
     in_flight: Mutex<HashMap<CallId, oneshot::Sender<()>>>,
+    backlog: Backlog<Unbegun>,
     responses: Responses,
     mailbox: Mailbox,
     last_warning: Mutex<Option<Instant>>,
+}
+
+/// A call that waits for the calling thread.
+struct Unbegun {
+    id: CallId,
+    key: String,
+    call: Call,
+    abandoned: oneshot::Receiver<()>,
 }
 
 impl Calls {
@@ -72,11 +87,12 @@ impl Calls {
             local: client(own_ip.is_loopback().then_some(own_ip), &verifier, connections.clone()),
             remote: client(None, &verifier, connections),
             in_flight: Mutex::default(),
+            backlog: Backlog::default(),
             responses: Responses::new(max_calls),
             mailbox,
             last_warning: Mutex::new(None),
         };
-        Calls { runtime: None, verifier, shared: Arc::new(shared) }
+        Calls { runtime: None, created: Instant::now(), verifier, shared: Arc::new(shared) }
     }
 
     /// Gives the time by the shard's clocks, at which services' certificates are checked if this machine's clock is wrong.
@@ -85,13 +101,20 @@ impl Calls {
     }
 
     pub fn start(&mut self, id: CallId, key: String, call: Call) -> io::Result<()> {
+        self.start_at(Time(self.created.elapsed().as_micros() as u64), id, key, call)
+    }
+
+    fn start_at(&mut self, now: Time, id: CallId, key: String, call: Call) -> io::Result<()> {
         let runtime = match &self.runtime {
             Some(runtime) => runtime,
             None => self.runtime.insert(start_runtime()?),
         };
         let (shared, (keep, abandoned)) = (self.shared.clone(), oneshot::channel());
         shared.in_flight().insert(id, keep);
+        shared.backlog.push(now, Unbegun { id, key, call, abandoned });
+        // Tasks begin in order, so each makes whichever call is next by then.
         runtime.spawn(async move {
+            let Unbegun { id, key, call, abandoned } = shared.backlog.pop().expect("there is a call for each task");
             let response = tokio::select! {
                 outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call)) => {
                     let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
@@ -103,6 +126,11 @@ impl Calls {
             shared.mailbox.post(Report::Called(id, response));
         });
         Ok(())
+    }
+
+    /// Says, once in each iteration, whether the node has room for more long responses.
+    pub fn renew_allowance(&self, has_room: bool) {
+        self.shared.responses.pace.renew(has_room);
     }
 
     /// Ends a call at once, as if it had reached its time limit.
@@ -122,11 +150,16 @@ impl CallsState {
             .uri(call.url)
             .header(USER_AGENT, "becalm")
             .header(CONTENT_TYPE, call.content_type)
+            // The library would leave this out for an empty body, and some services then answer 411.
+            .header(CONTENT_LENGTH, call.body.len())
             .header("idempotency-key", key);
         if let Some(token) = call.bearer {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
         let request = request.body(Full::from(call.body.0))?;
+        if has_a_bad_port(request.uri()) {
+            return Err("the address has a port that is not a number from 0 to 65535".into());
+        }
         let (_in_progress, progress) = watch::channel(());
         let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
         let client = if is_local { &self.local } else { &self.remote };
@@ -138,7 +171,7 @@ impl CallsState {
                 response => break (response?, lease),
             }
         };
-        Ok((response.status().as_u16(), self.responses.receive(call.service, response.into_body()).await?))
+        Ok((response.status().as_u16(), self.responses.receive(call.service, response).await?))
     }
 
     /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
@@ -150,6 +183,12 @@ impl CallsState {
             tracing::warn!(%cause, "an external call got no answer");
         }
     }
+}
+
+/// The HTTP library takes such a port for none, and would send the call and its secret to the scheme's usual one.
+fn has_a_bad_port(uri: &hyper::Uri) -> bool {
+    let after_host = uri.authority().and_then(|it| it.as_str().rsplit('@').next()?.strip_prefix(it.host()));
+    after_host.is_some_and(|it| it.len() > 1) && uri.port().is_none()
 }
 
 /// The most calls that this machine has ports for. Linux looks through all of its even ports before it tries an odd one,
@@ -181,13 +220,13 @@ fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>, connections: Arc<Conne
         .enable_http1()
         .wrap_connector(Abrupt(tcp, connections));
     let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
-    builder.http1_max_buf_size(READ_BUFFER);
+    builder.http1_max_buf_size(READ_BUFFER).http1_max_headers(MAX_HEADERS);
     builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_LIMIT).build(TiedToCall(connector))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
+    use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
     use std::sync::mpsc::Receiver;
 
@@ -223,6 +262,30 @@ mod tests {
         assert_eq!(reports.recv_timeout(2 * TIME_LIMIT), Ok(Report::Called(7, None)));
     }
 
+    /// The order in which a thread that was busy makes the calls that came at these milliseconds. Each fails at once.
+    fn order_of(arrivals: &[CallId]) -> Vec<CallId> {
+        let ((mut calls, reports), (go_on, held)) = (calls(), std::sync::mpsc::channel::<()>());
+        calls.runtime.insert(start_runtime().unwrap()).spawn(async move { held.recv() });
+        for &at in arrivals {
+            calls.start_at(Time(at * becalm_node::MILLISECOND), at, "key".into(), call_to("no URL".into())).unwrap();
+        }
+        drop(go_on);
+        let id = |report| if let Report::Called(id, _) = report { id } else { panic!("{report:?}") };
+        reports.iter().take(arrivals.len()).map(id).collect()
+    }
+
+    /// A new leader begins thousands of calls at once, and must open a connection for each.
+    #[test]
+    fn a_new_call_does_not_wait_behind_a_standing_backlog() {
+        assert_eq!(order_of(&[1, 2, 3]), [1, 2, 3]);
+        assert_eq!(order_of(&[1, 2, 3, 100]), [100, 3, 2, 1]);
+    }
+
+    #[test]
+    fn new_calls_cannot_keep_an_old_one_waiting_for_ever() {
+        assert_eq!(order_of(&[1, 2, 500, 1000]), [1, 2, 1000, 500]);
+    }
+
     #[test]
     fn a_call_that_is_abandoned_is_reported_and_its_connection_is_closed() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
@@ -234,6 +297,51 @@ mod tests {
         service.set_read_timeout(Some(TIME_LIMIT / 2)).unwrap();
         let end = service.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
         assert!(matches!(end, Ok(_) | Err(io::ErrorKind::ConnectionReset)), "{end:?}");
+    }
+
+    /// What the node is told, when a service sends this and closes the connection. Also returns the request's head.
+    fn exchange(response: &str) -> (Option<(u16, Vec<u8>)>, String) {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        let (mut service, _) = listener.accept().unwrap();
+        let head = BufReader::new(&service).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+        let head = Vec::from_iter(head).join("\n");
+        service.write_all(response.as_bytes()).unwrap();
+        drop(service);
+        let Ok(Report::Called(7, told)) = reports.recv() else { panic!("the call was not reported") };
+        (told, head)
+    }
+
+    #[test]
+    fn a_response_that_may_have_been_cut_short_is_not_taken_for_a_whole_one() {
+        let told = |rest: &str| exchange(&format!("HTTP/1.1 {rest}")).0.map(|(_, body)| body);
+        assert_eq!(told("200 \r\n\r\n"), Some(becalm_node::UNKNOWN_BODY.into()));
+        assert_eq!(told("200 \r\n\r\n12"), None);
+        assert_eq!(told("200 \r\n\r\n12\n"), Some(b"12\n".into()));
+        assert_eq!(told("200 \r\n\r\n{}"), Some(b"{}".into()));
+        assert_eq!(told("200 \r\nContent-Length: 2\r\n\r\n12"), Some(b"12".into()));
+        assert_eq!(told("200 \r\nContent-Length: 1\r\n\r\n\0"), None);
+        for empty in ["204 \r\n", "200 \r\nContent-Length: 0\r\n", "200 \r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"] {
+            assert_eq!(told(&format!("{empty}\r\n")), Some(Vec::new()), "{empty}");
+        }
+    }
+
+    #[test]
+    fn a_response_may_have_a_thousand_headers() {
+        let response = format!("HTTP/1.1 200 \r\n{}\r\n{{}}", "Set-Cookie: a=b\r\n".repeat(1024));
+        assert_eq!(exchange(&response).0, Some((200, b"{}".into())));
+    }
+
+    #[test]
+    fn a_port_that_is_out_of_range_is_not_taken_for_none() {
+        let is_bad = |host| has_a_bad_port(&format!("http://{host}/").parse().unwrap());
+        assert_eq!(["a:240900", "[::1]:x", "u:p@a:65536"].map(is_bad), [true; 3]);
+        assert_eq!(["a", "a:", "a:65535", "[::1]", "u:p@a"].map(is_bad), [false; 5]);
+    }
+
+    #[test]
+    fn a_call_with_an_empty_body_gives_its_length() {
+        assert!(exchange("HTTP/1.1 204 \r\n\r\n").1.contains("content-length: 0"));
     }
 
     /// The checker leaves a client only the path and the query, which is enough as long as neither can become a host.
@@ -267,6 +375,24 @@ mod tests {
         assert_eq!(reports.recv(), Ok(Report::Called(7, None)));
         let is_reset = || service.take_error().unwrap().is_some();
         assert!((0..1000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_reset()));
+    }
+
+    #[test]
+    fn a_long_response_is_not_read_until_the_node_has_room_and_a_short_one_passes_it() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        calls.renew_allowance(false);
+        let _services = [(0, 20_000), (1, 2)].map(|(id, length)| {
+            calls.start(id, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+            let (mut service, _) = listener.accept().unwrap();
+            service.read_exact(&mut [0; 4]).unwrap();
+            write!(service, "HTTP/1.1 200 \r\nContent-Length: {length}\r\n\r\n").unwrap();
+            service.write_all(&vec![0; length]).unwrap();
+            service
+        });
+        assert!(reports.recv() == Ok(Report::Called(1, Some((200, vec![0; 2])))));
+        assert!(reports.recv_timeout(Duration::from_millis(100)).is_err());
+        calls.renew_allowance(true);
+        assert!(reports.recv() == Ok(Report::Called(0, Some((200, vec![0; 20_000])))));
     }
 
     #[test]

@@ -72,6 +72,8 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
 fn start_logging() {
     let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
     let heard = LevelFilter::INFO;
+    // JSON lets a collector of logs read each field. It is off because people read plain lines more easily. Turn it on
+    // when a program reads the logs. Nothing was measured, and the journal has no entry on it.
     if std::env::var_os("BECALM_LOG").is_some_and(|format| format == "json") {
         logs.json().flatten_event(true).finish().with(heard).init();
     } else {

@@ -10,14 +10,14 @@ use quote::ToTokens;
 use syn::{ImplItem, Item};
 
 /// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (15, "e42d9eaf834a2983");
+const RECORDED: (u32, &str) = (16, "9ab81b0355d07c91");
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
 const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
 
 /// What is encoded by hand: a file, and names in it.
-const BY_HAND: [(&str, &[&str]); 22] = [
+const BY_HAND: [(&str, &[&str]); 23] = [
     ("data/src/collections.rs", &["encode"]),
     ("data/src/encoding.rs", &["encode"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
@@ -25,13 +25,17 @@ const BY_HAND: [(&str, &[&str]); 22] = [
     ("data/src/text.rs", &["encode_text"]),
     ("node/src/api/layout.rs", &["new", "group_of", "hash_key", "partition_of_hash"]),
     ("node/src/bytes.rs", &["put_varint"]),
-    ("node/src/storage/key.rs", &["Space", "new", "lattice", "of_group", "assemble", "hash", "digester"]),
+    (
+        "node/src/storage/key.rs",
+        &["Space", "new", "lattice", "of_group", "assemble", "hash", "digester", "under_table"],
+    ),
     ("node/src/storage/mod.rs", &["Meta", "key"]),
     ("node/src/storage/parts.rs", &["MARK", "encode", "range_of", "key_of_part"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/wire/raft.rs", &["KINDS"]),
     ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
     ("node/src/crdt/stored_value.rs", &["split"]),
+    ("node/src/crdt/reservations.rs", &["key_of"]),
     ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened", "SealPayload", "encode", "decode"]),
     ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
     ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),

@@ -78,8 +78,8 @@ fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
     let client = client(None, &Verifier::for_public_services(), Connections::new(1));
     for _ in 0..3 {
         runtime.block_on(async {
-            let body = client.get(uri.clone()).await.unwrap().into_body();
-            Responses::new(100).receive("test", body).await.unwrap();
+            let response = client.get(uri.clone()).await.unwrap();
+            Responses::new(100).receive("test", response).await.unwrap();
             // The connection goes back to the pool in a task of its own.
             tokio::time::sleep(Duration::from_millis(10)).await;
         });

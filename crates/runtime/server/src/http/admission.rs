@@ -4,7 +4,7 @@
 //! one [`Queue`], which decides their order. `accepting` says how new connections get there.
 
 use becalm_node::flow_control::{LONGEST_WAIT, Queue, STANDING, Turn};
-use becalm_node::{Micros, Time};
+use becalm_node::{Micros, Time, metered};
 
 use super::connection::{Connection, LONG_READ, SHORT_READ};
 use super::ids::{ConnectionKey, Origin};
@@ -16,6 +16,8 @@ use crate::os::tcp;
 pub const WORK_PER_ITERATION: usize = 256;
 /// So are this many frames of HTTP/2, or small records of TLS.
 pub const FRAMES_PER_UNIT: usize = 4;
+/// And so is this much of what the handler [reports](becalm_node::count_work), for decoding a request and running its flow.
+pub const REPORTED_PER_UNIT: usize = 16 << 10;
 
 /// An entry of the queue.
 pub enum Work {
@@ -140,10 +142,10 @@ impl Server {
             return 1;
         }
         connection.begin_turn(self.requests.new_id(), now.since(turn.since), turn.expired);
-        let mut requests = 0;
+        let mut work = 0;
         let outcome = connection.advance(now, limit, &mut self.buffers, &mut |caller, request| {
-            requests += 1;
-            let response = handler(caller, request);
+            let (response, reported) = metered(|| handler(caller, request));
+            work += 1 + reported / REPORTED_PER_UNIT;
             if response.is_none() {
                 self.requests.remember(caller.id, Origin { connection_id, stream: None });
             }
@@ -163,7 +165,7 @@ impl Server {
             // The rest of an upload has waited as long as its start. Once it is late, it must not go first at every turn.
             self.enqueue(if turn.expired { now } else { turn.since }, connection_id);
         }
-        decrypting.max(requests.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 })
+        decrypting.max(work.max(limit / SHORT_READ) + if is_handshaking { WORK_PER_ITERATION / 8 } else { 0 })
     }
 }
 

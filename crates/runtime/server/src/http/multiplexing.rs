@@ -4,10 +4,10 @@
 //! these connections are read from a queue of their own, with an allowance of their own in each iteration, and it is
 //! their streams that stand in the main queue.
 
-use becalm_node::Time;
 use becalm_node::flow_control::{STANDING, Turn};
+use becalm_node::{Time, metered};
 
-use super::admission::{WORK_PER_ITERATION, Work, next_turn};
+use super::admission::{REPORTED_PER_UNIT, WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
 use super::http2::StreamId;
 use super::ids::{ConnectionKey, Origin};
@@ -95,7 +95,8 @@ impl Server {
         }
     }
 
-    /// Gives the handler at `most` so many of a batch's requests, and queues the rest again. Returns how many it gave.
+    /// Gives the handler a batch's requests until they have cost `most` units of work, and queues the rest again.
+    /// Returns how many units they cost.
     pub(super) fn serve_streams(
         &mut self,
         now: Time,
@@ -106,7 +107,7 @@ impl Server {
         let Some(connection_id) = self.connection_of(batch.connection) else { return 0 };
         let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] else { return 0 };
         let (late, waited) = (expired || *over_limit, now.since(since));
-        let serve = |&stream: &StreamId| {
+        let mut serve = |stream: StreamId| {
             let caller = Caller { id: self.requests.new_id(), late, waited };
             http2.streams_mut().serve(now, stream, caller, &mut |caller, request| {
                 let response = handler(caller, request);
@@ -116,12 +117,18 @@ impl Server {
                 response
             })
         };
-        let served = batch.requests.by_ref().filter(serve).take(most).count();
+        let mut done = 0;
+        while done < most
+            && let Some(stream) = batch.requests.next()
+        {
+            let (is_served, reported) = metered(|| serve(stream));
+            done += usize::from(is_served) + reported / REPORTED_PER_UNIT;
+        }
         self.flush_later(connection_id);
         if batch.requests.len() > 0 {
             self.push(since, Work::Streams(batch));
         }
-        served
+        done
     }
 
     /// Takes memory back from a connection. One that speaks HTTP/2 may be a balancer's, so it first loses only its

@@ -166,6 +166,9 @@ impl Rig {
             if caller.late {
                 return Some(Response::readiness(false));
             }
+            if request.target == "/costly" {
+                becalm_node::count_work(8 << 20);
+            }
             self.later.extend((request.target == "/later").then_some(caller.id));
             (request.target != "/later").then(|| Response::json(200, describe(request).into_bytes()))
         });
@@ -206,6 +209,21 @@ fn a_pipeline_is_answered_in_order() {
         Content-Length: 2\r\nRetry-After: 1\r\n\r\n{}\
         HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 8\r\nConnection: close\r\n\r\n";
     assert_eq!(rig.read(&client, CLOSED), expected);
+}
+
+#[test]
+#[should_panic(expected = "its time in the pipeline was not counted")]
+fn a_pipelined_request_has_waited_since_it_arrived() {
+    let mut rig = Rig::new(8, 1 << 20);
+    let _client = rig.client("GET /later HTTP/1.1\r\n\r\nGET /next HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| !rig.later.is_empty());
+    while rig.now < Time::MIN + 500 * MILLISECOND {
+        rig.now += MILLISECOND;
+        rig.iterate();
+    }
+    rig.server.respond(rig.now, rig.later[0], Response::json(200, &b"{}"[..]));
+    rig.run_until(|rig| rig.handled.len() == 2);
+    assert!(rig.handled[1].0.waited >= 500 * MILLISECOND, "its time in the pipeline was not counted");
 }
 
 #[test]

@@ -147,3 +147,32 @@ fn a_balancer_that_has_let_go_of_its_memory_is_not_closed_for_having_held_it() {
     next.catch_up(&mut rig);
     assert_eq!(rig.server.take_abandoned().count(), 0, "the client that waits was cut off");
 }
+
+/// Runs until the handler has had twenty requests, of which no iteration may take more than one.
+fn assert_each_fills_an_iteration(rig: &mut Rig) {
+    let mut before = rig.handled.len();
+    let all = before + 20;
+    rig.run_until(|rig| {
+        let taken = rig.handled.len() - std::mem::replace(&mut before, rig.handled.len());
+        assert!(taken <= 1, "one iteration took {taken} costly requests");
+        rig.handled.len() == all
+    });
+}
+
+#[test]
+fn what_a_request_costs_its_handler_is_charged_for_over_http1() {
+    let mut rig = rig();
+    let clients = super::admission::pool(&mut rig, 20);
+    super::admission::send(&clients, "GET /costly HTTP/1.1\r\n\r\n");
+    assert_each_fills_an_iteration(&mut rig);
+}
+
+#[test]
+fn what_a_request_costs_its_handler_is_charged_for_over_http2() {
+    let mut rig = rig();
+    let mut client = Client::new(&rig);
+    client.assert_served(&mut rig);
+    (0..20).for_each(|_| _ = client.get("/costly"));
+    client.send();
+    assert_each_fills_an_iteration(&mut rig);
+}
