@@ -161,6 +161,9 @@ if __name__ == "__main__":
     parts = {"flash": (flash, draw_flash), "rate": (rate, draw_rate)}
     parts |= {"sell-out": (sell_out, draw_sell_out), "designs": (designs, draw_designs)}
     parser.add_argument("part", choices=parts)
+    # Escrow shares save a checkout 10 to 15 ms, and up to a tenth of the CPU. They were removed, because they cost
+    # nearly 400 lines of protocol and exact reads of a counter, so this builds an old commit. Turn it on to compare the
+    # designs if one item's leader ever saturates. See journal/hot-counter.md.
     parser.add_argument("--escrow", action="store_true", help="sell out with escrow shares")
     parser.add_argument("--rate", type=int, help="the first rate to try")
     parser.add_argument("--shards", type=int, default=3, help="of carts, and of checkouts (default: 3)")

@@ -6,8 +6,9 @@ use becalm_operate::admin::{Admin, TIMEOUT};
 #[derive(clap::Args)]
 #[command(
     after_help = "Its holds are released, and what it has already stored stays. Its request is answered with 409 \
-                        `cancelled`, now and at every retry. A workflow that has errored after an external call is \
-                        answered with 500 `abandoned`: first undo or accept that call with its service. A cancellation \
+                        `cancelled`, now and at every retry. A workflow that has errored after an external call, or \
+                        that may have made one in what a forced recovery forgot, is answered with 500 `abandoned`: \
+                        first undo or accept that call with its service. A cancellation \
                         cannot be undone."
 )]
 pub struct Args {
@@ -24,6 +25,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let node = &cluster.nodes[cluster.node_id(&args.node)? as usize];
     Admin::new(&cluster, TIMEOUT)?.cancel(node, &args.workflows)?;
-    println!("All have ended. Any that went on by itself just before has its usual answer.");
+    println!("All have ended.");
     Ok(())
 }

@@ -37,9 +37,11 @@ pub struct Args {
     #[arg(long, value_name = "MS")]
     hub_batch_ms: Option<u8>,
     /// Have only this pair of roles use the hubs. May be repeated [default: all do]
+    // This sets `Cluster::through_hubs`, which says what it gains, why it is off, and when to turn it on.
     #[arg(long, num_args = 2, value_name = "ROLE")]
     through_hubs: Vec<String>,
     /// Do without TLS: whoever is on the path between two nodes can then read and change everything
+    // This sets `Cluster::trust_network`, which says what it gains, why it is off, and when to turn it on.
     #[arg(long)]
     trust_network: bool,
     #[command(flatten)]

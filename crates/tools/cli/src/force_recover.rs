@@ -17,6 +17,9 @@ pub struct Args {
     /// The replica that has the most, as `becalm status` names it
     node: String,
     /// Accept that acknowledged requests may be forgotten
+    // This lets a shard serve again without a majority of its data. It is off, and required, so that nobody loses
+    // acknowledged writes by a slip. Give it only when the other disks cannot be had back. There is no gain to measure.
+    // See `journal/starting.md`.
     #[arg(long, required = true)]
     accept_loss: bool,
     /// Give up after this long

@@ -8,6 +8,7 @@ use std::path::{PathBuf, absolute};
 #[group(skip)]
 pub struct Args {
     /// Serve clients over TLS. FILE has the server's certificate and then any intermediate ones, in PEM form
+    // This sets `Cluster::https`, which says what it gains, why it is off, and when to turn it on.
     #[arg(long, value_name = "FILE", requires = "https_key")]
     https_certificate: Option<PathBuf>,
     /// The private key of that certificate, in PEM form and without a passphrase

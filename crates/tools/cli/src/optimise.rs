@@ -11,6 +11,9 @@ const ALL: &str = "all";
 #[group(skip)]
 pub struct Args {
     /// Turn the optimiser off, or only these passes of it
+    // This gives the plain plan, to compare the optimised one with, and gains no speed. It is off because the passes
+    // took 4.6 ms, a fifth, off a workflow's median in the one round of three that every build passed. Turn it on to
+    // measure a pass, or if you suspect one of a bug. See `journal/rewrites.md`.
     #[arg(long, value_name = "PASS", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
     #[arg(default_missing_value = ALL, value_parser = names())]
     no_optimise: Vec<String>,

@@ -29,6 +29,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "data")]
     anchor: Option<PathBuf>,
     /// The data and the anchors may both come from a backup or a snapshot, so make the anchors blank
+    // This keeps a replica from vouching for writes that it has lost, when its anchor is as old as its data. It is off
+    // because an anchor is what exposes old data, so a good one must not be erased. Turn it on once, after a whole
+    // machine is restored. There is no gain to measure. See `journal/prepare-and-init.md`.
     #[arg(long)]
     restored: bool,
 }

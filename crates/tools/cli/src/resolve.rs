@@ -21,6 +21,6 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let node = Admin::new(&cluster, TIMEOUT)?.resolve(&args.key, args.status, &args.body)?;
-    println!("{} has logged your answer, unless the service's own came first.", node.name);
+    println!("{} has logged your answer.", node.name);
     Ok(())
 }

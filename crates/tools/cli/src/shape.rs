@@ -7,10 +7,12 @@ use clap::builder::RangedU64ValueParser;
 #[group(skip)]
 pub struct Args {
     /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later
+    // `becalm_cluster::DEFAULT_GROUPS` says what more gain, why there is one, and when to ask for more.
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=becalm_cluster::MAX_GROUPS as u64))]
     pub groups: Option<usize>,
     /// The roles whose nodes serve HTTP themselves: `all` (if no value is given), `none`, or a list with commas. With
     /// fronts there are no gateways, unless --nodes asks for some
+    // `becalm_cluster::DEFAULT_FRONTS` says what they gain, why they are off, and when to ask for them.
     #[arg(long, value_name = "ROLES", num_args = 0..=1, require_equals = true, default_missing_value = "all")]
     pub fronts: Option<Fronts>,
 }

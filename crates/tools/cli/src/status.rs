@@ -29,9 +29,15 @@ pub struct Args {
     wait: u32,
     /// Ask only that it be safe to stop the next node of a rolling restart: every node is up, caught up and can reach
     /// every replica, and every leader is elected. Stuck calls and the like are shown, but do not count
+    // This lets a rolling restart go on past trouble that no restart cures. It is off because that trouble still needs
+    // an operator. Turn it on in the scripts that restart nodes. There is no gain to measure. See
+    // `journal/failover.md`.
     #[arg(long)]
     ready: bool,
     /// With --ready, pass although replicas lack a version that is served, as in the restart that gives it to them
+    // This lets the restart that gives replicas a missing version go on. It is off because it would hide that state
+    // from any other restart. Turn it on only when `status` advises it. There is no gain to measure. See
+    // `journal/bugs/211-status-passes-without-a-version.md`.
     #[arg(long, requires = "ready")]
     despite_versions: bool,
     /// A node that takes longer to answer is down

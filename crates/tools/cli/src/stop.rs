@@ -11,6 +11,9 @@ pub struct Args {
     #[arg(long)]
     node: Vec<String>,
     /// Kill the nodes at once. Otherwise they hand over what they lead, and finish the requests that they have begun
+    // This saves the wait for a drain, which is 15 s at most; the time saved was not measured. It is off because a
+    // killed node breaks the requests that it has begun, and a drained leader broke none. Turn it on for a node that
+    // hangs, or to test a crash. See `journal/failover.md`.
     #[arg(long)]
     kill: bool,
 }

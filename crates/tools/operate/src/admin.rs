@@ -1,11 +1,12 @@
 //! Asks nodes on their admin ports.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use becalm_cluster::{AdminAnswer, AdminRequest, Cluster, Key, Node, nonce};
-use becalm_node::Status;
+use becalm_node::{ResolveRefusal, Status};
 use serde::de::DeserializeOwned;
 
 /// Each takes a thread and a socket, and many systems allow a process only 1,024 open files.
@@ -14,8 +15,13 @@ const MOST_AT_ONCE: usize = 400;
 /// How long a command waits for each answer.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
 /// Another operator's command, a restart or its age can change a node's challenge before it is met. A refusal is not
-/// signed, and may hide that the command was carried out, so every command must be harmless to repeat.
-const ATTEMPTS: usize = 3;
+/// signed, and may hide that the command was carried out, so a command that is repeated must be harmless to repeat.
+/// A request is repeated for this long, provided that the challenge has changed each time.
+const CONTENTION_LIMIT: Duration = Duration::from_secs(10);
+/// It is also repeated this often, since each refusal shows that another command has got through, however slowly.
+const LEAST_REPEATS: usize = 300;
+/// The pause before a repeat is random, and up to this long, so that commands which have collided draw apart.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
 /// A node's status, or why it gave none.
 pub type Answer = Result<Status, String>;
@@ -64,6 +70,18 @@ impl<'a> Admin<'a> {
             .with_context(|| format!("cannot tell `{}`", node.name))
     }
 
+    /// Sends a `resolve`, and gives the leader's reason if it has refused that.
+    pub(crate) fn propose(&self, leader: &Node, command: &str) -> Result<Option<ResolveRefusal>> {
+        let answer = self.send(leader, "POST", "/resolve", command.as_bytes());
+        let answer = answer.with_context(|| format!("cannot tell `{}`", leader.name))?;
+        serde_json::from_slice(&answer).context("it does not answer as a node does")
+    }
+
+    /// Asks the leader that was told this `resolve` or `cancel` whether it took effect.
+    pub(crate) fn confirms(&self, leader: &Node, command: &str) -> Result<bool> {
+        Ok(self.send(leader, "POST", "/confirm", command.as_bytes())? == b"true")
+    }
+
     fn ask(&self, node: &Node) -> Result<Status> {
         self.get(node, "/status")
     }
@@ -75,8 +93,15 @@ impl<'a> Admin<'a> {
     /// Signs the request, and gives the body of a successful response that the node has signed.
     fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
         let base = format!("http://{}", self.cluster.machine_of(node).endpoint(node.admin_port));
-        for _ in 0..ATTEMPTS {
+        let (deadline, mut refused) = (Instant::now() + CONTENTION_LIMIT, None);
+        let mut repeats = 0;
+        loop {
             let challenge = &self.agent.get(format!("{base}/challenge")).call()?.body_mut().read_to_string()?;
+            ensure!(
+                refused.as_ref() != Some(challenge),
+                "it has another name, or another `admin_key` than {}",
+                self.cluster.secrets_file().display()
+            );
             let signature = self.key.sign(&AdminRequest { node: &node.name, challenge, method, target, body }.parts());
             let request = ureq::http::Request::builder().method(method).uri(format!("{base}{target}"));
             let authorization = format!("Bearer {signature}.{}", nonce());
@@ -84,8 +109,16 @@ impl<'a> Admin<'a> {
             if response.status() != 401 {
                 return self.verify(&authorization, response);
             }
+            // A refusal may hide that the call was halted, and the repeat would then be taken for a second command.
+            ensure!(target != "/resolve", "it asks for a new signature, as when another command has just run");
+            repeats += 1;
+            ensure!(
+                Instant::now() < deadline || repeats < LEAST_REPEATS,
+                "its challenge keeps changing, as when many commands run at once"
+            );
+            refused = Some(challenge.clone());
+            std::thread::sleep(LONGEST_PAUSE * (RandomState::new().hash_one(challenge) % 100) as u32 / 100);
         }
-        bail!("it has another name, or another `admin_key` than {}", self.cluster.secrets_file().display())
     }
 
     /// Nothing of an answer is believed, or shown, unless it is the node's own answer to this very request.

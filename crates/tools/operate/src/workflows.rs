@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{MAX_GROUPS, Status, WorkflowPage, WorkflowSummary};
+use becalm_node::{MAX_GROUPS, REMEMBERED_DECISIONS, ResolveRefusal, Status, WaitsFor, WorkflowPage, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -14,7 +14,8 @@ use crate::admin::Admin;
 const ENDING_LIMIT: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const IF_INTERRUPTED: &str = "your decision may not have taken effect. When `becalm status --ready` passes, repeat it for \
-                              whatever `becalm workflows` still lists. This command was interrupted";
+                              whatever `becalm workflows` still lists, but ask the service again before a `resolve`. \
+                              This command was interrupted";
 
 pub struct Leaders<'a> {
     /// Each leader, with the indexes of the groups that it leads.
@@ -71,16 +72,24 @@ impl<'a> Admin<'a> {
         for (leader, groups) in self.leaders().nodes {
             let Some(WorkflowSummary { workflow, .. }) = find(leader, &groups)? else { continue };
             let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
-            self.tell(leader, "/resolve", &command.to_string()).context(IF_INTERRUPTED)?;
+            if let Some(refusal) = self.propose(leader, &command.to_string()).context(IF_INTERRUPTED)? {
+                bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal));
+            }
             let deadline = Instant::now() + ENDING_LIMIT;
             while let Some(listed) = look_twice(|| find(leader, &[group_of(workflow)])).context(IF_INTERRUPTED)? {
                 ensure!(
                     listed.decision_waits_for.is_some(),
-                    "the call is still stuck: that status and body match no `answer` of the program's service"
+                    "the call is still stuck, and your answer is not waiting. Another command may have withdrawn it"
                 );
                 ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
                 std::thread::sleep(BETWEEN_LOOKS);
             }
+            ensure!(
+                self.confirms(leader, &command.to_string()).context(IF_INTERRUPTED)?,
+                "the call has ended, but `{}` does not confirm that it was by your answer. The service's own, or another \
+                 command's, may have come first. Ask the service what became of {key} before you act on your answer",
+                leader.name
+            );
             return Ok(leader);
         }
         bail!("no node that answers has a stuck call with the key {key}. It may have ended, or not be stuck yet")
@@ -99,10 +108,28 @@ impl<'a> Admin<'a> {
                 "workflow {number} has made an external call and may yet finish, or is not waiting"
             );
         }
-        for (number, (leader, _)) in &listed {
-            self.tell(leader, "/cancel", &json!({ "workflow": number }).to_string()).context(IF_INTERRUPTED)?;
+        let command = |number: u64| json!({ "workflow": number }).to_string();
+        let mut unconfirmed = Vec::new();
+        for some in Vec::from_iter(listed.keys().copied()).chunks(REMEMBERED_DECISIONS) {
+            for &number in some {
+                self.tell(listed[&number].0, "/cancel", &command(number)).context(IF_INTERRUPTED)?;
+            }
+            self.wait_for_end(replica, some)?;
+            for &number in some.iter().filter(|it| is_a_workflow(&listed[it].1)) {
+                if !self.confirms(listed[&number].0, &command(number)).context(IF_INTERRUPTED)? {
+                    unconfirmed.push(number);
+                }
+            }
         }
+        ensure!(
+            unconfirmed.is_empty(),
+            "all have ended, but no leader confirms that these were cancelled: {unconfirmed:?}. Each may have gone on by \
+             itself just before, and have made its calls"
+        );
+        Ok(())
+    }
 
+    fn wait_for_end(&self, replica: &Node, numbers: &[u64]) -> Result<()> {
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
             let first = || Ok(self.workflows_among(replica, numbers)?.into_values().next());
@@ -141,6 +168,24 @@ impl<'a> Admin<'a> {
         );
         Ok(found)
     }
+}
+
+fn explain(refusal: ResolveRefusal) -> &'static str {
+    match refusal {
+        ResolveRefusal::FitsNoAnswer => {
+            "the call is still stuck: that status and body match no `answer` of the program's service"
+        }
+        ResolveRefusal::MayBeInFlight => {
+            "your answer was not taken, because an attempt at this call may still be open at its service, or may \
+             have been made since you asked it. The call is being halted. Wait until `becalm workflows --json` no longer says `may_be_in_flight`, which takes \
+             about half a minute. If the call is still listed, ask the service again, and only then repeat this command"
+        }
+    }
+}
+
+/// The list also has keys in doubt and forgotten takes, which make no calls and have no answers.
+fn is_a_workflow(listed: &WorkflowSummary) -> bool {
+    listed.waits_for != WaitsFor::Operator || !listed.identity.is_empty()
 }
 
 /// A list misses a workflow that is suspended between two of its pages, so one look cannot show that it has gone.

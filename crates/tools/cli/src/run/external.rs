@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use becalm_interpret::{Context, ExternalCall, Outcome};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
-use hyper::body::Bytes;
+use hyper::body::{Body, Bytes};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -19,6 +19,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// As in a cluster, a longer response does not resolve a call.
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
+const MAX_HEADERS: usize = 1024;
 
 pub struct External {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
@@ -32,7 +33,7 @@ impl External {
         let tls = HttpsConnectorBuilder::new().with_provider_and_webpki_roots(rustls::crypto::ring::default_provider());
         let connector = tls.expect("ring supports the default versions of TLS").https_or_http().enable_http1().build();
         External {
-            client: Client::builder(TokioExecutor::new()).build(connector),
+            client: Client::builder(TokioExecutor::new()).http1_max_headers(MAX_HEADERS).build(connector),
             run: RandomState::new().hash_one(()),
         }
     }
@@ -45,7 +46,10 @@ impl External {
         let (started, mut pause) = (Instant::now(), FIRST_PAUSE);
         while started.elapsed().as_secs() < service.retry_seconds {
             let trouble = match timeout(ATTEMPT_TIMEOUT, self.send(call, &key)).await {
-                Ok(Ok((status, body))) => match call.outcome(context, status, &body) {
+                Ok(Ok((status, body, true))) if may_be_cut(&body, service.is_decided_by(status, context.program)) => {
+                    "a response with no length may have been cut short".to_owned()
+                }
+                Ok(Ok((status, body, _))) => match call.outcome(context, status, &body) {
                     Some(outcome) => return outcome,
                     None => format!("a response with status {status} fits none of its answers"),
                 },
@@ -60,17 +64,37 @@ impl External {
         std::future::pending().await
     }
 
-    async fn send(&self, call: &ExternalCall, key: &str) -> Result<(u16, Bytes), Box<dyn Error + Send + Sync>> {
+    /// Returns the response's status, its body, and whether only the closing of the connection ended that.
+    async fn send(&self, call: &ExternalCall, key: &str) -> Result<(u16, Bytes, bool), Box<dyn Error + Send + Sync>> {
         let mut request = Request::builder()
             .method(call.method.name())
             .uri(&call.url)
             .header("content-type", call.content_type)
+            .header("content-length", call.body.len())
             .header("idempotency-key", key);
         if let Some(authorization) = &call.authorization {
             request = request.header("authorization", authorization);
         }
-        let response = self.client.request(request.body(Full::from(call.body.clone()))?).await?;
+        let request = request.body(Full::from(call.body.clone()))?;
+        if has_a_bad_port(request.uri()) {
+            return Err("the address has a port that is not a number from 0 to 65535".into());
+        }
+        let response = self.client.request(request).await?;
         let status = response.status().as_u16();
-        Ok((status, Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes()))
+        let codings = response.headers().get_all("transfer-encoding").iter().next_back();
+        let is_chunked = codings.is_some_and(|it| it.as_bytes().to_ascii_lowercase().ends_with(b"chunked"));
+        let is_unframed = !is_chunked && response.body().size_hint().exact().is_none();
+        Ok((status, Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes(), is_unframed))
     }
+}
+
+/// The HTTP library takes such a port for none, and would send the call and its secret to the scheme's usual one.
+fn has_a_bad_port(uri: &hyper::Uri) -> bool {
+    let after_host = uri.authority().and_then(|it| it.as_str().rsplit('@').next()?.strip_prefix(it.host()));
+    after_host.is_some_and(|it| it.len() > 1) && uri.port().is_none()
+}
+
+/// Whether this body could be the start of a longer one that means something else.
+fn may_be_cut(body: &[u8], status_decides: bool) -> bool {
+    body.last().map_or(!status_decides, u8::is_ascii_digit)
 }

@@ -142,6 +142,15 @@ impl Fleet {
         printed(&output)
     }
 
+    /// Runs a `resolve` that must succeed, once no attempt can be open. The lead may have moved since the call began.
+    #[track_caller]
+    pub fn resolves(&self, words: &str) {
+        let output = crate::operations::wait_for(|| {
+            Some(self.becalm(words)).filter(|it| !printed(it).contains("may still be open"))
+        });
+        assert!(output.status.success(), "becalm {words}: {}", printed(&output));
+    }
+
     /// What a command that must fail has printed.
     #[track_caller]
     pub fn fails(&self, words: &str) -> String {

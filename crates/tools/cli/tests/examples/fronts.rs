@@ -71,7 +71,7 @@ fn the_workflows_of_every_group_are_listed_cancelled_and_resolved() {
     fleet.ok(&format!("cancel . desk-1 {}", numbers.join(" ")));
     (0..DESKS).for_each(|desk| assert_eq!(fleet.client(2).send(&queue(desk)).1["code"], "cancelled"));
     for key in calling.iter().map(|it| it["stuck_call"]["idempotency_key"].as_str().unwrap()) {
-        fleet.ok(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
+        fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
     }
     (0..DESKS / 4).for_each(|guest| assert_eq!(send(&fleet, &invite(guest)), json!({"id": "by-hand"})));
 }

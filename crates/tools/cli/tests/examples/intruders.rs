@@ -70,7 +70,7 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
     let (file, key) = (with_another(&fleet, "admin_key", WRONG_KEY), stuck["idempotency_key"].as_str().unwrap());
     assert!(printed(&fleet.becalm(&format!("status {file}"))).contains("another `admin_key`"));
     assert!(!fleet.becalm(&format!(r#"resolve {file} {key} --status 200 --body {{"id":"forged"}}"#)).status.success());
-    fleet.ok(&format!(r#"resolve . {key} --status 200 --body {{"id":"true"}}"#));
+    fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"true"}}"#));
     assert_eq!(send(&fleet, "PUT /invitations/ann {}"), json!({"id": "true"}));
 }
 

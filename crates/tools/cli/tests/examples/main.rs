@@ -4,6 +4,7 @@ mod accepted_edits;
 mod chat;
 mod client;
 mod cluster;
+mod cut_responses;
 #[cfg(target_os = "linux")]
 mod draining;
 #[cfg(target_os = "linux")]

@@ -58,7 +58,7 @@ fn swapping_two_keys_in_a_list_does_not_resolve_the_other_call() {
     assert_eq!(fleet.status()["stuck_calls"].as_array().unwrap().len(), 2);
 
     divert(&fleet, |_, response| response);
-    fleet.ok(&resolve);
+    fleet.resolves(&resolve);
     assert_eq!(send(&fleet, "PUT /invitations/ann {}"), json!({"id": "ann"}));
 }
 

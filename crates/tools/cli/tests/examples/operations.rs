@@ -200,7 +200,7 @@ fn a_stuck_call_is_shown_and_resolved_and_no_secret_is() {
 
         let unfitting = fleet.becalm(&format!("resolve . {key} --status 500 --body {{}}"));
         assert!(!unfitting.status.success() && printed(&unfitting).contains("still stuck"));
-        fleet.ok(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
+        fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
         assert_eq!(receipt.join().unwrap(), json!({"id": "by-hand"}));
     });
     fleet.await_health();
@@ -264,6 +264,54 @@ fn a_cancellation_names_the_replica_that_it_waits_for() {
     // The command must be repeated if the lead has moved meanwhile.
     wait_for(|| (fleet.becalm(&command).status.success() || fleet.status()["healthy"] == true).then_some(()));
     assert_eq!(fleet.client(1).send(queue).1["code"], "cancelled");
+}
+
+/// Both commands wait for a replica that is away, and only one answer can count.
+#[test]
+fn a_resolve_succeeds_only_if_its_own_answer_counted() {
+    let fleet = Fleet::running();
+    send(&fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
+    let invitation = "PUT /invitations/ann {}";
+    fleet.client(1).assert_waits(invitation);
+    fleet.stop(3);
+    let stuck_key = || Some(fleet.status()["stuck_calls"][0]["idempotency_key"].as_str()?.to_owned());
+    let key = wait_for(stuck_key);
+    let resolve =
+        |id| fleet.becalm(&format!(r#"resolve . {key} --status 200 --body {{"id":"{id}"}}"#)).status.success();
+    let succeeded = std::thread::scope(|scope| {
+        let commands = ["one", "two"].map(|id| scope.spawn(move || resolve(id).then_some(id)));
+        std::thread::sleep(Duration::from_secs(1));
+        fleet.start_prepared(3);
+        commands.map(|command| command.join().unwrap())
+    });
+    // Both are lost if the lead has moved meanwhile.
+    wait_for(|| (resolve("three") || fleet.status()["healthy"] == true).then_some(()));
+    let receipt = send(&fleet, invitation);
+    succeeded.into_iter().flatten().for_each(|id| assert_eq!(receipt["id"], id));
+}
+
+#[test]
+fn commands_that_run_at_once_do_not_refuse_one_another() {
+    let fleet = &Fleet::running();
+    let desks = 0..64;
+    std::thread::scope(|scope| {
+        for desk in desks.clone() {
+            scope.spawn(move || fleet.client(1).assert_waits(&format!(r#"POST /desks/d{desk}/queue {{"id": 1}}"#)));
+        }
+    });
+    let list = || -> Vec<Value> {
+        fleet.ok("workflows . --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+    let are_waiting = |all: &Vec<Value>| all.iter().filter(|it| it["may_be_cancelled"] == true).count() == desks.len();
+    let listed = wait_for(|| Some(list()).filter(are_waiting));
+    std::thread::scope(|scope| {
+        for row in &listed {
+            scope.spawn(move || {
+                let said = printed(&fleet.becalm(&format!("cancel . desk-1 {}", row["workflow"])));
+                assert!(!said.contains("admin_key") && !said.contains("challenge"), "{said}");
+            });
+        }
+    });
 }
 
 fn assert_no_secret_shows(fleet: &Fleet) {

@@ -86,6 +86,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A rule is over its budget, so some derived facts are missing",
             "The node's log names the state. Give the nodes more `memory` and restart each; the rule then tries those keys again.",
         ),
+        "workflows_unexamined" => (
+            "A new leader has yet to examine the workflows that it took over",
+            "Some of them may be stuck. This passes by itself, and `becalm workflows` lists them meanwhile.",
+        ),
         "lacks_version" => (
             "A leader lacks a version that a gateway or a front serves",
             "Give every node a build that has it, or `serve` one that all have. The manual upgrades in two passes.",
@@ -121,9 +125,17 @@ mod tests {
         assert!(report(well()).healthy);
         assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
 
-        let (idempotency_key, forgotten_calls) = ("k".into(), Vec::new());
-        let call =
-            StuckCall { workflow: 1, idempotency_key, seconds: 61, expired: false, withheld: false, forgotten_calls };
+        let (idempotency_key, forgotten_calls, may_have_been_decided) = ("k".into(), Vec::new(), false);
+        let call = StuckCall {
+            workflow: 1,
+            idempotency_key,
+            seconds: 61,
+            expired: false,
+            withheld: false,
+            forgotten_calls,
+            may_have_been_decided,
+            may_be_in_flight: false,
+        };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
             (Status { disk_unreadable: true, ..well() }, "replace it before any other"),
@@ -134,6 +146,7 @@ mod tests {
             (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),
+            (Status { workflows_unexamined: true, ..well() }, "passes by itself"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
             (Status { unreachable_shards: 1, ..well() }, "mend the network"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),

@@ -173,6 +173,9 @@ fn describe_clock(WrongClock { machine, seconds_ahead }: &WrongClock) -> String 
 
 fn describe_call(Stuck { node, call }: &Stuck) -> String {
     let fate = match (call.expired, call.withheld) {
+        (true, _) if call.may_have_been_decided => {
+            "no longer retried, since a forced recovery may have forgotten a `resolve` or a `cancel`"
+        }
         (true, _) => "no longer retried",
         (_, true) => "withheld, since both its address and its secret differ from this node's",
         _ => "still retried",

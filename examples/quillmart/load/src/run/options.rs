@@ -43,6 +43,9 @@ pub struct Options {
     pub impatient: bool,
     /// After a 503, wait as long as `Retry-After` says. Otherwise clients come back after a second (300 ms if they are
     /// impatient), whatever it says.
+    // Under an earlier design of admission, this cut the recovery from a surge from 5 s to 1 s in one run, and gained
+    // nothing in a larger surge. It is off because such a run is not the standard traffic. Turn it on to see an
+    // overload with polite clients. See `journal/admission.md`.
     #[arg(long, help_heading = "Other traffic")]
     pub obedient: bool,
     /// After the measured time, go on with a flash sale, which is checked but not held to the limits on latency.
@@ -65,6 +68,8 @@ pub struct Options {
     #[arg(long = "outside-fault", value_name = "TEXT", help_heading = "Faults")]
     pub outside_faults: Vec<String>,
     /// The outside faults kill no gateway, so hold even a request whose gateway was silent to the limits.
+    // This makes the verdict stricter, and gains nothing to measure. It is off because a fault from outside may kill a
+    // gateway, whose requests nobody could answer. Turn it on when none does. See `journal/worst-moments.md`.
     #[arg(long, help_heading = "Faults")]
     pub gateways_stay_up: bool,
     /// While settling, how long to go on without a single final answer.
@@ -76,9 +81,14 @@ pub struct Options {
     pub connections: usize,
     /// Send the traffic over this many connections of HTTP/2, in clear text, over all generators and gateways. The number
     /// is rounded up to share out evenly, and the report gives it. Preparing and settling still use HTTP/1.1.
+    // Over 16 connections, 200,000 requests a second passed two runs of three, where HTTP/1.1 passed 160,000 in one. It
+    // is off so that results compare with earlier ones. Turn it on to stand in for a load balancer that speaks HTTP/2.
+    // See `journal/http2.md`.
     #[arg(long, value_name = "CONNECTIONS", help_heading = "The generator")]
     pub http2: Option<NonZero<usize>>,
     /// Give each thread a core, from the first that this process may use. Linux otherwise leaves two on one core at times.
+    // This took the generator's own lag from over 100 ms at p99 to 0.5 ms. It is off because it suits only cores that
+    // nothing else uses. Turn it on for high rates, with such cores. See `journal/generator.md`.
     #[arg(long, help_heading = "The generator")]
     pub pin: bool,
     /// Keep the history in this folder, about 60 bytes a request. [default: a temporary one]
