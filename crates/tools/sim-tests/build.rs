@@ -27,9 +27,10 @@ const PROGRAMS: [(&str, &str); 16] = [
     ("stateless", "stateless.calm"),
 ];
 
-/// Copies of examples that have been edited since seeds were pinned on them.
-const PINNED: [(&str, &str); 5] = [
+/// Copies of programs that may have changed since seeds were pinned on them.
+const PINNED: [(&str, &str); 6] = [
     ("pinned_auction", "pinned/auction.calm"),
+    ("pinned_busy_keys", "pinned/busy_keys.calm"),
     ("pinned_chat", "pinned/chat.calm"),
     ("pinned_ledger", "pinned/ledger.calm"),
     ("pinned_poll", "pinned/poll.calm"),

@@ -29,6 +29,8 @@ pub(crate) struct Path {
     pub racy: bool,
     /// Whether settings are used before `once`. Nothing is counted there then, and no `once` is left to chance.
     uses_settings: bool,
+    /// Whether a merge that was turned away may have counted all the same, so that no increment or `once` may follow.
+    may_have_counted: bool,
     /// Whether a merge was turned away, after which there can be no success to report.
     refused: bool,
     /// How many arms deep it is.
@@ -98,7 +100,8 @@ impl Generator {
     /// Gives nothing if the kind of step that it chose is not allowed here.
     fn any_step(&mut self, path: &mut Path) -> Option<String> {
         let state = self.dice.below(self.states.len());
-        let may_repeat = path.once.is_none() && (path.uses_settings || path.racy && self.has_effect);
+        let may_repeat =
+            path.once.is_none() && (path.uses_settings || path.may_have_counted || path.racy && self.has_effect);
         let may_touch = self.states[state].seal().is_none() || path.holds.is_empty();
         match self.dice.below(if path.once.is_some() { 16 } else { 10 }) {
             0 | 1 => Some(self.local_step(path)),
@@ -179,17 +182,20 @@ impl Generator {
 
     fn merge_step(&mut self, path: &mut Path, state: StateId) -> String {
         self.has_effect |= path.racy && self.states[state].counts();
-        let mut step = self.scoped(|this| {
+        let (mut step, counts, has_clauses) = self.scoped(|this| {
             let mut walk = if this.dice.percent(70) { this.walk_any().unwrap_or_default() } else { Walk::default() };
             walk.clauses.extend(this.dice.percent(25).then(|| this.clauses(&this.key_type(state), 0)));
             let key = if walk.clauses.is_empty() { this.key(path, state) } else { this.value(&this.key_type(state)) };
             let (index, id) = (this.indexed(path, state, &key), this.dice.pick(&path.params).0);
-            [vec![this.merge(state, &index, &id, &walk)], walk.clauses].concat().join(" ")
+            let (merge, leaf) = this.merge(state, &index, &id, &walk);
+            let has_clauses = !walk.clauses.is_empty();
+            ([vec![merge], walk.clauses].concat().join(" "), leaf == Lattice::Counter, has_clauses)
         });
         let refusals = [("sealed", self.states[state].seal().is_some()), ("full", self.states[state].is_limited())];
         for (outcome, _) in refusals.into_iter().filter(|(_, can_happen)| *can_happen) {
             path.racy = true;
-            step += &self.arm(&Path { refused: true, ..path.clone() }, outcome, None);
+            let may_have_counted = path.may_have_counted || counts && (outcome == "full" || has_clauses);
+            step += &self.arm(&Path { refused: true, may_have_counted, ..path.clone() }, outcome, None);
         }
         step
     }

@@ -89,8 +89,9 @@ impl Generator {
         })
     }
 
-    /// `merge … into state[key].path [by …]`, without clauses. `id` is some data of the event.
-    pub(crate) fn merge(&mut self, state: StateId, index: &str, id: &str, walk: &Walk) -> String {
+    /// `merge … into state[key].path [by …]`, without clauses, and the lattice at the end of its path.
+    /// `id` is some data of the event.
+    pub(crate) fn merge(&mut self, state: StateId, index: &str, id: &str, walk: &Walk) -> (String, Lattice) {
         let state = self.states[state].clone();
         let (path, leaf) = self.path(state.lattice().unwrap_or(&Lattice::Counter));
         let value = match (&leaf, &walk.moving) {
@@ -104,7 +105,7 @@ impl Generator {
             let more = self.dice.percent(60).then(|| self.common_type()).map(|ty| self.value(&ty));
             merge += &more.map_or(format!(" by {id}"), |more| format!(" by {{ id: {id}, more: {more} }}"));
         }
-        merge
+        (merge, leaf)
     }
 
     /// A way to one of the lattice's leaves.
@@ -140,7 +141,7 @@ impl Generator {
             _ => clause.clone(),
         }));
         let index = format!("[{}]", self.value(&target_key));
-        steps.push(self.merge(target, &index, &key, &walk));
+        steps.push(self.merge(target, &index, &key, &walk).0);
         (self.in_rule, self.recursive) = (false, false);
         steps.join("\n  |> ")
     }

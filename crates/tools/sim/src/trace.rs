@@ -55,7 +55,7 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
                 Trace::Errored { run } => (run, "has errored after a call".to_owned()),
                 Trace::MergeIntended { run, step } => (run, format!("has logged its merge at step {step}")),
-                Trace::Cancelled { run } => (run, "is cancelled".to_owned()),
+                Trace::Cancelled { run, .. } => (run, "is cancelled".to_owned()),
                 Trace::Finished { run } => (run, "is over".to_owned()),
                 Trace::Logged { run, step: CLEANUP_STEP, .. } => (run, "has released its holds".to_owned()),
                 Trace::Logged { run, step, outcome } => {

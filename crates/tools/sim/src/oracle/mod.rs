@@ -105,6 +105,15 @@ impl<'s> Case<'s> {
         counts: &mut Counts,
     ) -> Result<(), Violation> {
         largest_keys.into_iter().try_for_each(|(table, (facts, key))| {
+            // A key's reservations have the same bound. They are stored under the table 0, and their name is its table, its
+            // name and the nonce of a founding.
+            // Only facts count as having reached it.
+            let (table, key, counts) = match key.split_first_chunk() {
+                Some((&table_of_key, name)) if table == 0 => {
+                    (TableId::from_be_bytes(table_of_key), name[..name.len() - 8].into(), &mut Counts::default())
+                }
+                _ => (table, key, &mut *counts),
+            };
             bounds::check_replica(&self.judge, &(self.judge.state(table), key), facts, counts)
         })
     }

@@ -193,11 +193,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             _ => "without holds",
         };
         self.counts.add(format!("workflow: abandoned {stage}"), 1);
-        Ok(Answer::problem(
-            500,
-            "abandoned",
-            "This request failed after a call that may have taken effect, and an operator has ended it.",
-        ))
+        Ok(abandoned())
     }
 
     /// Replays a cancelled workflow. The workflow stops where it was, and its holds are judged as released there.
@@ -207,6 +203,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         require!(call.is_none(), "nothing is cancelled after a call", "it had done {call:?}");
         let has_held = workflow.steps.iter().any(|it| matches!(it.op, Op::Seal { .. } | Op::Take { .. }));
         self.counts.add(if has_held { "workflow: cancelled after a seal or a take" } else { "workflow: cancelled" }, 1);
+        if workflow.is_in_doubt {
+            self.counts.add("workflow: abandoned after a forced recovery", 1);
+            return Ok(abandoned());
+        }
         Ok(Answer::problem(409, "cancelled", "An operator cancelled this request while it was waiting."))
     }
 
@@ -392,4 +392,10 @@ fn variant_name(outcome: &Outcome) -> &'static str {
         Outcome::Short(_) => "short",
         _ => "done",
     }
+}
+
+fn abandoned() -> Answer {
+    let detail =
+        "This request may have made a call that took effect. It could not finish, and an operator has ended it.";
+    Answer::problem(500, "abandoned", detail)
 }

@@ -47,6 +47,8 @@ pub struct Workflow<'h> {
     pub finished: Moment,
     /// When an operator's cancellation reached the log.
     pub cancelled: Option<Moment>,
+    /// Whether its cancellation says that a forced recovery may have forgotten something of it.
+    pub is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,11 +170,10 @@ impl<'h> Runs<'h> {
                 Entry::Traced(_, Trace::Finished { run }) => {
                     _ = runs.workflows.entry(*run).and_modify(|it| it.finished = moment)
                 }
-                Entry::Traced(_, Trace::Cancelled { run }) => {
-                    _ = runs
-                        .workflows
-                        .entry(*run)
-                        .and_modify(|it| (it.cancelled, it.last_logged) = (Some(moment), moment))
+                Entry::Traced(_, Trace::Cancelled { run, is_in_doubt }) => {
+                    _ = runs.workflows.entry(*run).and_modify(|it| {
+                        (it.cancelled, it.last_logged, it.is_in_doubt) = (Some(moment), moment, *is_in_doubt)
+                    })
                 }
                 Entry::EndedAgain { process, run, step, outcome } => {
                     second_ends.entry(*run).or_default().push(SecondEnd { process: *process, step: *step, outcome })
@@ -230,6 +231,7 @@ impl<'h> Workflow<'h> {
             unexpected_steps,
             finished: NEVER,
             cancelled: None,
+            is_in_doubt: false,
         }
     }
 

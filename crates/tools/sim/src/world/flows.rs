@@ -34,6 +34,8 @@ pub struct BegunCall {
     pub at: Micros,
     pub retry_for: Micros,
     pub is_sent: bool,
+    /// Whether the operator has halted it, having found that it was rightly given up.
+    pub is_halted_by_hand: bool,
     pub timekeepers: Option<Vec<Timekeeper>>,
 }
 
@@ -54,8 +56,8 @@ impl Flows {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
             Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
             Trace::MergeIntended { .. } => return false,
-            Trace::Cancelled { run } if !self.cancelled.insert(*run) => return false,
-            Trace::Cancelled { run } => {
+            Trace::Cancelled { run, .. } if !self.cancelled.insert(*run) => return false,
+            Trace::Cancelled { run, .. } => {
                 self.waiting.remove(run);
                 self.progress += 1;
             }
@@ -92,7 +94,17 @@ impl Flows {
                 if self.calls.iter().any(|it| (it.run, it.step) == (run, step) && it.call == **call) => {}
             (_, Op::Call { call, retry_seconds, .. }) => {
                 let (call, retry_for) = ((**call).clone(), retry_seconds.saturating_mul(SECOND));
-                self.calls.push(BegunCall { run, step, call, at: now, retry_for, is_sent: false, timekeepers: None });
+                let (is_sent, is_halted_by_hand, timekeepers) = (false, false, None);
+                self.calls.push(BegunCall {
+                    run,
+                    step,
+                    call,
+                    at: now,
+                    retry_for,
+                    is_sent,
+                    is_halted_by_hand,
+                    timekeepers,
+                });
             }
             _ => {}
         }

@@ -30,6 +30,8 @@ pub struct Machine {
     /// `None` while it is down.
     pub node: Option<Node>,
     pub process: Process,
+    /// When its latest process began to work, or was last seen on probation.
+    pub started_at: Micros,
     pub disk: Disk,
     /// `None` if work takes no time, as it does in all but an overload scenario.
     pub cpu: Option<Cpu>,
@@ -79,6 +81,7 @@ impl Machine {
             is_optimised: true,
             node: None,
             process: Process { node, starts: 0 },
+            started_at: 0,
             disk: Disk::default(),
             cpu: None,
             clock: Clock::RIGHT,
@@ -150,6 +153,7 @@ impl World<'_> {
             machine.deaf_until = if random.chance(0.5) { machine.paused_until } else { 0 };
             self.counts.add("world: slow starts", 1);
         }
+        machine.started_at = self.now.max(machine.paused_until);
         let now = machine.clock.read(self.now);
         let mut faults = scenario.targeted.iter().flat_map(|targeted| &targeted.faults);
         machine.recording = faults
@@ -189,7 +193,11 @@ impl World<'_> {
     }
 
     pub(super) fn handle(&mut self, id: NodeId, input: Input) {
+        self.look_for_doubt(id);
         let machine = &mut self.machines[id as usize];
+        if machine.node.as_ref().is_some_and(Node::is_on_probation) {
+            machine.started_at = machine.started_at.max(self.now);
+        }
         let input = if self.reuses_ids { machine.request_ids.translate_input(input) } else { Some(input) };
         let Some(input) = input else { return };
         machine.record(self.now, || Step::of(&input));
@@ -295,6 +303,7 @@ impl World<'_> {
                 _ => self.perform(random, id, effect),
             }
         }
+        self.look_for_doubt(id);
         self.begin_sync(random, id);
     }
 
@@ -330,8 +339,10 @@ impl World<'_> {
             Effect::Notice(notice) => {
                 let founded = self.scenario.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
                 founded.into_iter().for_each(|(shard, _)| self.flows.limits.note_founding(shard));
+                founded.into_iter().for_each(|(shard, _)| self.doubts.note_founding(shard));
                 self.remark(format!("node {id} says: {notice}"))
             }
+            Effect::Trace(trace) if let Err(violation) = self.doubts.follow(&trace) => self.violation = Some(violation),
             Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
                 self.note_timekeepers(id, &trace);

@@ -6,6 +6,7 @@ mod clock;
 mod cpu;
 mod crowd;
 mod disk;
+mod doubts;
 mod expiry;
 mod failover;
 mod flows;
@@ -73,8 +74,7 @@ pub struct World<'s> {
     fair_from: Micros,
     /// When each group was last seen with too few voters to have a leader.
     lacked_voters_at: BTreeMap<GroupId, Micros>,
-    /// The shards that have been forced to recover.
-    forced_shards: BTreeSet<Shard>,
+    doubts: doubts::Doubts,
     /// The indexes of the faults that are waiting for their triggers.
     armed: Vec<usize>,
     barriers: Vec<Barrier>,
@@ -150,7 +150,7 @@ impl<'s> World<'s> {
             fault_phase_ends: 0,
             fair_from: 0,
             lacked_voters_at: BTreeMap::new(),
-            forced_shards: BTreeSet::new(),
+            doubts: Default::default(),
             armed: Vec::new(),
             barriers: Vec::new(),
             isolated: BTreeSet::new(),

@@ -20,7 +20,7 @@ impl World<'_> {
             for &workflow in &status.errored {
                 self.counts.add("operator: ended a workflow that had errored", 1);
                 self.note_decision(node, workflow);
-                self.handle(node, Input::Cancel { workflow });
+                self.cancel(node, workflow);
             }
             // No recovery here forgets anything.
             if let Some(take) = status.forgotten_takes.first() {
@@ -34,6 +34,13 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    fn cancel(&mut self, leader: NodeId, number: u64) {
+        if let Some((shard, _)) = self.scenario.layout.shard_and_index(leader) {
+            self.doubts.note_cancel(Run::Workflow { shard, number });
+        }
+        self.handle(leader, Input::Cancel { workflow: number });
     }
 
     fn note_decision(&mut self, leader: NodeId, number: u64) {
@@ -51,11 +58,11 @@ impl World<'_> {
             let is_awake = self.machines[node as usize].paused_until <= self.now;
             if let Some(status) = self.status(node).filter(|status| status.needs_founding && is_awake) {
                 let after_term = self.nodes().filter_map(|node| Some(self.status(node)?.highest_term)).max();
+                let after_term = after_term.unwrap_or_default();
+                self.note_command_to_found(node, after_term);
                 self.remark(format!("the operator founds the shard of node {node}"));
                 self.counts.add("operator: forced recovery", u64::from(!status.blank));
-                self.forced_shards
-                    .extend(self.scenario.layout.shard_and_index(node).filter(|_| !status.blank).map(|it| it.0));
-                self.handle(node, Input::Found { after_term: after_term.unwrap_or_default(), is_new: status.blank });
+                self.handle(node, Input::Found { after_term, is_new: status.blank });
             }
         }
     }
@@ -82,7 +89,7 @@ impl World<'_> {
         let first = leader.workflows(Time(clock), 0, 100);
         let pages: Vec<_> = successors(first, |page| leader.workflows(Time(clock), page.next?, 100)).collect();
         for listed in pages.into_iter().flat_map(|page| page.workflows).filter(|_| random.chance(0.5)) {
-            self.handle(node, Input::Cancel { workflow: listed.workflow });
+            self.cancel(node, listed.workflow);
         }
     }
 
@@ -115,15 +122,28 @@ impl World<'_> {
         let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return Ok(()) };
         let run = Run::Workflow { shard, number: stuck.workflow };
         let Some(last) = self.flows.calls.iter().rfind(|begun| begun.run == run) else { return Ok(()) };
-        // After a forced recovery, a call is left to the operator however young it is, if another may have been made.
-        if stuck.forgotten_calls.is_empty() || !self.forced_shards.contains(&shard) {
+        if stuck.may_have_been_decided && !self.doubts.may_have_been_decided(run) {
+            let detail = format!("{run:?} is halted at a call, though no recovery can have forgotten a decision");
+            return Err(Violation::new("only a recovery with no intact replica stops every call", detail));
+        }
+        // After a forced recovery, a call is left to the operator however young it is, if something may have taken its place.
+        let is_in_doubt = stuck.may_have_been_decided || !stuck.forgotten_calls.is_empty();
+        // A call that the operator has halted stays so, although a replica that comes back may show that it is young.
+        if !last.is_halted_by_hand && (!is_in_doubt || !self.doubts.is_from_before_a_recovery(run)) {
             self.check_expiry(last)?;
         }
         if let Some((status, body)) = self.serve(stuck.idempotency_key.clone(), last.call.clone()) {
             self.counts.add("service: expired calls resolved by hand", 1);
             let StuckCall { workflow, idempotency_key, .. } = stuck;
             self.note_decision(node, workflow);
-            self.handle(node, Input::Resolve { workflow, idempotency_key, status, body });
+            self.flows.calls.iter_mut().rfind(|it| it.run == run).expect("it has begun").is_halted_by_hand = true;
+            let answer =
+                || Input::Resolve { workflow, idempotency_key: idempotency_key.clone(), status, body: body.clone() };
+            self.handle(node, answer());
+            // The first only halts a call that is not halted yet. The service has just been asked, so nothing has changed.
+            if self.machines[node as usize].node.as_ref().is_some_and(|it| it.last_refusal(workflow).is_some()) {
+                self.handle(node, answer());
+            }
         }
         Ok(())
     }

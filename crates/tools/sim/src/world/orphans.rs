@@ -166,7 +166,7 @@ fn logged_endings(history: &History) -> BTreeMap<Run, Vec<Moment>> {
                 Some(Standing::InAStep) => _ = unlogged_cancellations.insert(run, moment),
                 Some(Standing::OffTheLog) => {}
             },
-            Trace::Cancelled { run } => {
+            Trace::Cancelled { run, .. } => {
                 cancelled.insert(run);
                 unlogged_cancellations.remove(run).into_iter().for_each(|at| endings.entry(*run).or_default().push(at));
             }
@@ -223,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_cancellation_counts_only_if_it_is_logged_before_the_workflow_goes_on() {
-        let logged = || (0, Trace::Cancelled { run: RUN });
+        let logged = || (0, Trace::Cancelled { run: RUN, is_in_doubt: false });
         assert_eq!(endings([(0, began()), (0, FINISHED), logged()]), [1]);
         assert_eq!(endings([(0, began()), (0, FINISHED), (0, began()), logged(), (0, FINISHED)]), [4]);
     }

@@ -172,6 +172,11 @@ impl World<'_> {
             loop {
                 let before = self.flows.progress;
                 self.poll_after(QUIET_PERIOD)?;
+                // A workflow whose `cancel` was lost with its leader is halted, and keeps no shard from being quiescent.
+                if self.nodes().any(|node| self.status(node).is_some_and(|it| !it.errored.is_empty())) {
+                    self.operate()?;
+                    self.poll_after(QUIET_PERIOD)?;
+                }
                 self.wait(promise, LIVENESS_TIMEOUT, lacking)?;
                 if self.flows.progress == before {
                     break;

@@ -37,7 +37,11 @@ pub struct Delivery {
 
 impl World<'_> {
     pub(super) fn call(&mut self, random: &mut Random, process: Process, id: CallId, key: String, call: Call) {
-        self.flows.calls.iter_mut().filter(|begun| begun.call == call).for_each(|begun| begun.is_sent = true);
+        self.flows
+            .calls
+            .iter_mut()
+            .filter(|begun| begun.call == call)
+            .for_each(|begun| (begun.is_sent, begun.is_halted_by_hand) = (true, false));
         let profile = &self.fault_phase.profile;
         let latency = match self.in_fault_phase {
             _ if profile.is_exact => profile.service_latency,

@@ -1,0 +1,147 @@
+//! Which workflows a node may treat as in doubt after a forced recovery. Any other must go on as if there had been none.
+//!
+//! This goes by the faults and the commands that the world has dealt, and by what replicas have stored. It never goes by
+//! the reason that a node gives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::{Bytes, MILLISECOND, Micros, NodeId, Op, Run, Shard, StepId, TableId, Term, Trace};
+
+use super::World;
+use crate::Violation;
+use crate::history::Process;
+
+/// Time enough for two replicas that have ended their probation to exchange heartbeats.
+const TIME_TO_MEET: Micros = 500 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Doubts {
+    /// The greatest number of a workflow that has begun a step, in each shard.
+    latest: BTreeMap<Shard, u64>,
+    /// What that was at the shard's last founding. Every later workflow has a greater number.
+    at_founding: BTreeMap<Shard, u64>,
+    /// What it was at the last founding with no intact replica.
+    at_founding_from_old_data: BTreeMap<Shard, u64>,
+    /// The highest term that there was before the shard's last founding.
+    old_terms: BTreeMap<Shard, Term>,
+    /// The replicas that kept their anchors when others lost theirs, and had been in a majority by then.
+    survivors: BTreeMap<Shard, Vec<Process>>,
+    /// The operator's last command to found each shard, until it is carried out.
+    commands: BTreeMap<Shard, Command>,
+    /// The seals that have begun after a founding, and whose outcomes are not logged.
+    sealing: BTreeMap<(Run, StepId), (TableId, Bytes)>,
+    /// The workflows that were sealing a key while some replica had it frozen from before the founding.
+    met_doubt: BTreeSet<Run>,
+    /// The workflows that were from before a recovery when the operator last cancelled them.
+    must_be_abandoned: BTreeSet<Run>,
+    /// Every replica reports a cancellation, and again after a restart. The first report is the one that is judged.
+    cancelled: BTreeMap<Run, bool>,
+}
+
+struct Command {
+    founder: Process,
+    after_term: Term,
+    has_intact_replica: bool,
+}
+
+fn is_up_to(numbers: &BTreeMap<Shard, u64>, run: Run) -> bool {
+    matches!(run, Run::Workflow { shard, number } if numbers.get(&shard).is_some_and(|&it| number <= it))
+}
+
+impl Doubts {
+    pub fn note_founding(&mut self, shard: Shard) {
+        let (command, latest) = (self.commands.remove(&shard), self.latest.get(&shard).map(|&number| (shard, number)));
+        self.survivors.remove(&shard);
+        self.at_founding.extend(latest);
+        self.old_terms.extend(command.as_ref().map(|it| (shard, it.after_term)));
+        if !command.is_some_and(|it| it.has_intact_replica) {
+            self.at_founding_from_old_data.extend(latest);
+        }
+    }
+
+    pub fn note_cancel(&mut self, run: Run) {
+        if self.is_from_before_a_recovery(run) {
+            self.must_be_abandoned.insert(run);
+        }
+    }
+
+    pub fn is_from_before_a_recovery(&self, run: Run) -> bool {
+        is_up_to(&self.at_founding, run)
+    }
+
+    /// Whether the workflow is from before a recovery at which no replica was intact.
+    pub fn may_have_been_decided(&self, run: Run) -> bool {
+        is_up_to(&self.at_founding_from_old_data, run)
+    }
+
+    pub fn follow(&mut self, trace: &Trace) -> Result<(), Violation> {
+        match *trace {
+            Trace::Began { run: run @ Run::Workflow { shard, number }, step, ref op } => {
+                self.latest.entry(shard).and_modify(|it| *it = number.max(*it)).or_insert(number);
+                if let Op::Seal { table, key } = op
+                    && self.at_founding.contains_key(&shard)
+                {
+                    self.sealing.insert((run, step), (*table, key.clone()));
+                }
+            }
+            Trace::Logged { run, step, .. } => _ = self.sealing.remove(&(run, step)),
+            Trace::Cancelled { run, is_in_doubt } if self.cancelled.insert(run, is_in_doubt) != Some(is_in_doubt) => {
+                self.sealing.retain(|(sealer, _), _| *sealer != run);
+                let is_inherited = self.must_be_abandoned.contains(&run);
+                if is_in_doubt && !is_inherited && !self.met_doubt.contains(&run) {
+                    return Err(Violation::new("only a forced recovery brings doubt", format!("{run:?} is abandoned")));
+                }
+                if !is_in_doubt && is_inherited {
+                    let detail = format!("{run:?} is from before a recovery, and is told that it was cancelled");
+                    return Err(Violation::new("a request that may have paid is abandoned", detail));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl World<'_> {
+    /// Notes which replicas are intact, now that these are losing their anchors.
+    pub(super) fn note_survivors(&mut self, losers: &[NodeId]) {
+        let Some((shard, _)) = self.scenario.layout.shard_and_index(losers[0]) else { return };
+        let (replicas, machine) = (self.scenario.layout.replicas(shard), |node: NodeId| &self.machines[node as usize]);
+        let has_met = |node: NodeId, peer: NodeId| {
+            let both_started = machine(node).started_at.max(machine(peer).started_at);
+            machine(node).heard.get(&peer).is_some_and(|&(sent, _)| sent >= both_started + TIME_TO_MEET)
+        };
+        let was_in_a_majority = |node: NodeId| {
+            replicas.iter().filter(|&&peer| peer == node || has_met(node, peer)).count() > replicas.len() / 2
+        };
+        // A machine that is down already names the process that will follow, which will not be a survivor.
+        let survives = |node: NodeId| !losers.contains(&node) && machine(node).is_up() && was_in_a_majority(node);
+        let survivors = replicas.iter().filter(|&&node| survives(node));
+        self.doubts.survivors.insert(shard, survivors.map(|&node| machine(node).process).collect());
+    }
+
+    /// A survivor is intact until it restarts, or until an earlier founder has stopped it.
+    pub(super) fn note_command_to_found(&mut self, node: NodeId, after_term: Term) {
+        let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return };
+        let (founder, doubts) = (self.machines[node as usize].process, &mut self.doubts);
+        let is_running = |process: &Process| self.machines[process.node as usize].process == *process;
+        let has_intact_replica = doubts.survivors.get(&shard).is_some_and(|them| them.iter().any(is_running))
+            && doubts.commands.get(&shard).is_none_or(|it| it.founder == founder && it.has_intact_replica);
+        doubts.commands.insert(shard, Command { founder, after_term, has_intact_replica });
+        self.counts.add("operator: forced recovery with an intact replica", has_intact_replica.into());
+    }
+
+    /// Notes the pending seals that would find their keys in doubt, if this node were to answer them now.
+    pub(super) fn look_for_doubt(&mut self, id: NodeId) {
+        let (Some(node), doubts) = (&self.machines[id as usize].node, &mut self.doubts) else { return };
+        for (&(run, _), (table, key)) in &doubts.sealing {
+            if let Run::Workflow { shard, .. } = run
+                && let Some(term) = node.term_of_freeze(*table, key)
+                && doubts.old_terms.get(&shard).is_some_and(|&old| term <= old)
+                && doubts.met_doubt.insert(run)
+            {
+                self.counts.add("world: seals that met a key in doubt", 1);
+            }
+        }
+    }
+}
