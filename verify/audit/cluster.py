@@ -227,8 +227,22 @@ class Cluster:
 
     def command(self, verb, *arguments):
         command = [self.becalm, verb, self.folder / "cluster.toml", *map(str, arguments)]
-        if (done := subprocess.run(command, capture_output=True, text=True)).returncode and verb in ("resolve", "cancel"):
+        if (done := subprocess.run(command, capture_output=True, text=True)).returncode and verb == "cancel":
             self.notes.append(f"{verb} failed: {done.stderr[-300:]}")
+        return done.returncode == 0
+
+    def resolve(self, key, ask):
+        """Gives a call the answer that `ask` finds. While an attempt may be open that is refused, so it asks again."""
+        deadline = time.monotonic() + 45
+        while True:
+            status, body = ask()
+            arguments = [key, "--status", str(status), "--body", json.dumps(body)]
+            done = subprocess.run([self.becalm, "resolve", self.folder / "cluster.toml", *arguments], capture_output=True, text=True)
+            if "may still be open" not in done.stderr or time.monotonic() > deadline:
+                break
+            time.sleep(1)
+        if done.returncode:
+            self.notes.append(f"resolve failed: {done.stderr[-300:]}")
         return done.returncode == 0
 
     def mount(self, folder):

@@ -4,7 +4,6 @@ Such a recovery may change a checkout's answer, so these carts are kept apart fr
 recovery may change: a cart has one charge if it has an order, and none otherwise; and each order takes one unit."""
 
 import asyncio
-import json
 import shutil
 import time
 from collections import Counter
@@ -145,9 +144,8 @@ class Commands(Recoveries):
 
     def resolve(self, row):
         """Gives a call the provider's answer, or the fault's own refusal if the provider never took the payment."""
-        status, body = self.look_up(key := row["stuck_call"]["idempotency_key"])
-        status, body = (status, body) if status == 200 else self.refusal
-        return self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body))
+        key = row["stuck_call"]["idempotency_key"]
+        return self.cluster.resolve(key, lambda: answer if (answer := self.look_up(key))[0] == 200 else self.refusal)
 
     def forget_resolutions(self, refusal, from_a_backup=False):
         c, carts, self.refusal = self.cluster, self.carts_apart(), refusal

@@ -367,8 +367,8 @@ class Operations(Faults):
 
     def resolve_if_expired(self, workflow):
         if (call := workflow["stuck_call"]) and call["expired"]:
-            status, body = self.look_up(key := call["idempotency_key"])
-            if not self.cluster.command("resolve", key, "--status", status, "--body", json.dumps(body)):
+            key = call["idempotency_key"]
+            if not self.cluster.resolve(key, lambda: self.look_up(key)):
                 self.cluster.troubles.append(f"the call {key} could not be settled")
 
     def settle_what_is_stuck(self):

@@ -6,13 +6,14 @@ import multiprocessing
 import selectors
 import socket
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import surge
 from attacks import header_bomb
 from client import encode
 from hostile import Hostile, address
-from large_carts import filled_carts, outcomes
+from large_carts import filled_carts, outcomes, send_through
 
 DEPTH = 200  # Requests that each connection of a flood keeps unanswered.
 
@@ -89,7 +90,12 @@ class Overload(Hostile):
             before = victim.metric("becalm_requests_shed_total") + victim.metric("becalm_refused_total")
             with c.change(f"an overload of {op}s"):
                 c.unsure.update(c.nodes)
-            self.pour(victim, op, 12, 400)
+            with ThreadPoolExecutor() as pool:
+                # A gateway takes a connection's pipelined requests in turn, so those alone seldom overload it.
+                pouring = pool.submit(self.pour, victim, op, 12, 400)
+                _, turned_away = surge.rates([address(victim)], op, 400, 9)
+                pouring.result()
+            self.expect(turned_away > 0, f"the flood of {op}s is an overload: {turned_away} a second are refused")
             refused = victim.metric("becalm_requests_shed_total") + victim.metric("becalm_refused_total") - before
             c.notes.append(f"{refused:.0f} requests were refused in an overload of {op}s")
             time.sleep(2)
@@ -117,6 +123,44 @@ class Overload(Hostile):
             if not self.heal(10):
                 return
         self.expect_within_budget(c.nodes, "after the surges")
+
+    def busy_carts(self):
+        """One gateway gets 50,000 views at once of a few large carts, while their shoppers go on writing to them, and then buy half.
+        Hundreds of those writes must be refused. They are never sent again, so none may appear."""
+        c = self.cluster
+        victim = self.rng.choice(c.gateways or c.fronts)
+
+        async def write(shop, rng, cart, n):
+            await asyncio.sleep(2 + n / 25)
+            op, body = ("remove", {"id": f"a{n}"}) if n % 4 == 0 else ("add", {"id": f"b{n}", "sku": shop.staples[0], "qty": 1})
+            return await send_through(shop, rng.choice([victim, rng.choice(shop.gateways)]), op, cart, body)
+
+        async def buy(shop, rng, cart):
+            await asyncio.sleep(rng.uniform(9, 12))
+            await shop.once(rng, "checkout", cart, shop.order(rng))
+
+        async def work(shop, rng):
+            prefix = shop.fresh("busy")
+            shop.carts += (carts := [f"{prefix}{n:012}" for n in range(4)])
+            lines = [(cart, {"id": f"a{n}", "sku": shop.staples[-1], "qty": 1}) for cart in carts for n in range(250)]
+            await shop.each(lambda line: shop.insist(rng, "add", *line), lines)
+            with c.change("an overload of a few carts"):
+                c.unsure.update(c.nodes)
+            with multiprocessing.get_context("spawn").Pool(1) as pool:
+                views = pool.apply_async(surge.keep_viewing, (address(c.nodes[victim]), prefix, len(carts), 200, time.monotonic() + 14))
+                buying = asyncio.gather(*(buy(shop, rng, cart) for cart in carts[:2]))
+                writes = await asyncio.gather(*(write(shop, rng, cart, n) for cart in carts for n in range(250)))
+                await buying
+                c.notes.append(f"views of the busy carts: {dict(await asyncio.to_thread(views.get, 30))}")
+                pool.close()
+                await asyncio.to_thread(pool.join)
+            said = Counter(got["status"] for got in writes)
+            self.expect(min(said[200], said[503]) >= 100, f"at least 100 writes to the busy carts are taken, and 100 refused: {dict(said)}")
+            await asyncio.sleep(2)
+            await asyncio.to_thread(self.heal, 10)
+
+        self.visit(work)
+        self.expect_within_budget(c.nodes, "after the busy carts")
 
     def newcomers_in_a_flood(self):
         """Thousands connect at once to a gateway that has no time to spare. Each may be refused, but none may be left waiting."""
@@ -176,4 +220,4 @@ class Overload(Hostile):
         self.visit(work)
         self.expect_within_budget(c.nodes, "after a slow provider")
 
-    ALL = [*Hostile.ALL, floods, surges, newcomers_in_a_flood, busy_beside_a_bomb, slow_provider]
+    ALL = [*Hostile.ALL, floods, surges, busy_carts, newcomers_in_a_flood, busy_beside_a_bomb, slow_provider]

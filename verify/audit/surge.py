@@ -1,4 +1,4 @@
-"""More requests at once than a cluster can answer in time, over HTTP/2. They are about carts of their own, and are only counted."""
+"""More requests at once than a cluster can answer in time, over HTTP/2. They change no cart of the shoppers, and are only counted."""
 
 import contextlib
 import itertools
@@ -19,10 +19,10 @@ REQUESTS = {
 }
 
 
-def template(op):
+def template(op, prefix):
     """A request with gaps for its stream's number, its cart's twelve digits, and the stream's number again."""
     method, suffix, body = REQUESTS[op]
-    path = f"/carts/surge-{'#' * 12}{suffix}".encode()
+    path = f"/carts/{prefix}{'#' * 12}{suffix}".encode()
     head = method + b"\x86\x01\x05audit\x04" + bytes([len(path)]) + path
     frames = frame(HEADERS, END_HEADERS, int.from_bytes(b"????"), head) + frame(DATA, END_STREAM, int.from_bytes(b"????"), body)
     return frames.replace(b"%", b"%%").replace(b"????", b"%b").replace(b"#" * 12, b"%012d")
@@ -56,8 +56,18 @@ class Connection:
 
 
 def keep_busy(door, op, connections, first_cart, start, end):
+    """Each request is about a new cart."""
+    return count_answers(door, template(op, "surge-"), itertools.count(first_cart), connections, start, end)
+
+
+def keep_viewing(door, prefix, carts, connections, end):
+    """Views the same few carts, whose names are the prefix and twelve digits. Since views store nothing, those may be a shopper's."""
+    return count_answers(door, template("view", prefix), itertools.cycle(range(carts)), connections, 0, end)
+
+
+def count_answers(door, request, carts, connections, start, end):
     """Counts the answers that come between these times."""
-    request, carts, counts = template(op), itertools.count(first_cart), Counter()
+    counts = Counter()
     with selectors.DefaultSelector() as selector:
         while (now := time.monotonic()) < end:
             with contextlib.suppress(OSError):
