@@ -7,6 +7,7 @@ disk never gave way. And a node had no orderly way to stop, so a rolling restart
 
 ### A leader that dies
 1. **The transport gives a hint** when a peer closes its last link, or refuses a new one. The hint may be wrong, late or missing, so safety rests on none of what follows.
+   It is a hint too when a follower refuses a pre-vote only because its own log is later.
 2. **A follower asks before it acts.** On a hint about its leader it sends that a `Probe`, which a leader answers with a Raft heartbeat. Anything from the leader in its term ends the suspicion.
 3. **After 30 ms of silence it starts a pre-vote**, which also ends its own lease. A follower that still hears the leader ignores the pre-vote, as ever. So to depose a live leader, a majority
    must each have had a hint *and* have gone unanswered.

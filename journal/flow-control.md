@@ -27,6 +27,7 @@ under a tenth of the standard one.
 ### Credits
 9. **Every send needs credits.** A caller has a window for each shard's replicas, and one for each group's leader. A sub-request takes credits when it is sent or resent, and gives them back when it is answered, is told to
    wait, or is due to be resent. So credits are leases, and nothing that is lost or ignored can keep them. A cancelled sub-request keeps them just as long. A coordinator works under its owner's credits.
+   Rules have a further window at each shard. While that shard is short of time, the replicas that run the same rules [share one caller's credits](bugs/152-revived-shard-stays-slow.md).
 10. **The receiver sets the window**, in every packet's header. It shrinks the grant while an iteration of its loop takes over 8 ms, since that is how long a message waits for it, and otherwise grows it back.
     A majority's window is that of the middle replica, so one slow follower slows nobody. It is no larger than any leader of the shard grants. After a timeout a window is at its least, until the receiver's next packet.
 11. **What has no credits waits at the caller**, in the one `Queue`: cheapest class first, and newest first once a queue stands. A client's request that has waited 0.9 s and was never sent is refused. Anything else queues

@@ -8,6 +8,154 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### 2bdfbdb
+The whole check ran once, by `verify/check 43000 20` on 28 cores, with builds on the other four. It made 5,397,382 attempts. Of its 61 runs 59 held, none had a wrong answer, and none was repeated.
+Later commits change only tests, the simulator and documents.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 43000 | 191,063 | **Timed**: 36 *adds-go-on* | A new bug, [272](bugs/272-full-key-and-a-stopped-clock.md) |
+| `clocks-followers` | 43001 | 178,197 | Held |  |
+| `clocks-groups` | 43002 | 205,075 | Held |  |
+| `hubs` | 43003 | 180,475 | Held |  |
+| `stuck-payments` | 43004 | 193,132 | Held |  |
+| `deck` | 43005 | 125,466 | Held |  |
+| `four-shards` | 43006 | 160,368 | Held |  |
+| `five-replicas` | 43007 | 125,339 | Held |  |
+| `fronts` | 43008 | 130,360 | Held |  |
+| `tls` | 43009 | 135,201 | Held |  |
+| `courtesy` | 43010 | 148,119 | Held |  |
+| `courtesy-fronts` | 43011 | 111,327 | Held |  |
+| `outages` | 43012 | 163,379 | Held |  |
+| `dead-shards` | 43013 | 225,681 | Held |  |
+| `rush` | 43014 | 85,632 | Held |  |
+| `sick-disks` | 43015 | 91,017 | **Trouble** | Four of ten checkouts were refused or unanswered three times, as in [bug 240](bugs/240-slow-commits-fill-a-small-leader.md) |
+| `idle-disks` | 43016 | 67,604 | Held |  |
+| `upgrades` | 43017 | 118,755 | Held |  |
+| `volumes` | 43018 | 44,298 | Held |  |
+| `hostile` | 43019 | 77,227 | Held |  |
+| `overload` | 43020 | 126,444 | Held |  |
+| `busy-gateway` | 43021 | 36,675 | Held |  |
+| `passes` | 43022 | 73,752 | Held |  |
+| `full-disks` | 43023 | 60,985 | Held |  |
+| `large-carts` | 43024 | 115,013 | Held |  |
+| `large-carts-five` | 43025 | 99,864 | Held |  |
+| `recovery` | 43026 | 53,953 | Held |  |
+| `recovery-groups` | 43027 | 38,631 | Held |  |
+| `recovery-five` | 43028 | 43,368 | Held |  |
+| `stale-checkouts` | 43029 | 56,943 | Held |  |
+| `stale-checkouts-groups` | 43030 | 59,745 | Held |  |
+| `stale-survivors` | 43031 | 52,886 | Held |  |
+| `checkpoints` | 43032 | 59,269 | Held |  |
+| `aftermath` | 43033 | 31,534 | Held |  |
+| `new-provider` | 43034 | 47,925 | Held |  |
+| `backups` | 43035 | 58,173 | Held |  |
+| `bare-mounts` | 43036 | 9,785 | Held |  |
+| `throng` | 43037 | 17,555 | Held |  |
+| `strangers` | 43038 | 16,563 | Held |  |
+| `strangers-tls` | 43039 | 19,751 | Held |  |
+| `pages` | 43040 | 28,673 | Held |  |
+| `sluices` | 43041 | 28,499 | Held |  |
+| `auction` | 43042 | 20,619 | Held |  |
+| `chat` | 43043 | 32,469 | Held |  |
+| `ledger` | 43044 | 38,243 | Held |  |
+| `poll` | 43045 | 45,080 | Held |  |
+| `reach` | 43046 | 42,525 | Held |  |
+| `seats` | 43047 | 41,651 | Held |  |
+| `basket` | 43048 | 27,299 | Held |  |
+| `roads` | 43049 | 35,580 | Held |  |
+| `language` | 43050 | 64 | Held |  |
+| `cut-link` | 43051 | 41,140 | Held |  |
+| `stale-commands` | 43052 | 211,335 | Held |  |
+| `stale-commands-groups` | 43053 | 235,669 | Held |  |
+| `second-payments` | 43054 | 137,421 | Held |  |
+| `second-payments-groups` | 43055 | 179,304 | Held |  |
+| `silent-leaders` | 43056 | 76,882 | Held |  |
+| `surges` | 43057 | 72,534 | Held |  |
+| `backup-payments` | 43058 | 104,410 | Held |  |
+| `backup-payments-groups` | 43059 | 132,776 | Held |  |
+| `busy-carts` | 43060 | 28,680 | Held |  |
+
+The simulator ran fresh seeds twice: 40,000 of Quillmart, 10,000 of each of the six other examples, and 3,000 of each of three programs of its own, which is 109,000 each time. Most programs also had 66 seeds of overload.
+From seed 36000000, at f10b619, only `shop` 36001657 failed. The simulator's rule was at fault, and was mended. From seed 37000000, at f4df5c3, with the final runtime, four failed, and none with a wrong answer:
+
+| Program | Seed | Broken promise | Verdict |
+| --- | --- | --- | --- |
+| `quillmart` | 37006269 | Only a recovery with no intact replica stops every call | The simulator took a replica that was down for one that had kept running. It is mended, and the change was checked independently |
+| `limits` | 37002612 | A new member catches up under load | A new bug, [273](bugs/273-new-member-needs-three-snapshots.md) |
+| `chat`, overload | 246678 | A surge leaves most of the capacity | Open, under [92](bugs/92-surge-starves-some-requests.md) |
+| `reach`, overload | 246669 | What was in trouble serves again | [152](bugs/152-revived-shard-stays-slow.md) is open again |
+
+That review found one gap in the simulator, which remains: a call whose halt is refused or lost, and which is never sent again, is not judged a second time.
+
+### 591b265
+The whole check ran once, by `verify/check 42000 5` on eight cores of its own, and made 5,205,427 attempts. Of its 60 runs 58 held, and none had a wrong answer or a timed finding.
+An earlier one, from seed 41000, was begun, and its machine was stopped before anything was recorded. The new run `busy-carts` was tried once, with seed 41900, and held in 28,352 attempts.
+[Testers](testers.md) made further runs with checkers of their own.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 42000 | 180,581 | Held |  |
+| `clocks-followers` | 42001 | 158,865 | Held |  |
+| `clocks-groups` | 42002 | 191,245 | Held |  |
+| `hubs` | 42003 | 178,766 | Held |  |
+| `stuck-payments` | 42004 | 191,902 | Held |  |
+| `deck` | 42005 | 125,610 | Held |  |
+| `four-shards` | 42006 | 154,909 | Held |  |
+| `five-replicas` | 42007 | 130,484 | Held |  |
+| `fronts` | 42008 | 136,155 | Held |  |
+| `tls` | 42009 | 139,438 | Held |  |
+| `courtesy` | 42010 | 165,358 | Held |  |
+| `courtesy-fronts` | 42011 | 107,472 | Held |  |
+| `outages` | 42012 | 163,025 | Held |  |
+| `dead-shards` | 42013 | 211,211 | Held |  |
+| `rush` | 42014 | 94,430 | Held |  |
+| `sick-disks` | 42015 | 87,391 | **Trouble** | One of ten checkouts got 504, 503 and 503 after an election on very slow disks, as its leader's 4 MiB for workflows had filled. The contract allows that |
+| `idle-disks` | 42016 | 66,096 | Held |  |
+| `upgrades` | 42017 | 114,164 | Held |  |
+| `volumes` | 42018 | 44,149 | Held |  |
+| `hostile` | 42019 | 77,933 | Held |  |
+| `overload` | 42020 | 131,800 | **Inconclusive** | Its floods caused no refusal |
+| `busy-gateway` | 42021 | 35,003 | Held |  |
+| `passes` | 42022 | 68,675 | Held |  |
+| `full-disks` | 42023 | 58,154 | Held |  |
+| `large-carts` | 42024 | 116,661 | Held |  |
+| `large-carts-five` | 42025 | 103,583 | Held |  |
+| `recovery` | 42026 | 53,870 | Held |  |
+| `recovery-groups` | 42027 | 45,447 | Held |  |
+| `recovery-five` | 42028 | 36,969 | Held |  |
+| `stale-checkouts` | 42029 | 49,850 | Held |  |
+| `stale-checkouts-groups` | 42030 | 64,976 | Held |  |
+| `stale-survivors` | 42031 | 61,112 | Held |  |
+| `checkpoints` | 42032 | 58,794 | Held |  |
+| `aftermath` | 42033 | 31,778 | Held |  |
+| `new-provider` | 42034 | 49,970 | Held |  |
+| `backups` | 42035 | 61,764 | Held |  |
+| `bare-mounts` | 42036 | 9,013 | Held |  |
+| `throng` | 42037 | 22,592 | Held |  |
+| `strangers` | 42038 | 16,958 | Held |  |
+| `strangers-tls` | 42039 | 19,722 | Held |  |
+| `pages` | 42040 | 30,431 | Held |  |
+| `sluices` | 42041 | 30,386 | Held |  |
+| `auction` | 42042 | 23,012 | Held |  |
+| `chat` | 42043 | 33,829 | Held |  |
+| `ledger` | 42044 | 39,988 | Held |  |
+| `poll` | 42045 | 43,641 | Held |  |
+| `reach` | 42046 | 41,850 | Held |  |
+| `seats` | 42047 | 41,955 | Held |  |
+| `basket` | 42048 | 27,055 | Held |  |
+| `roads` | 42049 | 33,535 | Held |  |
+| `language` | 42050 | 64 | Held |  |
+| `cut-link` | 42051 | 42,273 | Held |  |
+| `stale-commands` | 42052 | 188,102 | Held |  |
+| `stale-commands-groups` | 42053 | 184,039 | Held |  |
+| `second-payments` | 42054 | 147,072 | Held |  |
+| `second-payments-groups` | 42055 | 123,615 | Held |  |
+| `silent-leaders` | 42056 | 69,780 | Held |  |
+| `surges` | 42057 | 70,017 | Held |  |
+| `backup-payments` | 42058 | 113,799 | Held |  |
+| `backup-payments-groups` | 42059 | 105,109 | Held |  |
+
 ### cd8a2f2
 The whole check ran once, by `verify/check 40000 20` on 32 cores with nothing beside it. It made 5,084,877 attempts in 16 minutes.
 All 60 runs held, and none was repeated. The checks found every planted violation that had a place in a record; `read_needs_a_hub` had a place in none.

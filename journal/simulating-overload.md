@@ -58,7 +58,7 @@ and of the first 60 seeds of five examples, `auction` 24 and 47 now fail as well
 | `auction` 30 | Only 85% are prompt three seconds after a surge | Not found. |
 | `ledger` 98 | 1.4 resends for each request, beside a slow shard | Not found. Probably the leases of workflows that wait for that shard. |
 
-Seeds 0 to 29 of fifteen programs were run again at `d1c680b`. None failed for Quillmart, `poll`, `seats`, `chat`, `auction`, `ledger`, `shop`, `closes` or `several_keys`. The others are known issues.
+Seeds 0 to 29 of fifteen programs were run again at `d1c680b`. None failed for Quillmart, `poll`, `seats`, `chat`, `auction`, `ledger`, `shop`, `closes` or `several_keys`. The others became known issues.
 
 | Program | Failed, of 30 | Bug |
 | --- | ---: | --- |

@@ -663,3 +663,136 @@ Each was accepted by someone who had not changed it.
 | The planted bugs of `reach` | They run on a copy of the old program, so that their seeds play the same story. |
 | The audit's `lose_a_version` | It required that `--ready` pass while a replica lacks the served version, which is [bug 211](bugs/211-status-passes-without-a-version.md). It now requires that it fails. |
 | `verify/check` | It runs only as many side by side as there are cores for. No run's limits, load or seed changed. The failure that led to this fits a starved recorder, but a starved gateway was not ruled out. |
+
+## After a recovery from backups came to stop every call
+An inherited workflow [makes no call](bugs/131-forced-recovery-forgets-a-resolve.md) if no replica was intact, and [is abandoned, not cancelled](bugs/226-cancelled-after-it-had-paid.md), after any forced recovery.
+
+| Check | Change |
+| --- | --- |
+| `calls_in_flight_at_a_forced_recovery_are_retried_…` | Two anchors are lost and the third replica restarts, where all three were lost. It still requires all 3,000 calls to be retried. |
+| `a_lost_hold_does_not_stop_a_call_that_follows_its_release` | The survivor is intact and not a backup, so the service declines the call and not an operator. The assertion is the same. |
+| `a_shard_that_goes_on_from_a_backup_leaves_a_call_with_a_fallback_…` | The fallback must now be listed too, and is resolved by hand. |
+| `recovery_under_traffic.rs` | A payment that the operator takes by hand counts as a charge, so a call that followed it would be a second. None may be needed unless the workflows' shard lost every anchor. |
+| One test in `forgotten_holds.rs`, and two in `uncommitted_intents.rs` | The answer after `cancel` is 500 and not 409. |
+| The simulator | It does not ask why the call of a workflow from before a forced recovery is left to the operator, if the node gives one of the two reasons. It used to allow that for later workflows too. Such a workflow may be abandoned, as may one that has begun a seal since, and no other. |
+
+The simulated operator now also looks while the world waits for thresholds. A `cancel` that was lost with its leader had left its workflow halted and listed, as the manual says, but nobody repeated it.
+Three of 2,500 fresh seeds of `closes` failed for that (930396, 932068 and 932080), also on the code before these fixes.
+
+### The independent check of those changes
+They were checked by a tester who had written none of it, for `591b265a..d8be3832`. "Fails if" means that the fault was planted and the new test was run; the rest was read.
+
+| Check | Was the old one wrong or obsolete? | Is the new one as strict? |
+| --- | --- | --- |
+| `calls_in_flight_at_a_forced_recovery_are_retried_…` | Obsolete, by a promise that was given up: with every anchor lost, no call is retried. `a_recent_call_is_retried_after_every_anchor_is_lost` keeps the old demand, as expected to fail. | Yes, for what is still promised. It fails if a new incarnation's clock gives no age, which is its bug, and if an intact founder is taken for a backup. |
+| `a_lost_hold_does_not_stop_a_call_that_follows_its_release` | Obsolete: after a backup the later call is now halted too. | Yes, and it also asserts that the first call is halted. It fails if a lost hold is remembered past its call. |
+| `a_shard_that_goes_on_from_a_backup_leaves_a_call_with_a_fallback_…` | Obsolete: it needed the fallback to be sent. | Stricter. It fails if a backup is taken for intact. |
+| `recovery_under_traffic.rs` | Obsolete where the workflows' shard loses every anchor. | Yes. Elsewhere a payment by hand fails it, and a call after one counts twice. |
+| One test in `forgotten_holds.rs`, and two in `uncommitted_intents.rs` | Obsolete: the shard cannot tell these from requests that had paid. | Yes: one exact status for another. `cancelled_after_recovery.rs` still demands 409 of other requests. |
+| `a_workflow_ends_whose_answer_is_stored_…`, now `a_request_that_was_answered_in_the_snapshot_…` | Only its name. | Stricter: the same assertions, and a blank disk too. |
+| `so_it_does_if_half_a_snapshot_has_lost_the_workflow` | It no longer showed its bug. It is kept unchanged, as `so_it_does_if_a_founder_with_a_log_…`. | Stricter. The new one fails if a repeat is not marked as readmitted, and the old one does not. |
+| `a_call_with_no_seal_that_was_declined_…`, `a_founder_with_no_log_has_the_holds_of_a_copy_…` | They were expected to fail, and their bugs are fixed. | Stricter: the same schedules must now pass. |
+| The simulator's excuse for a call that is left to the operator | Obsolete where every anchor is lost. | Stricter for workflows that came after the recovery. **Looser** for earlier ones: it believes `may_have_been_decided` even if a replica kept its anchor, which `LoseAnchors` can leave, and the old rule then demanded retries of a lone call. Two scripted tests catch that fault (the first two rows), but the simulator should excuse it only if no replica was intact. |
+| The simulator's answer after `cancel` | Obsolete: it demanded 409 after a recovery too. | As strict without a recovery. After one it is **looser than the rule**: it takes the node's word, so it accepts 409 from an inherited workflow, and 500 from any that has begun a seal since, whether or not that found a doubt. Only `cancelled_after_recovery.rs` tests those. |
+| The text of `abandoned` in the simulator, `format.rs`, `pool_tests.rs`, `orphans.rs`, `problems.rs` | They follow a new text, format, signature or field. | The same. |
+| `verify/check`, `overload.py`, `surge.py`, `strangers.py` | Not wrong: these only add. | Stricter. `busy-carts` goes last, so no seed moves; `surges` sends the same bytes; `hubs` plants violations; `/confirm` must be private. |
+
+The other modified files only gain tests, helpers or comments.
+
+Afterwards `calls_in_flight_at_a_forced_recovery_are_retried_…` changed once more: its survivor no longer restarts, since one that has is [not known to be intact](bugs/236-replaced-disk-passes-for-intact.md).
+
+## Reservations under a limit
+These are the verdicts of a tester who wrote none of it. "Fails without" was seen by taking that rule out of the runtime and running the new tests.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `limits.rs`: five tests run with `pay` and also with `tip`, a merge of two facts | No, but `pay` now reserves, and no longer reaches what they test | Yes. The old case and its assertions stay. Without vouching two fail, without the choice of recipients one, and without the check of suppliers one. |
+| `an_inherited_merge_is_not_called_full_while_a_replica_that_has_it_is_away` uses `tip` | Obsolete: at that point `pay` has sent only a reservation, so `full` is true | Yes. The schedule and the answers are the same, and it fails if `full` ignores a silent replica. `reservations.rs` has the case of one fact. |
+| `a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full` is no longer expected to fail | It showed the bug | Stricter: it needs `Full`, and not only "not 504". Its twin with `tip` is expected to fail. |
+| `remounted.rs`: `with_a_refused_fact` uses `tip`, for one test there and four in `stand_ins.rs` | Obsolete: the old volume would have only a reservation, and nothing to vet | Yes. No assertion changed. Without vetting, the four that should pass fail, and the fifth still shows bug 7. |
+| `program.rs` has `tip`, and `force_recovery` is public | No | They only add. |
+| `planted.rs` skips three new planted bugs | No | Yes. No old one is skipped, and `reservations.rs` plants all three. `InheritedMergeIsForced` now skips the reservation too, and so is the same mistake as before. |
+| The simulator excuses a wait at a limit only for several facts, or for several keys of which that one was ever fenced | It excused the bug | Stricter: a condition was added. "Ever fenced" is wider than the known issue's "frozen with no place left". |
+| The oracle holds reservations to their key's bound | It knew no table 0 | For facts, yes. But reservations now count as "a key reached its bound" too, so `a_key_that_holds_more_than_its_bound_is_caught` no longer proves that *facts* reach it without the planted bug. That guard of coverage is **a little weaker**. All states share table 0, so only the largest reservation of a run is judged. |
+| `format.rs` has a new digest, with `FORMAT` still 16 | No | Yes, provided that no release has format 16 without reservations. |
+
+The guard of coverage has since been put back: only facts count as having reached a bound.
+
+Gaps: none of the tests in `limits`, `remounted`, `stand_ins` and `reservations` fails if reservations are not vetted. Nor does any, old or new, if an inherited merge leaves out the replicas that are absent.
+
+## Flow control, and replicas that have restarted
+They were checked at `85565739` by a tester who had written none of it. "Fails if" means that the fault was planted and the test was run.
+
+| Check | Was the old one wrong or obsolete? | Is the new one as strict? |
+| --- | --- | --- |
+| `a_shard_with_rules_serves_again_soon_after_it_was_dead` | Obsolete: it was expected to fail, and its bug is fixed. | Stricter: the same seed and limit must now pass. It fails if rules have no window of their own. |
+| `requests_keep_their_share_of_a_shard_that_workflows_use_too` | Obsolete: both seeds of `limits.calm` now keep 78% or more. | Its seeds go on unchanged in `…_that_rules_and_workflows_use_too`, which must pass, and fails if rules have no window of their own. **The new expected failure was wrong at that commit**: seed 7001 of `shop` keeps 75%, so the test was red. Seed 7025 keeps 59%, and breaks the same promise. |
+| `so_do_keys_whose_first_workflows_are_expensive` | Obsolete: it was expected to fail, and its bug is fixed. | Stricter: the same body must now pass. It fails if an event's size is ignored. `…_seal_large_values` keeps the open part, as expected to fail. |
+| The planted bug `WaitersPolled` | Obsolete: with the watches' account, the old one breaks "resends are few" in only one seed of five (32). | Yes. The seeds, the limit and the majority are unchanged, and a run with the bug treats watches as it did before that account. Real polling, with the account, would still fail the test at seed 32, since every seed must keep the promise without the bug. That margin is one seed, where it was three or more. |
+| `calls_in_flight_at_a_forced_recovery_are_retried_…` | Obsolete, by a promise that was given up: the old schedule leaves all 3,000 calls, and passes again only if a restarted survivor is trusted, which is bug 236. | Yes, for what is still promised. It fails if a new incarnation's clock gives no age, which is its bug, and if no founder is ever intact. **The old demand is kept nowhere**: none of the five tests in `left_to_an_operator.rs` has a survivor that has only restarted, and bug 237 lists that case. |
+
+`requests_that_wait_do_not_keep_busy_keys_in_debt` and `nor_is_it_if_a_replaced_disk_is_put_back_with_its_anchor` are new, and each fails without its fix.
+
+Afterwards the watches' account and the rule for large events were undone, so their tests are expected to fail again, and `WaitersPolled` is as it was. The expected failure on `shop` has seed 7025 too,
+and `left_to_an_operator.rs` has the survivor that has only restarted.
+
+## Calls and operators' commands
+These are the verdicts of a tester who wrote none of it. They come from reading the tests and the code.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `flow_control.rs`: in three tests the service answers the hanging call, and not an operator | Obsolete: it resolved a call whose attempt was open, which is bug 229 | Yes. Either answer is a 200 with no body, and leads to the same seal. The assertions and their limits of time are the same. |
+| `of_two_resolutions_only_the_one_that_counted_is_confirmed` lets the attempt time out first | Obsolete, likewise | Yes. Both decisions still wait for a replica, and the assertion is the same. |
+| `random_suspensions.rs` waits 30 s more after healing, and repeats its decisions again | Obsolete: it restarts every leader, and a new one takes no answer for 31 s | Yes in what it checks, and its seeds and steps are the same. It covers **a little less**: a random `resolve` soon after a restart now only halts its call, so fewer are carried out amid faults. |
+| `fronts.rs`, `intruders.rs`, `on_the_path.rs` and `operations.rs` use `Fleet::resolves` | Obsolete: the lead can move, and the refusal is then right | Nearly. Only that one refusal is repeated, for up to 60 s, and any other failure still fails. It would not notice a needless refusal that passes, but `open_attempts.rs` would. |
+| The audit's operator repeats a `resolve` for up to 45 s, and asks the provider again each time | Obsolete: it did what the manual now forbids | Yes. Only that refusal is repeated. No rule about charges changed, a call that cannot be settled is still a trouble, and all 24 commands must still succeed before a backup is restored. |
+| `format.rs` has a new digest, with `FORMAT` still 16 | No | Yes, provided that no release has format 16 without receipts. |
+| `answers.calm` has two more answers, `requests.rs` one more case, and the tests in `calls.rs` and `problems.rs` one more each | No | Stricter. No old case changed. |
+| `twins.rs`, `cluster.rs`, `http/tests.rs` and `main.rs` gain helpers, a route and modules | No | They only add. |
+| P50 in `verify/promises.md` names another open bug | No | The promise is the same. |
+
+The other modified files only gain tests, and the simulator is unchanged.
+
+Two tests that did not change now prove less. In `a_resolution_is_not_confirmed_if_the_service_has_answered_first` the `resolve` is now refused, so no decision waits when the service answers. And
+`a_resolve_succeeds_only_if_its_own_answer_counted` has no two waiting commands in a run in which the lead has moved.
+
+### The two looser rules, mended
+Both now go by what the simulated world knows (`world/doubts.rs`).
+
+- **A call that is left to the operator.** `may_have_been_decided` fails the run unless the workflow is from before a recovery with no intact replica. The world counts a replica as intact if it kept its anchor,
+  had heard from a majority half a second after their starts, and has neither restarted nor been stopped by an earlier founder. So one that has only just met its peers may be taken either way.
+- **The answer after `cancel`.** A workflow that was from before a recovery when it was cancelled must get 500. A later one must get 409, unless some replica had its key frozen under a token from before the recovery
+  while its seal was pending. Then either is right, since its probe may not have asked that replica.
+
+| Planted fault | Seeds of `closes` that caught it |
+| --- | --- |
+| No founder is taken for intact | 2 of 1,000 |
+| An inherited workflow is told 409 | 4 of 1,000 |
+| Every workflow after a recovery is told 500 | 3 of 1,500 |
+| Only a later one whose seal is pending is told 500 | None, in 8,500 seeds of four programs. They seem not to cancel at that moment, so only `cancelled_after_recovery.rs` guards it. |
+
+With no fault planted, 1,000 fresh seeds each of Quillmart, `closes`, `shop` and `seats` passed.
+
+## Floods that overloaded nothing
+`overload` failed with seed 42020, twice, because its record had no refusal. The gateways' own counters had none either, and runs that held had had two or three. So the run was wrong: a gateway takes the requests
+of an HTTP/1.1 connection in turn, and 400 connections seldom overload it. Each flood is as it was, and now has 100,000 requests at once over HTTP/2 beside it. Each must have some refused, and the record must still show refusals.
+No limit or rule was eased. With the same seed the gateways then refused 138,373, 193,321 and 242,769 requests, 105 recorded ones were refused, and the run held. That was one run, on busy cores, with the nodes of d8be3832.
+
+## The last changes
+These are the verdicts of a tester who wrote none of it. They come from reading the tests and the code at `f10b619b`.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `Cluster::input` repeats a `resolve` that is refused as `MayBeInFlight` | Obsolete: one command for a call that is still retried is bug 229 | Nearly. Only that refusal is repeated, once and at the same instant, so an attempt that is really open is still refused, and no assertion changed. But the tests that use it **no longer see the first answer**: they would miss a needless first refusal, or a first command that skipped the check for an open attempt. Only `an_answer_is_not_taken_for_a_call_that_is_still_retried` sees it. The tests in `open_attempts.rs` should use `input_once`. |
+| The floods of `overload.py` have a surge over HTTP/2 beside them | Wrong: it demanded refusals of a load that seldom caused any | Stricter. The old flood, its 12 s, the limits and the demand for 503s in the record all stay, and each flood must now have refusals. That new count includes any answer but 200, so the record is still what shows 503s. |
+| `world/doubts.rs`, with its hooks in `operator.rs`, `machine.rs` and `volumes.rs` | Too loose: any workflow that had begun a seal after a recovery could be abandoned, and `may_have_been_decided` was believed | Stricter. Each new excuse implies the old one, and two rules are new: an inherited workflow must be abandoned, and only a recovery with no intact replica may halt every call. A repeated report of a cancellation is skipped only if it agrees with the one before. The hooks draw no random numbers. |
+| `oracle/mod.rs` counts only facts as having reached a bound | Too loose: reservations could satisfy that guard of coverage | Stricter. Reservations are still held to the same bound, and only their counts are dropped. |
+| The generator puts no increment or `once` in an arm of a merge that may have counted | Wrong: it made programs that can count twice, which is bug 260 | Yes in what is checked, and no seed or limit changed. It covers **a little less**: it also avoids some safe programs (a `sealed` arm after any clause, where the checker objects only to several keys or a growing loop; and any merge into a state that has a counter). 34 of the first 20,000 programs changed needlessly. The `counting_…` programs in `accepted.rs` have the checker accept safe neighbours. |
+
+After that check, the simulator changed three more times.
+- Its operator repeats a refused `resolve` once too.
+- **Quillmart's seed 13099 failed in CI**, with "no call is abandoned". One replica was cut off and another's clock had jumped, so a call was rightly given up, and the operator resolved it. Since bug 229 that only halts the call,
+  while its leader is new. The replica then came back, and the oracle judged the halted call again, as young. It now judges a call until the operator has halted it. A further attempt shows that the halt was lost, and the call is then judged again.
+- **Seed 36001657 of `shop` failed** the new rule on intact replicas. Its survivor had started 0.6 s before, and the rule allowed 0.5 s to join a majority, but forgot the probation that comes first. The 0.5 s now count from the end of that. The node had erred on the safe side.
+
+An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, but it has not read them.

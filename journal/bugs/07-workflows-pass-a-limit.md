@@ -46,9 +46,14 @@ Until it is vetted it can hold its old facts beside those that it is handed, and
 
 **What is left.** Every disk that knew of the stand-in may be lost too, so that the old volume is all there is. An add is acknowledged as soon as two replicas have stored it, and neither is told so. So that volume has the same bytes
 whether its fact was acknowledged or refused, and no rule is right in both cases. We keep the fact. Only a second round in every merge, which told the replicas before the client, could tell the two apart.
-A gateway never says `full` once a replica that it asked has lost its disk, so this needs a workflow's merge, which Quillmart does not have.
+A gateway never says `full` once a replica that it asked has lost its disk, so this needs a workflow's merge, which Quillmart does not have. And one that brings a single fact now
+[reserves its place](36-workflow-hangs-at-a-full-key.md), which is such a second round, so it needs a merge that reserves none.
 `a_forced_recovery_from_an_old_volume_alone_does_not_keep_its_refused_fact` shows it, and is expected to fail.
 A refused fact can also come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
+
+**An attempt that failed.** We gave workflows the gateway's rule, so that they did not say `full` once a replica that they had asked had lost its disk. The wrong answer was then never given, but nor was any other.
+After one lost disk the workflow still got 504 two minutes later, with its holds, and nobody could cancel it. So did an inherited merge with no disk lost, since a new leader does not know which incarnations were asked.
+Three tests of faults that must be tolerated failed, so it was undone.
 
 ## Test
 `protocols/limits.rs`. Each of its tests failed on the old code, some of them in setting up, which relies on the check. Three also fail when only the refusal in rule 2 is taken out.

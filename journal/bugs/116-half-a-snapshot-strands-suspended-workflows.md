@@ -26,7 +26,7 @@ It now runs again, as it would had the founder never heard of it, and makes its 
 Someone who had not written the first fix read the refilling of the calendar and the rule for locks, and found nothing more.
 
 A later reader found a workflow that nobody could end. Half a snapshot had left its answer in the store, and its journal at a call, which only the flow can end. Such an answer is now ignored, and the workflow is replayed as usual.
-`a_workflow_ends_whose_answer_is_stored_although_its_journal_ends_at_a_call` failed before.
+The test that is now `a_request_that_was_answered_in_the_snapshot_leaves_no_workflow_that_cannot_end` failed before.
 
 A founder that has a log now [undoes its half of a snapshot](210-half-a-snapshot-counts-twice.md), so these rules are still needed only for one that had none.
 That also mended the gauges of workflows, which could count forgotten ones for ever. `workflows_that_were_forgotten_are_not_counted_for_ever` failed before.

@@ -11,7 +11,16 @@ Those are bounded by numbers that suit a real node, such as 2,000 watches, and d
 By the same proportion a real node would need tens of thousands. That has not been measured.
 
 ## What was tried
-No fix has been tried. The fixes of [91](91-busy-key-stays-in-debt.md) and [92](92-surge-starves-some-requests.md) left it as it was. Pacing looks and reminders by the grant would make [waiting workflows go on later](51-workflows-at-a-threshold-go-on-late.md), which is promised too.
+Three fixes were built, and run on seeds 7000 to 7011 of `oddments` and of `corners`, of which 13 fail. None was kept.
+
+| Fix | Failed, of 24 | Resends for each request |
+| --- | ---: | ---: |
+| None | 13 | 1.10 |
+| The leases of workflows' watches and of clients' reminders grow to 8 s as the grant shrinks, and frozen keys are reported less often | 13 | 0.59 |
+| The same, with watches always renewed only every 8 s | 12 | 0.55 |
+| Watches and reminders queue behind all other work, for up to 0.9 s | 14 | 1.04 |
+
+Longer leases halve the resends, but only 67% of clients are prompt after the trouble, against 65%. So renewals are not all of the load. They also make [waiting workflows go on later](51-workflows-at-a-threshold-go-on-late.md) when a replica has forgotten them, which is promised too.
 The scenarios and their limits were not changed.
 
 ## Test

@@ -25,3 +25,4 @@ These are reasoned, and not measured.
 ## Review
 Someone who had not written the fix ran a cramped group against a shard whose disks synced every 0.3 to 1.4 s. At 0.3 and 0.6 s the fix changed nothing. At 0.9 and 1.4 s, and just after an outage,
 up to 7 requests in a run of 300 or more were told `unavailable` before their own 3 s were over, which is a cost of the fix. The shard seemed to have answered nobody for 3 s, but that was not confirmed.
+A later review found that a slow shard could go on being taken for dead, which is [265](265-slow-shard-stays-dead.md).

@@ -19,4 +19,6 @@ An address with `"` in its path, or a backtick in its query, could be sent befor
 
 ## Review
 Someone who had not written the fix gave the HTTP client every printable character of ASCII, and three others, in a path, a query and a host. For paths and queries, the fix rejects all that the client refuses.
-A host is stricter, and `https://é.test/` was still accepted. A written host is now rejected too if it is not ASCII, or has one of `\^{|}`. `a_host_with_a_character_that_cannot_be_sent` failed before. Nobody else has attacked that.
+A host is stricter, and `https://é.test/` was still accepted. A written host is now rejected too if it is not ASCII, or has one of `\^{|}`. `a_host_with_a_character_that_cannot_be_sent` failed before.
+
+A tester then found more written hosts that passed and could never be sent, such as `[::1` and `a%20b.test`. A host that is written out whole must now be well formed, and `a_written_host_must_be_well_formed` failed before.

@@ -19,8 +19,12 @@ A forced recovery of a group records its term in the group's state. A key is *in
 **What is left.** The key's own shard may be recovered too, from a replica that had missed the fence. Every disk that knew of the checkout is then gone, and what remains is just what would have remained had there been no checkout.
 So no rule can tell the two apart, and the key can be paid for again. `a_key_is_paid_for_once_when_every_disk_that_knew_of_its_checkout_is_lost` shows that, and is expected to fail.
 
+A second look found no way round that, even at the cost of availability after the recovery. To put every open key in doubt would miss a key that was made while the survivors were away, so every seal would need an operator, for ever.
+An idempotency key that is derived from the sealed key, and not from the request, would have the service refuse the second charge. But that lasts only for `retry for`, and gives the second request the first one's receipt, for another amount.
+
 ## Test
 `protocols/forgotten_holds.rs`. Five tests failed before, and one shows that a workflow which was only interrupted still goes on.
+`verify/models/recovery.rs` explores these rules exhaustively, for two requests and one recovery, but for intents that were never committed. It found bug [227](227-fence-passes-a-forgotten-commit.md).
 The audit's `force_recover` now reopens the carts that are listed, as the manual asks.
 
 ## Cost
@@ -59,8 +63,8 @@ Someone who had not written the fix read it, and scripted what they suspected.
 - **A paid and confirmed checkout was afterwards told `unavailable`.** The survivor's journal ended at the take, which gave up the second time, and the release took the key's seal for an acknowledgement.
   A release is now confirmed too, and a workflow that finds its own commit waits for an operator. `a_workflow_that_finds_its_own_seal_committed_does_not_answer_that_it_has_released_it` failed before.
   Its takes are therefore released only once all of the key's replicas have answered. When the operator cancelled it, its answer was at first 409, although it may have paid.
-  What it has found is now journalled, and the answer is 500 `abandoned`. `nor_is_it_answered_as_if_it_had_done_nothing_when_an_operator_ends_it` failed before.
-  It is still 409 if the workflow is cancelled before its keys have answered, or finds that the forgotten commit was not the one that it is about to make.
+  The answer is now 500 `abandoned`. `nor_is_it_answered_as_if_it_had_done_nothing_when_an_operator_ends_it` failed before.
+  It was still 409 in other such cases, which is bug [226](226-cancelled-after-it-had-paid.md).
 - **A seal that waited for a key in doubt did give up,** if the key's shard was away for 3 s, and so told a request that had paid that it had not. The doubt is now journalled, and such a seal, or one from before the recovery,
   waits for that shard without limit. The two tests in `forgotten_holds.rs` whose names end in `while_the_keys_shard_is_away` failed before.
 - **A commit that only a deposed leader had logged took another commit of its own workflow for itself.** A confirmation now compares the seal's note too.

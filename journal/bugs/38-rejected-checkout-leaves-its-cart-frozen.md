@@ -12,8 +12,10 @@ Holding the answer back would have hidden the bug, and left the cart as frozen a
 
 **What no rule can do.** The Checkout nodes and every gateway that told the answer may all be gone, or be cut off from the cart. Its replicas are then in the very state in which a seal that succeeded, and was paid for, would have left them.
 So they must stay frozen until one of those nodes is back, or the client asks another gateway that reaches both.
+A tester of the core showed that on real processes, four times of four, by restarting the gateway. This file had called the bug fixed, but that case breaks a promise, so it is a known issue.
 
 ## Test
+`a_key_is_reopened_although_all_who_knew_of_the_rejection_are_gone` is expected to fail.
 `protocols/rejections.rs`. The three tests in which the gateway must reopen the key failed before. `verify/models/seal.rs` has the gateway's reopening, and finds a wrong answer if it does not probe, or hears too early.
 
 ## Cost

@@ -18,12 +18,22 @@ A receiver also counts as short while its answers take over 100 ms longer than i
 
 An earlier attempt let debtors have half of the window while the grant was at its greatest. That only moved the boundary: 84% were prompt, and not 77%.
 
+## The watches of waiting requests
+With that fix, program 900073 still had only 78% prompt. Counting messages showed why its shard stayed short of time: a thousand requests a second waited at thresholds, each at a key with no debt, so all their watches went ahead of the three busy keys.
+We made the watches of requests pay into one account for each shard as well, and all 1,194 clients were then prompt. But a tester showed on real processes that 3,000 waiters on one key then got 22 to 50 of 150 bystanders refused,
+although their thresholds were reached. So that was undone.
+
+Putting every watch last did as well there. It was left out, since one greedy client would then have delayed every wait at its shard by 0.9 s.
+
 ## What is left
-Program 900073 still fails at that seed: 78% are prompt 3 s after the trouble, against 77% before. Its shard does not always grant all its credits, as we had thought. Sampled grants were between 27 and 64 of 64, so its three keys are still held back at times,
-and their clients' retries add to the load. Keeping no credits back for ordinary work gave 76%. Letting debtors always have fifteen sixteenths gave 88%, where 90% is asked, so the order of the queue may play a part too. With no debts, all are prompt.
+While a shard grants half of its credits or less, a key that is deep in debt has an eighth of those. If it needs more, it stays in debt.
+
+A fix was built that charged a key only when requests came faster than the whole window could carry them. It passed the test below, and changed no verdict in 172 overload seeds.
+But a greedy client with a fixed number of requests in flight asks only as fast as it is served, so it was forgiven too: with 300 in flight it had 27 of 64 credits on average, and not 11. Such a client, held back, asks for less than the honest key does, so no rule about rates can tell them apart.
 
 ## Test
 `a_busy_key_is_served_as_before_once_its_burst_is_over`, in `node/tests/protocols/after_a_burst.rs`, was expected to fail. It now passes, and also with a key that needs seven eighths of the credits. The tests of greedy clients and of expensive keys are unchanged.
+`requests_that_wait_do_not_keep_busy_keys_in_debt`, in `sim-tests/tests/overload.rs`, runs program 900073, and is expected to fail too.
 `so_is_one_whose_shard_is_short_of_time` is expected to fail.
 
 ## Cost

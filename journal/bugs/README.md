@@ -4,7 +4,7 @@ One file for each bug that was known at commit 08985fa, or has been found since:
 Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
 there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), on [what had only been suspected](suspicions.md), and on [a second examination of the server](edge-review.md). Some numbers above 68 were never used.
 
-The fixes changed what nodes store and send, from format 12 to 15. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+The fixes changed what nodes store and send, from format 12 to 16. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
 
 ## Lost data and wrong answers that need no mistake by an operator
 | | Bug | State |
@@ -54,7 +54,7 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 35 | [One dead shard of carts stopped the checkouts of all the others](35-dead-shard-stops-all-checkouts.md) | Fixed |
 | 36 | [A workflow hung at a full key while one replica was away](36-workflow-hangs-at-a-full-key.md) | **Partly open** |
 | 37 | [A full key got 504 for as long as a replica was away](37-full-key-gets-504.md) | **Partly open** |
-| 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | Fixed |
+| 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | **Partly open** |
 | 39 | [A leader whose checkpoint was stuck refused all checkouts, and `status` said healthy](39-stuck-checkpoint-at-a-leader.md) | Fixed |
 | 40 | [A payment that was seconds old was not retried](40-recent-payment-is-not-retried.md) | Fixed |
 | 41 | [After an outage, calls were retried far too late](41-calls-retried-too-late.md) | **Partly open** |
@@ -120,10 +120,10 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | Fixed |
 | 150 | [In a surge at a few keys, the less busy ones take the shard](150-less-busy-keys-take-a-shard.md) | **Partly open** |
 | 151 | [Workflows that only wait can fill a slow shard](151-waiting-workflows-fill-a-shard.md) | **Open** |
-| 152 | [A shard with rules is still slow three seconds after it was dead](152-revived-shard-stays-slow.md) | **Open** |
+| 152 | [A shard with rules was still slow three seconds after it was dead](152-revived-shard-stays-slow.md) | **Partly open** |
 | 153 | [Latency can still be over its target three seconds after a surge](153-latency-after-a-surge.md) | **Open** |
 | 154 | [A first wave of expensive keys holds up other workflows](154-first-wave-of-expensive-keys.md) | **Open** |
-| 155 | [Under load, checkouts can take over 1.5 s to resume after their leader is cut off](155-checkouts-resume-late-under-load.md) | **Open** |
+| 155 | [Under load, checkouts could take over 1.5 s to resume after their leader was cut off](155-checkouts-resume-late-under-load.md) | Fixed |
 | 160 | [A drain cut off answers and requests that were under way](160-drain-cuts-off-what-is-under-way.md) | Fixed |
 | 161 | [Strangers who kept connecting to the peer port stopped a node](161-strangers-stall-a-node.md) | Fixed |
 | 162 | [External calls left connections behind, beyond the node's files](162-calls-leave-connections-behind.md) | Fixed |
@@ -142,3 +142,34 @@ The fixes changed what nodes store and send, from format 12 to 15. Each format [
 | 191 | [`rustc` overflowed its stack on a program that was within every limit](191-rustc-overflows-its-stack.md) | Fixed |
 | 210 | [A forced recovery from half a snapshot counted increments, takes and folds twice](210-half-a-snapshot-counts-twice.md) | Fixed |
 | 211 | [`status` passed while a follower lacked the version that gateways serve](211-status-passes-without-a-version.md) | Fixed |
+| 225 | [`resolve` and `cancel` succeeded although they had not counted](225-decisions-reported-that-did-not-count.md) | Fixed |
+| 226 | [A request that had paid was told that it was cancelled](226-cancelled-after-it-had-paid.md) | Fixed |
+| 227 | [A key whose forgotten commit had reached one replica was paid for again](227-fence-passes-a-forgotten-commit.md) | Fixed |
+| 228 | [A slow service held back workflows that never call it](228-slow-service-holds-back-other-branches.md) | **Partly open** |
+| 229 | [`resolve` overruled an attempt that was still open, so a shopper who was declined was charged](229-resolve-overrules-an-open-attempt.md) | Fixed |
+| 230 | [Once a workflow had merged into a large key, adds to it took down their shard](230-adds-go-through-a-whole-key.md) | Fixed |
+| 231 | [Workflows waited for each other's reservations while the replicas were apart](231-workflows-wait-for-each-others-places.md) | Fixed |
+| 235 | [Of two parts of a snapshot, a forced recovery could keep the smaller](235-smaller-part-of-a-snapshot-is-kept.md) | Fixed |
+| 236 | [A replaced disk that was put back passed for intact, and a cancelled request was charged](236-replaced-disk-passes-for-intact.md) | Fixed |
+| 237 | [Workflows wait for an operator where going on might pay twice](237-workflows-left-to-an-operator.md) | **Open** |
+| 240 | [Slow commits fill a small leader, which then refuses every checkout](240-slow-commits-fill-a-small-leader.md) | **Open** |
+| 241 | [A merge of several facts was told `full`, although the key had them all](241-acknowledged-facts-told-full.md) | Fixed |
+| 245 | [A response that was cut after its head was taken for `{}`](245-cut-response-taken-for-empty.md) | Fixed |
+| 246 | [Two kinds of valid exchange with a service never resolved their call](246-valid-calls-never-resolve.md) | Fixed |
+| 247 | [Numbers with a fraction were read through a float](247-numbers-read-through-a-float.md) | Fixed |
+| 248 | [Pipelined requests pass their deadline](248-pipelined-requests-pass-the-deadline.md) | **Open** |
+| 250 | [A second `resolve` that was refused was reported as accepted](250-refused-resolve-reported-as-accepted.md) | Fixed |
+| 251 | [After a change of leader, `status` said healthy although a call was stuck](251-healthy-after-a-change-of-leader.md) | **Partly open** |
+| 252 | [Commands that ran at once failed, and blamed the `admin_key`](252-commands-use-up-challenges.md) | Fixed |
+| 253 | [A workflow whose fold awaits a missing version cannot be cancelled](253-pending-fold-cannot-be-cancelled.md) | **Open** |
+| 255 | [Long responses took replicas to many times their memory](255-long-responses-fill-memory.md) | Fixed |
+| 257 | [A small body that decodes to a huge value let one client slow a gateway](257-small-body-decodes-to-a-huge-value.md) | Fixed |
+| 258 | [A call to a port above 65535 went to port 80](258-bad-port-goes-to-port-80.md) | Fixed |
+| 259 | [A shard that is slow, and not dead, takes the room of all other workflows](259-slow-shard-takes-the-room-of-others.md) | **Open** |
+| 260 | [A retried request was counted twice, the second time in the `full` arm of a counter](260-retry-counts-in-the-full-arm.md) | Fixed |
+| 261 | [The manual did not say that each `once` has identities of its own](261-each-once-has-its-own-identities.md) | Fixed |
+| 265 | [A shard that came back slow went on being taken for dead](265-slow-shard-stays-dead.md) | Fixed |
+| 270 | [A wave of large carts was rejected as `unavailable` with every node up](270-unavailable-for-want-of-room.md) | Fixed |
+| 271 | [A wave of large carts took its leader to ten times its memory](271-workflows-grow-past-the-budget.md) | Fixed |
+| 272 | [Adds to a cart that has just filled get 504 while a replica's clock is stopped](272-full-key-and-a-stopped-clock.md) | **Open** |
+| 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | **Open** |

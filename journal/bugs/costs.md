@@ -62,6 +62,29 @@ $short --rate 15000 -- --traffic checkout-heavy
 **The fixes cost 1% to 3% more CPU on the standard traffic, and 9% more on mostly checkouts**, where the checkout nodes use 13% more.
 At each rate, every run of the new commit used more CPU than every run of the old. We did not find out which fixes account for that.
 
+## All the fixes up to `f10b619b`
+These runs are as short as those above. None broke a promise. The p99 leaves out checkouts, which have their own column.
+The host was noisy in two of the six runs: it kept the machine's cores waiting for 17 s in all in one run of `08985fa`, and for 11 s in one of `f10b619b`, against 1 or 2 s in the others. Every run is counted.
+
+```sh
+$short --rate 100000 140000
+$short --rate 15000 -- --traffic checkout-heavy
+```
+
+| traffic | commit | passed | CPU µs a request | of which gateways | of which checkout nodes | p99, ms | checkout p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| standard, 100,000/s | `08985fa` | 3 | 56.0 (55.3–56.1) | 21.7 (21.4–22.6) | 12.7 (12.6–12.8) | 6.4 (6.0–6.6) | 28 (24–30) |
+| | `f10b619b` | 3 | 58.4 (57.6–61.6) | 24.1 (23.3–26.2) | 12.0 (11.8–12.4) | 6.3 (6.3–8.1) | 31 (31–43) |
+| standard, 140,000/s | `08985fa` | 1 | 46.3 (46.1–46.7) | 21.5 (21.4–22.0) | 8.3 (8.2–8.3) | 20 (8.4–27) | 57 (40–81) |
+| | `f10b619b` | 2 | 48.1 (46.5–50.0) | 22.9 (21.3–24.4) | 8.6 (8.5–8.8) | 13 (9.4–24) | 52 (49–61) |
+| mostly checkouts, 15,000/s | `08985fa` | 3 | 316 (307–318) | 52.3 (51.1–54.0) | 118 (114–118) | 4.9 (4.7–5.3) | 47 (46–51) |
+| | `f10b619b` | 2 | 318 (310–339) | 51.5 (51.1–59.6) | 122 (118–131) | 5.4 (5.1–5.5) | 54 (45–126) |
+
+**The fixes cost about 4% more CPU on the standard traffic**, most of it in the gateways, though only at 100,000/s did every run of the new commit use more than every run of the old.
+On mostly checkouts the median rose by 1%, which is less than the runs differ among themselves, so three runs neither confirm nor rule out the 9% that `0c4941e2` showed.
+Both commits missed the limits on latency at 140,000/s in their noisy run, and `08985fa` in a quiet one too; **`f10b619b` missed once on mostly checkouts while the host was quiet**, with a checkout p99 of 126 ms where the limit is 100, and we did not look for the cause.
+The one change to the runtime since then is in how `resolve` is refused, which no request reaches.
+
 ## Catching up on an emptied disk
 `e0987a75` is from before [the third lap](07-workflows-pass-a-limit.md) and [the undo records](210-half-a-snapshot-counts-twice.md). It took turns with `0c4941e2`, which has other fixes too.
 In each run one replica of each role lost its disk, under load. We timed it from its new process id in `cluster.json` until its `/ready` succeeded, asking about every 50 ms. All six runs passed, and none broke a promise.

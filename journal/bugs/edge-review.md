@@ -45,7 +45,7 @@ All of those got 200, the slowest in 50 ms. This is one run.
 ## What was seen, and left
 These are from reading, and none was shown to break a promise.
 - The system's buffers for sockets are in no account. A client that reads nothing can fill a few MB for each connection, which only the system's own limit bounds.
-- A response from a service that has neither a length nor chunks ends with its connection. In clear text, one that was cut short cannot be told from a whole one, except by its JSON.
+- A response from a service that has neither a length nor chunks ends with its connection. In clear text, one that was cut short cannot be told from a whole one, except by its JSON. That [proved too little](245-cut-response-taken-for-empty.md).
 - A request that comes just as its connection reaches the idle limit of 5 minutes is broken, as in [bug 67](67-draining-gateway-breaks-requests.md).
 - Peers' names are looked up one at a time. A node goes on using the last address that it knew meanwhile.
 

@@ -1,0 +1,21 @@
+# 240. Slow commits fill a small leader, which then refuses every checkout
+
+**This is open.**
+
+## How it showed
+The check of the promises found it, in `sick-disks` with seed 42015. After an election with syncs of 0.62 s, one of ten checkouts got 504, 503 and 503. [Bug 43](43-no-leader-on-slow-disks.md#refusals-after-the-election) had foreseen it.
+The next check, with seed 43015, failed in the same way, for four of the ten.
+
+## Cause
+At that speed a checkout takes about 6 s, and the election's backlog comes on top. A node of 16 MiB has 4 MiB for them, which about 360 fill. They are waiting for commits, so they are not suspended.
+The leader then says that it is full, and gateways refuse every checkout. That includes the repeats of those that are running, which a gateway cannot tell from new ones.
+
+The leader's metrics were read in two more runs. It was at its limit for 4 and for 8 s, and in just those seconds 368 and 438 checkouts were refused. With 64 MiB, 6 were.
+The check's own ten got through in both, so the run fails only when all three tries of one fall in that time. The contract allows a 503, and nothing is lost. The run has not been changed.
+
+## What a fix would need
+No fix has been tried. Some bound must remain, since a workflow that waits for a commit needs its memory. But a repeat needs none. Gateways could send checkouts on to a full leader, which would have to refuse new ones
+in words, where it now drops them. That changes the protocol, and would cost a full leader the work of refusing. It would not help a new checkout.
+
+## Test
+`nor_do_slow_commits_keep_any_out_of_a_small_leader`, in `protocols/troubled_disks.rs`, is expected to fail. The test before it shows that the same load is not refused with more memory.

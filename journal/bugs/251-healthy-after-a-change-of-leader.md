@@ -1,0 +1,24 @@
+# 251. After a change of leader, `status` said healthy although a call was stuck
+
+## How it showed
+A tester of the operator's tools found it on real processes. After a rolling restart, `status` passed for up to 15 s while `workflows` listed a stuck call.
+
+## Cause
+A leader reports troubled workflows from its memory, which begins empty. Its survey of the suspended workflows skipped those at a call, and nothing said that the survey was still under way.
+
+## Fix
+The survey replays a workflow that is at a call, without making an attempt, and notes whether it is stuck. The leader reports `workflows_unexamined` until it has replayed the workflows in memory, finished the survey, and had the results of the audits for forgotten takes that it has begun. Plain `status` fails meanwhile, and `--ready` does not.
+
+## What is open
+A new leader learns of a key in doubt only when that key's replicas next report it or answer a probe, which usually takes under a second. It learns that a counter's shard was recovered, and so may hold forgotten takes, only from that shard's next announcement, within 30 s.
+Both need a forced recovery first. No fix has been tried. The leader would have to ask those shards, or to store what it has found.
+
+## Test
+`protocols/new_leaders_status.rs` and the last two tests of `forgotten_takes.rs`. One in each is expected to fail.
+
+## Cost
+A new leader replays each suspended call once more, in the time that looks have to spare, until it has found 1,000 that are stuck. While it has none to spare, plain `status` fails.
+
+## Review
+A tester of the fix found that with 6,000 healthy suspended workflows, `status` still failed three minutes after a change of leader: reminders kept the calendar behind, and the survey had no turn. It now has one in eight.
+In the tester's script `status` then passed after 25 s. No scripted test shows that, since those that we wrote either passed without the change or took minutes.

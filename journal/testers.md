@@ -1,0 +1,31 @@
+# Testers who tried to break the system
+
+**The problem.** The check of the promises had held in 60 runs of 60, and its authors knew where to look. So testers who had seen none of our notes were each given a part of the system, the promises and the known bugs.
+They read the code, and showed what they found on real processes, with load and checkers of their own. Each group of fixes then went to a new tester. Their scripts were not kept.
+
+| Part | Commit | What they ran | What they found |
+| --- | --- | --- | --- |
+| The core, and every promise | `591b265` | [The whole check](runs.md#591b265). Twelve runs of Quillmart with 4.9 million attempts under kills, pauses, cuts and bad disks, with no wrong answer. Six of those, on starved cores, had late answers that were not diagnosed. | [270](bugs/270-unavailable-for-want-of-room.md), [271](bugs/271-workflows-grow-past-the-budget.md), the rest of [38](bugs/38-rejected-checkout-leaves-its-cart-frozen.md), [240](bugs/240-slow-commits-fill-a-small-leader.md) |
+| Clients and calls to services | `591b265` | Eight runs with 131,000 workflows. Seven were clean, and one was inconclusive, probably through its own client. | [245](bugs/245-cut-response-taken-for-empty.md), [246](bugs/246-valid-calls-never-resolve.md), [247](bugs/247-numbers-read-through-a-float.md), [248](bugs/248-pipelined-requests-pass-the-deadline.md), [228](bugs/228-slow-service-holds-back-other-branches.md), [255](bugs/255-long-responses-fill-memory.md), [257](bugs/257-small-body-decodes-to-a-huge-value.md) |
+| The operator's tools | `591b265` | 61 runs of restores, forced recoveries, upgrades and `init`, all of which held. Of five runs that cancelled 4,000 workflows, two held and three gave no verdict. | [229](bugs/229-resolve-overrules-an-open-attempt.md), [250](bugs/250-refused-resolve-reported-as-accepted.md), [251](bugs/251-healthy-after-a-change-of-leader.md), [253](bugs/253-pending-fold-cannot-be-cancelled.md) |
+| Compiled programs | `27b3e0d` | A program of 29 requests beside `becalm run`, and in 25,000 requests under faults. | [260](bugs/260-retry-counts-in-the-full-arm.md), [261](bugs/261-each-once-has-its-own-identities.md) |
+| The fixes of forced recovery | `d8be383` | Fifteen runs that held, and two that were inconclusive. | [236](bugs/236-replaced-disk-passes-for-intact.md) |
+| The fixes of calls and elections | `27b3e0d` | Cut responses, numbers, slow and dead shards, and 26 cuts of a leader. | [258](bugs/258-bad-port-goes-to-port-80.md), [259](bugs/259-slow-shard-takes-the-room-of-others.md), and holes in four fixes |
+| Reservations | `0068ad4` | Nine runs with 240,000 requests, with no wrong answer. | [230](bugs/230-adds-go-through-a-whole-key.md), [231](bugs/231-workflows-wait-for-each-others-places.md) |
+| The fixes of flow control | `8556573` | Four examples under faults, and greedy clients. | Three fixes held up bystanders. One was mended, and those of [91](bugs/91-busy-key-stays-in-debt.md) and [154](bugs/154-first-wave-of-expensive-keys.md) were undone |
+| The fixes of `resolve` and `status` | `519b100` | Calls resolved among kills, and thousands of waiting workflows. | Holes in the fixes of 229, 251 and 252 |
+| The fixes of 270, 271, 230, 231 and 260 | `519b100` | Waves of large carts on slow links and starved cores. | A hole in the fix of 270 |
+| The last repairs, and 241 | `f10b619` | Shards that answer late and then die, and 9,130 keys with racing adds. | Two more holes in the fix of 229 |
+
+**Every tester found something**, so more would find more. Nearly every group of fixes had a flaw that its author and a review on paper had missed.
+
+## Leads that nobody followed
+- A secret that is rotated to another account at the same address could charge twice, if the provider keeps idempotency keys for each account.
+- HTTP/1.1 and HTTP/2 may have different limits on a request's head, and a lone surrogate in an unknown key of a response leaves its call unresolved.
+- A blank replica that is started once with the wrong secrets may then refuse its own empty folder.
+- An interrupted `cancel` does not name the workflows that went on by themselves. Cancelling 9,000 at once met an election four times of four, on a very busy machine.
+- After a forced recovery of a workflow's shard, a reservation that it has forgotten can become a fact at any later time.
+- A new leader with a fast clock may take an operator's answer before its predecessor's attempts have ended.
+- A fence that is dropped during a checkpoint, and a long request that is dropped from a full queue, get no receipt.
+- A step for one key that is never answered, on a shard that goes on answering others late, waits without a bound.
+- Once each, under a heavy load, a node took 15.9 s to drain, a cart was held for 25 s, and a node with 16 MiB of `memory` took 113.
