@@ -796,3 +796,11 @@ After that check, the simulator changed three more times.
 - **Seed 36001657 of `shop` failed** the new rule on intact replicas. Its survivor had started 0.6 s before, and the rule allowed 0.5 s to join a majority, but forgot the probation that comes first. The 0.5 s now count from the end of that. The node had erred on the safe side.
 
 An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, but it has not read them.
+
+## When every merge of a workflow began to reserve
+| Change | Why |
+| --- | --- |
+| `a_forced_recovery_from_an_old_volume_alone_…` is no longer expected to fail | [The bug](bugs/07-workflows-pass-a-limit.md) is fixed. Its schedule and its assertion are as they were. |
+| `with_a_refused_fact` plants `NoReservation` while it sets up | Its workflow would now leave only a reservation on the old volume, and the tests of vetting would pass with nothing to find. With the plant they have the same fact as before. |
+| The scripted workflow `tip` takes a list of keys | New tests need that. With one key it is as it was. |
+| The simulator no longer excuses a wait at a limit for one fact and a key that was fenced | That wait is gone. This is stricter. |

@@ -1,7 +1,5 @@
 # 07. Workflows passed a limit without bound
 
-**Part of this is still open.**
-
 ## How it showed
 Adds went through a `once` into a set with `limit 50`, and waited while a slow payment held it. When they went on, the set grew to 6,574 facts, with no fault.
 The purchase that followed was charged, went over its budget, and was never answered. A leader's first merges into a full key passed its limit too.
@@ -44,12 +42,16 @@ and the lost disk. We first took this to be beyond fixing, since the disks that 
 Such a volume may by chance have a fact that only the stand-in and the second lost disk acknowledged, later. That is forgotten with them.
 Until it is vetted it can hold its old facts beside those that it is handed, and so more than the bound, but it shows them to nobody.
 
-**What is left.** Every disk that knew of the stand-in may be lost too, so that the old volume is all there is. An add is acknowledged as soon as two replicas have stored it, and neither is told so. So that volume has the same bytes
-whether its fact was acknowledged or refused, and no rule is right in both cases. We keep the fact. Only a second round in every merge, which told the replicas before the client, could tell the two apart.
-A gateway never says `full` once a replica that it asked has lost its disk, so this needs a workflow's merge, which Quillmart does not have. And one that brings a single fact now
-[reserves its place](36-workflow-hangs-at-a-full-key.md), which is such a second round, so it needs a merge that reserves none.
-`a_forced_recovery_from_an_old_volume_alone_does_not_keep_its_refused_fact` shows it, and is expected to fail.
-A refused fact can also come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
+**An old volume alone.** Every disk that knew of the stand-in may be lost too. The old volume then has the same bytes whether its fact was acknowledged or refused, so no rule for the recovery is right in both cases.
+So such a fact must never be stored. A gateway never says `full` once a replica that it asked has lost its disk. And a workflow now sends facts only to a key whose [reservation](36-workflow-hangs-at-a-full-key.md) it has committed,
+after which they cannot be refused. The old volume has at most a reservation, which the recovery voids. Three kinds of merge had been sent with none:
+
+- **Several facts for one key.** They now reserve too, but are refused only as their merge was: when every replica that may have been asked lacks room. So no replica that is in use has a refused one, and they can be promoted like any other.
+  A promotion covers all of a key's reservations, so that a merge's facts stay together, and its first round no longer stores anything. Nor does a late copy of a reservation, where the key has no room for it.
+- **One into several keys, for a key that is frozen with no place left.** That reservation is now *deferred*: it waits beside the merges into the other keys, and is committed by itself. So is one for several facts that waits for a silent replica.
+- **One whose grant a forced recovery had voided.** We found this while fixing the others, and it needed a second recovery. A grant and its facts now name the shard's founding. A replica takes none under an earlier one, and the workflow reserves again.
+
+A refused fact can still come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
 
 **An attempt that failed.** We gave workflows the gateway's rule, so that they did not say `full` once a replica that they had asked had lost its disk. The wrong answer was then never given, but nor was any other.
 After one lost disk the workflow still got 504 two minutes later, with its holds, and nobody could cancel it. So did an inherited merge with no disk lost, since a new leader does not know which incarnations were asked.
@@ -68,6 +70,9 @@ The simulator vets volumes, but no seed that was looked at had a fact to give up
 or the note that a volume has pulled again each makes at least one fail. `shuffled_volumes.rs` also forces a recovery from a random choice of all the volumes that a schedule has had. In 600 schedules nothing that those had acknowledged
 was lost, and three planted mistakes were each caught. The model of the seal already lets a frozen replica take any fact at any time if it goes mute, which covers the handing.
 
+`a_forced_recovery_from_an_old_volume_alone_does_not_keep_its_refused_fact` failed until several facts reserved. `protocols/refused_facts.rs` has the other two kinds, each of which fails without its part of the fix.
+The tests of vetting switch reservations off while they set up, so that they still have a refused fact to find. No test isolates the two changes to promotion, or the late copy of a reservation.
+
 ## Cost
 The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,
 and stands still at a replica that is catching up. A volume that is vetted pulls the buckets that differ once more from each peer, so it takes longer to catch up.
@@ -76,6 +81,10 @@ That adds a kind of record, a flag in the logged identity, and two fields in the
 In a role that has a limit, catching up goes through the buckets three times and not twice, or seven times and not four with five replicas. The further laps copy only the buckets that have changed meanwhile, which under a heavy load may be most.
 That adds two messages, and the records in the logged identity, in heartbeats and in the answer to a pull. With three replicas, 500,000 carts and 100,000 requests a second, a cart replica with an emptied disk
 [caught up in 11.1 s, where it took 7.3 s](costs.md#catching-up-on-an-emptied-disk). That includes the other fixes between the two commits. The cost with five replicas is reasoned, and not measured.
+
+A workflow's merge of several facts now has [a reservation's cost](36-workflow-hangs-at-a-full-key.md#cost): four more hops, two more syncs, and a second copy of its facts. Its journal lists the keys that have granted.
+Each deferred key takes one more commit, after which the facts for the other keys are sent again. A promotion sends all of a key's reservations, and takes a further round trip if a peer lacks some.
+That changes the format. Quillmart does no more work. These are reasoned, and not measured.
 
 ## Review
 The simulator now holds every replica, read and sealed value to the bound. Its `--push-limits` reaches a key's replicas one at a time, loses disks, and kills leaders whose merges have found room. The program `limits.calm` has

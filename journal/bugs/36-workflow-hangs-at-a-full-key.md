@@ -25,24 +25,21 @@ Forcing it is bug [7](07-workflows-pass-a-limit.md), since any number of workflo
    That needs a majority which has the reservation and is not full. A replica never loses the first or stops being the second, so no reservation is both promoted and refused.
 5. A forced recovery of the key's shard voids its reservations, since the replicas that refused one may be gone.
 
-No such fact is ever sent and then refused, so what is left of bug 7 now needs one of the two kinds of merge that reserve nothing.
+No such fact is ever sent and then refused. To end bug 7, [every other merge of a workflow now reserves too](07-workflows-pass-a-limit.md#fix). So one fact for a key that is frozen, among several keys, no longer waits for a silent replica either.
 
 **An attempt that failed.** The first version let reservations make a key `full`, and needed no promotion. It passed 600 seeds of `limits.calm` under `--push-limits`, but review found that it gave wrong answers with no fault.
 An add could be told `full`, and the key then be read or sealed with a place free. And a workflow that a forced recovery forgot kept its place for ever. The oracle allows the first, since it counts merges that are under way, so a scripted test guards it.
 
-**What is left.** Two kinds of merge reserve nothing, and can wait as before:
-
-- One that brings several facts to one key. Their reservation could be refused although the key had room for fewer. A silent replica might have granted it, and it could then be neither promoted nor given up.
-  To release it would make adds wait for the workflow's shard, which is a worse fault than this one. That has not been built.
-- One into several keys, for a key that is frozen and has no place left. To wait there would hold up the other keys, for whose facts the seal's holder may be waiting.
+**What is left.** A majority cannot refuse several facts for one key, so such a merge can wait as before. Its reservation would be refused although the key had room for fewer. A silent replica might have granted it,
+and it could then be neither promoted nor given up. To release it would make adds wait for the workflow's shard, which is a worse fault than this one. That has not been built.
 
 ## Test
 In `protocols/limits.rs`: `a_workflow_is_told_full_at_once_when_a_replica_has_just_gone_silent`, `a_workflow_that_waits_at_a_frozen_key_can_be_cancelled_and_stores_nothing` and
 `a_merge_leaves_out_a_replica_that_has_not_answered_its_check`. Two more failed before replicas vouched, `a_merge_whose_key_filled_after_its_check_ends_while_a_replica_is_away` and `an_inherited_merge_is_full_without_a_replica_…`.
 `a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full` failed before reservations, and `protocols/reservations.rs` has their rules, with three planted bugs.
 Taking out the second commit, the naming of suppliers, the voiding, or the end of promotions at a founding each makes at least one of those tests fail.
-What is left is shown by `so_does_a_merge_of_several_facts_into_one_key`, which is expected to fail. The tests that need a fact to be sent and then refused now use a merge of two facts.
-The simulator excused any merge at a limit while a replica was cut off. It now excuses only those two kinds, once they have journalled their intent.
+What is left is shown by `so_does_a_merge_of_several_facts_into_one_key`, which is expected to fail.
+The simulator excused any merge at a limit while a replica was cut off. It now excuses only one of several facts, once it has journalled its intent.
 
 ## Cost
 A workflow's merge under a `limit` takes two more hops, and one that is `full` saves a commit. The plan counts that, and the simulator finds the same. Quillmart has no such merge.

@@ -4,7 +4,7 @@ One file for each bug that was known at commit 08985fa, or has been found since:
 Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
 there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), on [what had only been suspected](suspicions.md), and on [a second examination of the server](edge-review.md). Some numbers above 68 were never used.
 
-The fixes changed what nodes store and send, from format 12 to 16. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+The fixes changed what nodes store and send, from format 12 to 17. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
 
 ## Lost data and wrong answers that need no mistake by an operator
 | | Bug | State |
@@ -15,7 +15,7 @@ The fixes changed what nodes store and send, from format 12 to 16. Each format [
 | 4 | [A rolled-back replica never asked the nodes that remembered it](04-rolled-back-replica-never-asks.md) | Fixed |
 | 5 | [A rule that went over its budget lost derived facts for ever](05-rule-over-its-budget-loses-facts.md) | Fixed |
 | 6 | [A seal by a key of another type was thawed while it was held](06-seal-by-a-key-of-another-type.md) | Fixed |
-| 7 | [Workflows passed a limit without bound](07-workflows-pass-a-limit.md) | **Partly open** |
+| 7 | [Workflows passed a limit without bound](07-workflows-pass-a-limit.md) | Fixed |
 | 8 | [A paid cart could never be read](08-a-paid-cart-could-never-be-read.md) | Fixed |
 | 9 | [One HTTP/2 connection takes unbounded memory](09-http2-connection-takes-all-memory.md) | Fixed |
 | 10 | [A provider's new secret was sent to its old address](10-new-secret-sent-to-old-address.md) | **Partly open** |

@@ -79,6 +79,7 @@ bugs! {
     FullIgnoresASilentReplica,
     InheritedMergeIsForced,
     MergeIgnoresReservations,
+    NoReservation,
     NoPromotion,
     RefusedFactIsPromoted,
     WaitersNotWoken,

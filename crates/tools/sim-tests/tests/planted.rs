@@ -48,7 +48,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.
             Bug::NumbersRunIntoTheNextTerm | Bug::InheritedMergeIsForced => continue,
             // Quillmart's workflows merge nothing. The runtime's own tests plant these.
-            Bug::MergeIgnoresReservations | Bug::NoPromotion | Bug::RefusedFactIsPromoted => continue,
+            Bug::NoReservation | Bug::MergeIgnoresReservations => continue,
+            Bug::NoPromotion | Bug::RefusedFactIsPromoted => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
             Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.

@@ -200,6 +200,24 @@ pub enum Outcome {
         holds: Vec<HeldUnits>,
         next: Option<u64>,
     },
+    /// What has become of a workflow's reservation in each of these keys. No flow is given this.
+    Reserved(Vec<(Bytes, Reserved)>),
+}
+
+/// What has become of the reservation in one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reserved {
+    /// The grant holds until the key's shard is founded again. `founding` is the nonce of its last founding.
+    Granted {
+        founding: u64,
+    },
+    Refused,
+    /// It has to wait, and must not hold up the merge's other keys. `asked` is the mask of the replicas that it has gone to.
+    Deferred {
+        asked: u8,
+    },
+    /// It had been granted, but a forced recovery came before the facts.
+    Void,
 }
 
 /// The units that one take holds in one group.

@@ -22,7 +22,7 @@ use crate::wire::{
     CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
     ToReplica,
 };
-use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
+use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Reserved, Shard, TableId, Time};
 
 pub struct Quorum {
     shard: Shard,
@@ -44,7 +44,7 @@ pub struct Quorum {
     /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
     /// next six fields are such masks too.
     asked: u8,
-    /// The replicas that may be sent a merge which is not forced.
+    /// The replicas that may be sent a merge or a reservation which is not forced.
     allowed: u8,
     /// The replicas that a read or a fence has its facts from, or on whose word a merge is forced or a seal written back.
     suppliers: u8,
@@ -59,8 +59,10 @@ pub struct Quorum {
     frozen_at: Phase,
     /// The replica that was asked to gather the quorum on this node's behalf.
     coordinator: Option<NodeId>,
-    /// On whose behalf this is, if it is a merge into a state that has a size limit.
+    /// On whose behalf this is, if it is a merge into a state that has a size limit, or a reservation for several facts.
     merger: Option<Merger>,
+    /// The nonce of the shard's founding under which a workflow's places have been granted.
+    founding: Option<u64>,
     /// On whose word this is, if it is a gateway's reopening.
     decider: Option<Box<Decider>>,
     /// The merge or check that waits while its key is read, which happens at most once.
@@ -131,6 +133,7 @@ impl Quorum {
             frozen_at: Phase::default(),
             coordinator: None,
             merger: None,
+            founding: None,
             decider: None,
             interrupted: None,
             has_reread: false,
@@ -216,15 +219,15 @@ impl Quorum {
         self.ask(env, peers, correlation_id, replica_mask);
     }
 
-    /// Whether this is a merge for which its workflow has tried to reserve a place.
+    /// Whether this is a merge for which its workflow has reserved the places.
     fn is_claim(&self) -> bool {
-        matches!(self.merger, Some(Merger::Checked(_) | Merger::Inherited)) && self.facts.len() == 1
+        matches!(self.stage, Stage::Merge { .. }) && self.founding.is_some()
     }
 
     fn choose_recipients(&mut self, env: &mut Env, peers: &mut Peers) {
         match (self.merger, &self.stage) {
             (Some(merger @ Merger::Holder), _) => self.allowed = merger.recipients(env, peers, self.shard),
-            (Some(merger), Stage::Merge { .. }) => {
+            (Some(merger), Stage::Merge { .. } | Stage::Reserve { .. }) => {
                 self.allowed = self.asked | merger.recipients(env, peers, self.shard)
             }
             _ => {}
@@ -263,12 +266,15 @@ impl Quorum {
     fn request(&self) -> ToReplica<'_> {
         let facts = self.facts.view();
         match &self.stage {
-            Stage::Merge { forced: false } if self.is_claim() => ToReplica::Claim { facts },
+            Stage::Merge { forced: false } if let Some(founding) = self.founding => {
+                ToReplica::Claim { facts, founding }
+            }
             Stage::Merge { forced: false } => ToReplica::Merge { facts, suppliers: None },
             Stage::Merge { forced: true } | Stage::ReadRepair => {
                 ToReplica::Merge { facts, suppliers: Some(self.suppliers()) }
             }
             Stage::Check { .. } => ToReplica::Check { facts },
+            Stage::Reserve { reserver: Reserver::Replica, forced: false } => ToReplica::HasReserved { facts },
             Stage::Reserve { forced, .. } => ToReplica::Reserve { facts, suppliers: forced.then(|| self.suppliers()) },
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => {
@@ -302,8 +308,13 @@ impl Quorum {
         ))
     }
 
+    /// Whether the request is one that a size limit may stop, and that would store something otherwise.
+    fn needs_room(&self) -> bool {
+        matches!(self.stage, Stage::Merge { forced: false } | Stage::Reserve { forced: false, .. })
+    }
+
     fn send(&mut self, env: &mut Env, correlation_id: CorrelationId, mut replica_mask: u8) {
-        if let Stage::Merge { forced: false } = self.stage {
+        if self.needs_room() {
             replica_mask &= self.allowed;
         }
         self.post(env, correlation_id, replica_mask, self.request());
@@ -352,6 +363,9 @@ impl Quorum {
                 return self.handle_reserve_reply(env, correlation_id, (reserver, forced), voter, reply);
             }
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
+            (FromReplica::Outdated, Stage::Merge { forced: false }) if self.is_claim() => {
+                return self.end_reservation(Reserved::Void);
+            }
             (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
             // A key is sealed only once, so one replica can tell whose seal it is. That is no vote for a fence, which the
             // other replicas might answer alone.
@@ -462,6 +476,7 @@ impl Quorum {
             commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Reserve { reserver, .. } => {
+                self.founding = None;
                 (Stage::Reserve { reserver, forced: false }, std::mem::take(&mut self.facts))
             }
             Stage::Read | Stage::ReadRepair => (Stage::Read, Facts::default()),

@@ -32,9 +32,12 @@ pub enum JournalEntry {
     FoundDoubt,
     /// Like `Cancelled`, but the request may have made calls or commits in what a forced recovery forgot.
     Abandoned,
-    /// The pending merge has its reservations, but for these further keys, which are full. It is committed before any
-    /// fact is sent.
-    Reserved(Vec<Bytes>),
+    /// These further keys of the pending merge have reserved its places, each under a founding of its shard, and these
+    /// are full. It is committed before any fact is sent to them.
+    Reserved {
+        granted: Vec<(Bytes, u64)>,
+        refused: Vec<Bytes>,
+    },
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
@@ -69,7 +72,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::TimerRestarted(_)
                 | JournalEntry::Halted
                 | JournalEntry::FoundDoubt
-                | JournalEntry::Reserved(_)
+                | JournalEntry::Reserved { .. }
                 | JournalEntry::Readmitted => {}
             }
         }

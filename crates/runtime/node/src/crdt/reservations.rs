@@ -16,7 +16,7 @@ use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Key, Space, split, under_table};
 use crate::storage::{Disk, Meta};
-use crate::wire::{FromReplica, Phase};
+use crate::wire::{FromReplica, Phase, ToReplica};
 use crate::{Bytes, Facts, FactsRef, TableId};
 
 /// A further promotion cancels the oldest. That begins again when a request that waits for it is sent again.
@@ -30,8 +30,8 @@ pub struct Reservations {
     /// The nonce of the shard's founding, which is part of their stored keys. So a forced recovery voids them all: the
     /// replicas that refused one may be gone.
     pub founding: u64,
-    /// The key at which a request has just been told to wait, with its reservations that are not facts yet.
-    in_the_way: Option<(Key, Facts)>,
+    /// The key at which a request has just been told to wait, after its hash and before its reservations.
+    in_the_way: Option<(u64, Key, Facts)>,
     /// The promotions that are under way, oldest first, each with a hash of its key.
     promotions: VecDeque<(u64, RpcId)>,
 }
@@ -71,18 +71,16 @@ impl Reservations {
         stored
     }
 
-    /// Begins to promote the reservations for which a request has just been told to wait, unless that is under way.
-    pub fn promote(&mut self, env: &mut Env, disk: &Disk, caller: &mut Caller) {
-        let Some((key, pending)) = self.in_the_way.take().filter(|_| !planted(Bug::NoPromotion)) else { return };
-        let number = disk.keys.digest(&key, &[0]);
-        if self.promotions.iter().any(|it| it.0 == number) {
+    /// Begins to promote the reservations for which a request has just been told to wait.
+    pub fn promote(&mut self, env: &mut Env, caller: &mut Caller) {
+        let Some((number, key, reserved)) = self.in_the_way.take().filter(|_| !planted(Bug::NoPromotion)) else {
             return;
-        }
+        };
         if self.promotions.len() == MAX_PROMOTIONS {
             self.promotions.pop_front().into_iter().for_each(|(_, rpc)| caller.cancel(env, rpc));
         }
         let (table, name) = split(Space::Lattice, &key).expect("only a lattice has reservations");
-        let work = Work::promote(env, table, name.into(), pending);
+        let work = Work::promote(env, table, name.into(), reserved);
         self.promotions.push_back((number, caller.begin(env, Owner::Promotion(number), work)));
     }
 
@@ -97,38 +95,43 @@ impl Reservations {
 }
 
 impl Replica {
-    /// Reserves places for `facts`, if there are any left or the request `is_forced`, and gives the reply. A frozen key does
-    /// so too, since its facts stay as they are.
+    /// Answers a `Reserve` or a `HasReserved` of `facts`. A frozen key reserves places too, since its facts stay as they are.
     pub(super) fn reserve(
         &mut self,
         disk: &mut Disk,
         key: &[u8],
         facts: FactsRef,
         limit: usize,
-        is_forced: bool,
+        request: ToReplica,
     ) -> FromReplica<'static> {
-        let phase = StoredValue::decode(disk.cache.get(key)).phase;
+        let (phase, founding) = (StoredValue::decode(disk.cache.get(key)).phase, self.reservations.founding);
         if phase == Phase::SEALED {
-            return FromReplica::Stored(phase);
+            return FromReplica::Reserved { phase, is_full: true, founding };
         }
         let places = self.places(disk, key, facts);
-        let is_full = places.facts >= limit;
-        if is_forced || places.fit(limit) {
-            if places.new_facts > 0 {
-                let reserved = StoredValue { facts, ..StoredValue::default() };
-                self.merge(disk, &self.reservations.key_of(key), reserved, Source::Repair);
-            }
-            return if is_full { FromReplica::Stored(phase) } else { FromReplica::Room(phase) };
+        let (is_full, has_room) = (places.facts >= limit, places.facts + places.new_facts <= limit);
+        let stores = match request {
+            ToReplica::Reserve { suppliers: Some(_), .. } => true,
+            // Without room, this may be a late copy of one that was refused before others brought its paths.
+            ToReplica::Reserve { .. } => has_room && places.fit(limit),
+            _ => false,
+        };
+        if stores && places.new_facts > 0 {
+            let reserved = StoredValue { facts, ..StoredValue::default() };
+            self.merge(disk, &self.reservations.key_of(key), reserved, Source::Repair);
         }
-        if is_full && phase.is_open() {
-            return FromReplica::Full(phase, 0);
+        match request {
+            _ if stores || places.newly_taken == 0 => return FromReplica::Reserved { phase, is_full, founding },
+            _ if is_full && phase.is_open() => return FromReplica::Full(phase, self.peers_as_full(disk, key)),
+            ToReplica::HasReserved { .. } => {}
+            _ if !has_room && phase.is_open() => return FromReplica::Full(phase, 0),
+            _ => self.note_in_the_way(disk, key),
         }
-        self.note_in_the_way(disk, key, places.pending);
         FromReplica::Frozen(phase)
     }
 
     /// What becomes of a merge that is not forced, if reservations make a difference to it. One that `is_claim` is from a
-    /// workflow that has reserved its place.
+    /// workflow that has reserved its places.
     pub(super) fn meet_reservations(
         &mut self,
         disk: &mut Disk,
@@ -145,15 +148,22 @@ impl Replica {
         if places.fit(limit) || planted(Bug::MergeIgnoresReservations) {
             return None;
         }
-        self.note_in_the_way(disk, key, places.pending);
+        self.note_in_the_way(disk, key);
         Some(MergeResult::PlacesAreReserved)
     }
 
-    /// Has the key's `pending` reservations promoted, unless it could take no facts now.
-    fn note_in_the_way(&mut self, disk: &mut Disk, key: &[u8], pending: Facts) {
-        if StoredValue::decode(disk.cache.get(key)).phase.is_open() {
-            covered("waited for a reserved place");
-            self.reservations.in_the_way = Some((key.into(), pending));
+    /// Has the key's reservations promoted, unless that is under way, or it could take no facts now. That includes those
+    /// that are facts here already, since the facts of one merge must reach the other replicas together.
+    fn note_in_the_way(&mut self, disk: &mut Disk, key: &[u8]) {
+        if !StoredValue::decode(disk.cache.get(key)).phase.is_open() {
+            return;
+        }
+        covered("waited for a reserved place");
+        let (number, reserved) = (disk.keys.digest(key, &[0]), self.reservations.key_of(key));
+        if self.reservations.promotions.iter().all(|it| it.0 != number) {
+            self.large.write_back(&mut disk.cache, &reserved);
+            let reserved = StoredValue::decode(disk.cache.get(&reserved)).facts.to_facts();
+            self.reservations.in_the_way = Some((number, key.into(), reserved));
         }
     }
 

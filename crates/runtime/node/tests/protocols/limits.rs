@@ -8,7 +8,7 @@ use crate::quorums::{ROTATIONS, lose_the_disk, separate_the_replicas};
 use crate::stand_ins::force_recovery;
 use crate::stocked;
 
-/// Workflows that merge into `k`. The first brings one fact, and reserves its place. The second brings two, and does not.
+/// Workflows that merge into `k`. The first brings one fact, which a majority can refuse. The second brings two.
 const WORKFLOWS: [&str; 2] = ["pay k 1", "tip k 1"];
 
 fn with_a_full_key() -> Cluster {

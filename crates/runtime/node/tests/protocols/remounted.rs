@@ -13,11 +13,18 @@ use crate::stocked;
 static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, ..WATCHED_SETS };
 
 /// A cluster in which this replica has a new volume, and the old one, with a fact for which a workflow was told `full`.
+///
+/// Reservations are switched off meanwhile, so that the old volume has a fact for the vetting to find.
 pub fn with_a_refused_fact(replica: NodeId) -> (Cluster, Volume) {
-    with_a_refused_workflow(replica, "tip k 1")
+    #[cfg(feature = "sim")]
+    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NoReservation));
+    let refused = with_a_refused_workflow(replica, "tip k 1");
+    #[cfg(feature = "sim")]
+    becalm_node::sim_hooks::plant(None);
+    refused
 }
 
-/// The same for this workflow. If it brings only one fact, the old volume has only its reservation.
+/// The same for this workflow, of which the old volume has only the reservation.
 pub fn with_a_refused_workflow(replica: NodeId, request: &str) -> (Cluster, Volume) {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
@@ -46,6 +53,16 @@ fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_fu
     mount(&mut cluster, SETS[0], volume);
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abc", "a merge that was told `full` leaves nothing");
+}
+
+/// A key that refuses several facts need not be full, and might otherwise promote them.
+#[test]
+fn a_volume_that_comes_back_does_not_bring_a_refused_reservation() {
+    let (mut cluster, volume) = with_a_refused_workflow(SETS[0], "tip k 1");
+    let digest = cluster.status(SETS[1]).digest;
+    mount(&mut cluster, SETS[0], volume);
+    assert_all_have(&mut cluster, "k", "open abc");
+    assert_eq!(cluster.status(SETS[0]).digest, digest);
 }
 
 /// Only these replicas store the merges, of which the gateway gives up. They are left cut off from the other replicas.

@@ -1,4 +1,4 @@
-//! A workflow reserves the place for its one fact, so that a majority can end its merge. The limit is 3 here.
+//! A workflow reserves the place for one fact, so that a majority can end its merge. The limit is 3 here.
 
 use becalm_node::sim_hooks::{Bug, plant};
 use becalm_node::{MILLISECOND, NodeId, SECOND};
@@ -10,7 +10,7 @@ use crate::remounted::{assert_all_have, with_a_refused_workflow};
 use crate::stand_ins::force_recovery;
 
 /// Lets the leader hear what the replicas have said so far. It does not hear their replies to what it sends next.
-fn next_round(cluster: &mut Cluster, leader: NodeId) {
+pub fn next_round(cluster: &mut Cluster, leader: NodeId) {
     let (replies, others) = std::mem::take(&mut cluster.lost).into_iter().partition(|packet| packet.1 == leader);
     let replies: Vec<_> = replies;
     cluster.lost = others;

@@ -6,7 +6,9 @@ use becalm_node::{Input, MILLISECOND, NodeId, SECOND};
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::history::{Volume, mount};
 use crate::quorums::ROTATIONS;
-use crate::remounted::{assert_all_have, await_admission, stand_in, store_only_at, with_a_refused_fact};
+use crate::remounted::{
+    assert_all_have, await_admission, stand_in, store_only_at, with_a_refused_fact, with_a_refused_workflow,
+};
 use crate::stocked;
 
 pub fn force_recovery(cluster: &mut Cluster) {
@@ -74,13 +76,10 @@ fn one_disk_is_enough_to_vet_two_old_volumes() {
     assert_the_refused_fact_never_shows(&mut cluster);
 }
 
-// Expected to fail: see "Known issues" in the README. The one disk that is left would be the same if its fact had been
-// acknowledged.
 #[test]
-#[should_panic(expected = "a merge that was told `full` leaves nothing")]
 fn a_forced_recovery_from_an_old_volume_alone_does_not_keep_its_refused_fact() {
     let [replica, lost @ ..] = SETS;
-    let (mut cluster, volume) = with_a_refused_fact(replica);
+    let (mut cluster, volume) = with_a_refused_workflow(replica, "tip k 1");
     mount(&mut cluster, replica, volume);
     lost.into_iter().for_each(|node| _ = mount(&mut cluster, node, Volume::default()));
     force_recovery(&mut cluster);

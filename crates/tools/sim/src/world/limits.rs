@@ -1,7 +1,7 @@
 //! Who may go unanswered while a replica is isolated.
 //!
-//! A workflow reserves no place if it brings several facts to one key, or meets a frozen key among several. If the key has
-//! filled since its check, only all of the replicas that the facts may have gone to can say `full`. An operator's decision
+//! If a workflow brings several facts to one key, which has filled since its check, only all of the replicas that its
+//! reservation may have gone to can say `full`. An operator's decision
 //! also waits for every replica of its workflow's shard. And a key that was being sealed at a forced recovery waits for all
 //! of its own, since any one may have a forgotten commit. Those are the things for which a majority is not enough. This
 //! exempts such workflows and what waits for them, and nothing else.
@@ -29,7 +29,6 @@ pub struct Limits {
     /// The keys that workflows are fencing or holding, by the step of the seal.
     sealing: BTreeMap<(Run, StepId), StateKey>,
     sealed: BTreeSet<StateKey>,
-    ever_fenced: BTreeSet<StateKey>,
     /// The keys whose last fence has not been settled, each with the shard that sent it.
     fenced: BTreeMap<StateKey, Shard>,
     /// The keys that were so when that shard was forced to recover, and have not been settled since.
@@ -59,7 +58,6 @@ impl Limits {
                     }
                     Op::Seal { table, key } if let Run::Workflow { shard, .. } = run => {
                         self.sealing.insert((*run, *step), (*table, key.clone()));
-                        self.ever_fenced.insert((*table, key.clone()));
                         self.fenced.insert((*table, key.clone()), *shard);
                     }
                     _ => {}
@@ -151,7 +149,7 @@ impl Limits {
         self.decided.contains(&run) && scenario.layout.replicas(shard).iter().any(|node| isolated.contains(node))
     }
 
-    /// Whether a reachable node has sent this workflow's merge of a new path, which may have no reservation, to an
+    /// Whether a reachable node has sent this workflow's reservation for several facts, one of them new, to an
     /// unsealed key that may be full, and that has an isolated replica.
     fn is_at_limit(&self, run: Run, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
         let Some((step, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
@@ -167,7 +165,7 @@ impl Limits {
                 paths.iter().filter(|(name, it)| *name != new && (it.merges > 0 || it.is_on_majority)).count()
             };
             let replicas = scenario.layout.replicas(scenario.layout.shard_of(declared.role, key));
-            (facts.len() > 1 || writes.len() > 1 && self.ever_fenced.contains(&state_key))
+            facts.len() > 1
                 && !self.sealed.contains(&state_key)
                 && facts.iter().any(|(path, _)| !paths[path].is_on_majority && others(path) >= limit)
                 && replicas.iter().any(|node| isolated.contains(node))

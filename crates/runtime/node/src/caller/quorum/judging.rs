@@ -130,9 +130,9 @@ impl Quorum {
         }
     }
 
-    /// Whether no copy of a merge can ever land: every replica that one may have gone to is full. A majority must say so
+    /// Whether no copy of a merge or a reservation can ever land: every replica that one may have gone to is full. A majority must say so
     /// itself, so that if one of them loses its disk, another makes it full again as it catches up.
-    fn is_full(&self, replicas: u32) -> bool {
+    pub(super) fn is_full(&self, replicas: u32) -> bool {
         let silent = self.asked & !self.flagged & (!self.vouched | self.votes) & ((1 << replicas) - 1);
         self.flagged.count_ones() > replicas / 2 && (silent == 0 || planted(Bug::FullIgnoresASilentReplica))
             || self.flagged != 0 && planted(Bug::FullOnOneReplica)

@@ -1,16 +1,16 @@
 //! The read that comes before a merge of several facts is told `full`.
 //!
 //! Each fact may have been acknowledged by a different majority, so that most replicas lack one of them and are full. A read
-//! repairs that: afterwards a majority has all of those facts, and so no majority is full. The merge or check is then tried again.
+//! repairs that: afterwards a majority has all of those facts, and so no majority is full. The check, reservation or merge is then tried again.
 
 use std::mem::{replace, take};
 
-use super::{Quorum, Stage};
+use super::{Quorum, Reserver, Stage};
 use crate::caller::{Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, FromReplica};
-use crate::{Facts, Outcome};
+use crate::{Bytes, Facts, Outcome, Reserved};
 
 /// What the exchange goes back to. A read leaves nothing that could land later, so `asked` is put back too.
 pub struct Interrupted {
@@ -30,9 +30,15 @@ impl Quorum {
         let Some(interrupted) = &self.interrupted else {
             return self.count_reply(env, correlation_id, from, reply);
         };
-        // A check of several keys never waits for a frozen one. The merge itself will find out.
-        if let (Stage::Check { waits_for_thaw: false }, FromReplica::Frozen(_)) = (&interrupted.stage, &reply) {
-            return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
+        // A frozen key must not hold up the others of its merge.
+        match (&interrupted.stage, &reply) {
+            (Stage::Check { waits_for_thaw: false }, FromReplica::Frozen(_)) => {
+                return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
+            }
+            (Stage::Reserve { reserver: Reserver::Workflow { waits: false }, .. }, FromReplica::Frozen(_)) => {
+                return self.end_reservation(Reserved::Deferred { asked: interrupted.asked });
+            }
+            _ => {}
         }
         let status = self.count_reply(env, correlation_id, from, reply);
         if !matches!(status, SubRequestStatus::Done(_)) {
@@ -43,6 +49,12 @@ impl Quorum {
         }
         self.begin_round(env, correlation_id);
         SubRequestStatus::Waiting
+    }
+
+    /// This exchange as a reservation that is not decided yet, if it is one.
+    pub fn as_deferred(&self) -> Option<(Bytes, Reserved)> {
+        let (stage, asked) = self.interrupted.as_ref().map_or((&self.stage, self.asked), |it| (&it.stage, it.asked));
+        matches!(stage, Stage::Reserve { .. }).then(|| (self.key.clone(), Reserved::Deferred { asked }))
     }
 
     pub(super) fn must_reread(&self) -> bool {

@@ -1,31 +1,47 @@
-//! A workflow's reservation of a place for one fact under a key's size limit, and a replica's promotion of such facts.
+//! A workflow's reservation of places under a key's size limit, and a replica's promotion of reservations to facts.
 //!
 //! For a workflow, one replica's grant is enough, and is copied to a majority. Every majority then has a replica that will
-//! take the fact. It is refused if a majority is full and lacks the reservation. That is enough too, since no fact has
-//! been sent, and a reservation that a silent replica has granted does not become one by spreading.
+//! take the facts. A reservation may be promoted if a majority has it and is not full. So none that is refused may ever be
+//! on such a majority, and there are two ways to make sure of that.
 //!
-//! A reservation may be promoted if a majority has it and is not full. Those two majorities cannot both exist. They would
-//! share a replica, and a replica neither loses a reservation nor stops being full.
+//! One fact is refused if a majority is full and lacks the reservation, whatever a silent replica has granted. The two
+//! majorities would share a replica, and a replica neither loses a reservation nor stops being full.
 //!
-//! A reservation of several facts could be refused although the key was not full. It could then be neither promoted nor
-//! given up, and so would stand in the way of smaller merges for ever. That is why a workflow reserves only for one fact.
+//! Several facts can lack room in a key that is not full. They are refused only when every replica that may have been asked
+//! lacks room, so that none has the reservation. A volume that comes back loses it, to vetting or to a forced recovery.
 
 use super::{Quorum, Stage};
-use crate::caller::{SubRequestStatus, WAIT_LEASE, Work};
+use crate::caller::{Merger, SubRequestStatus, WAIT_LEASE, Work};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, FromReplica, Phase, ToReplica};
-use crate::{FactsRef, Outcome};
+use crate::{Bytes, Facts, FactsRef, Outcome, Reserved, TableId};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reserver {
-    /// If it does not wait for a key that is frozen and has no place, it goes on without a reservation.
-    Workflow { waits_for_thaw: bool },
+    /// Unless it `waits`, it defers a reservation that needs a key to thaw, or more than a majority to answer.
+    Workflow { waits: bool },
     /// A replica that is promoting its reservations, or a workflow that does so in its place.
     Replica,
 }
 
 impl Quorum {
+    /// A workflow's reservation. One for several facts goes only to the replicas that the `merger` would send a merge.
+    pub fn reserve(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts, waits: bool) -> Quorum {
+        let stage = Stage::Reserve { reserver: Reserver::Workflow { waits }, forced: false };
+        Quorum { merger: (facts.len() > 1).then_some(merger), ..Quorum::new(env, table, key, stage, facts) }
+    }
+
+    /// The same merge, as one whose places were granted under this founding of the shard.
+    pub fn granted_under(self, founding: u64) -> Quorum {
+        Quorum { founding: Some(founding), ..self }
+    }
+
+    /// The same exchange, as one that has been sent to these replicas before.
+    pub fn having_asked(self, asked: u8) -> Quorum {
+        Quorum { asked, ..self }
+    }
+
     /// The exchange's `votes` are the replicas that have the reservation, and the `flagged` ones have refused it.
     pub(super) fn handle_reserve_reply(
         &mut self,
@@ -35,18 +51,27 @@ impl Quorum {
         voter: u8,
         reply: FromReplica,
     ) -> SubRequestStatus {
-        let go_on = SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
         match reply {
-            // The merge itself will find out whether the seal has the fact.
-            FromReplica::Stored(Phase::SEALED) => return go_on,
+            // Grants from before and after a forced recovery do not add up.
+            FromReplica::Reserved { founding, .. } if self.founding.is_some_and(|it| it != founding) => {
+                self.start_again(env, correlation_id);
+                return SubRequestStatus::Waiting;
+            }
+            // The merge itself will find out whether the seal has the facts.
+            FromReplica::Reserved { phase: Phase::SEALED, founding, .. } => {
+                return self.end_reservation(Reserved::Granted { founding });
+            }
             // Anti-entropy will make the key full here too, and then nothing waits.
-            FromReplica::Stored(_) | FromReplica::Full(..)
+            FromReplica::Reserved { is_full: true, .. } | FromReplica::Full(..)
                 if reserver == Reserver::Replica && !planted(Bug::RefusedFactIsPromoted) =>
             {
-                return go_on;
+                return SubRequestStatus::Done(Outcome::Full);
             }
-            FromReplica::Room(_) | FromReplica::Stored(_) => self.votes |= voter,
-            FromReplica::Full(phase, _) => {
+            FromReplica::Reserved { founding, .. } => {
+                (self.votes, self.founding) = (self.votes | voter, Some(founding))
+            }
+            FromReplica::Full(phase, vouched) => {
+                self.vouched |= vouched;
                 self.learn_phase(phase);
                 self.flagged |= voter;
             }
@@ -61,11 +86,13 @@ impl Quorum {
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
         let lacking = self.flagged | self.frozen;
         match reserver {
-            Reserver::Workflow { .. } if majority(self.votes) => return go_on,
+            Reserver::Workflow { .. } if let Some(founding) = self.founding.filter(|_| majority(self.votes)) => {
+                return self.end_reservation(Reserved::Granted { founding });
+            }
             Reserver::Replica if majority(self.votes) => {
                 covered("reservation promoted");
                 let suppliers = std::mem::take(&mut self.votes);
-                (self.flagged, self.frozen, self.round) = (0, 0, self.round + 1);
+                (self.flagged, self.frozen, self.founding, self.round) = (0, 0, None, self.round + 1);
                 self.force(env, correlation_id, suppliers);
             }
             _ if forced => {}
@@ -74,17 +101,26 @@ impl Quorum {
                 (self.stage, self.suppliers) = (Stage::Reserve { reserver, forced: true }, self.votes);
                 self.send(env, correlation_id, !self.votes);
             }
-            _ if majority(self.flagged) => {
+            // A promotion goes on once it has heard from the replica that has the reservations.
+            Reserver::Replica => {}
+            _ if majority(self.flagged) && self.must_reread() => self.reread(env, correlation_id),
+            _ if majority(self.flagged) && (self.facts.len() == 1 || self.is_full(replicas)) => {
                 covered("reservation refused");
-                return SubRequestStatus::Done(Outcome::FullKeys(vec![self.key.clone()]));
+                return self.end_reservation(Reserved::Refused);
             }
-            Reserver::Workflow { waits_for_thaw: false } if majority(lacking) && self.frozen_at > self.open => {
-                covered("frozen key had no place to reserve");
-                return go_on;
+            Reserver::Workflow { waits: false }
+                if majority(self.flagged) || majority(lacking) && self.frozen_at > self.open =>
+            {
+                covered("reservation deferred");
+                return self.end_reservation(Reserved::Deferred { asked: self.asked });
             }
             _ => return self.wait(env, correlation_id),
         }
         SubRequestStatus::Waiting
+    }
+
+    pub(super) fn end_reservation(&self, reserved: Reserved) -> SubRequestStatus {
+        SubRequestStatus::Done(Outcome::Reserved(vec![(self.key.clone(), reserved)]))
     }
 
     /// The promotion of the reservation that this exchange has made, if any, for a workflow that still waits at other keys.
@@ -126,7 +162,6 @@ impl Quorum {
     }
 
     fn waits_beside_a_full_replica(&self) -> bool {
-        let needs_room = matches!(self.stage, Stage::Merge { forced: false } | Stage::Reserve { forced: false, .. });
-        needs_room && self.flagged != 0 && self.frozen != 0 && self.frozen_at.is_open()
+        self.needs_room() && self.flagged != 0 && self.frozen != 0 && self.frozen_at.is_open()
     }
 }

@@ -4,11 +4,15 @@
 //! other way to end the step. So it first *checks* for room, at a majority and before it journals any intent. Until that
 //! is over it has sent nothing that could land, and so it can be told `full`, be suspended, or be cancelled.
 //!
-//! The key may fill after the check. So once the intent is committed, the workflow *reserves* a place in each key to which
-//! it brings one fact, which a majority can grant or refuse. The result is committed before any fact is sent, so that a
-//! deposed leader cannot send one for which its successor says `full`.
+//! The key may fill after the check. So once the intent is committed, the workflow *reserves* its places in each key. It
+//! sends facts only to a key whose grant is committed. So no fact is ever sent and then refused, even by a leader's
+//! successor, and none that was told `full` can be on a volume that comes back. A forced recovery voids the grants of
+//! its shard, whose replicas then take no facts under them, and the workflow reserves again.
+//!
+//! The holder of one key's seal may be waiting for the facts of another. So a reservation that has to wait is *deferred*:
+//! it goes on beside the merges into the other keys. When it is decided, that is committed, and all of this begins again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{SchedulerState, State, Workflow};
 use crate::bytes::encode;
@@ -16,8 +20,8 @@ use crate::caller::{Merger, Owner, Work};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
-use crate::sim_hooks::covered;
-use crate::{Bytes, Facts, Op, Outcome, StepId, TableId};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId};
 
 impl Workflow {
     pub(super) fn check_for_room(&mut self, cx: &mut Context, step: StepId, merge: Op) {
@@ -51,42 +55,58 @@ impl Workflow {
         self.act_after_commit(cx, None);
     }
 
-    /// The reservations that the pending merge needs before it is sent, if any.
-    pub(super) fn reservations_to_make(&self, env: &Env) -> Option<Work> {
-        let Some((_, Intent::Op { op: Op::Merge { table, writes }, full_keys, .. })) = &self.obligations.pending else {
-            return None;
-        };
-        if self.obligations.has_reserved || !env.has_limit(*table) {
-            return None;
+    /// What the pending merge does next, in those of its keys that are not among the `full_keys`.
+    pub(super) fn merge_work(
+        &self,
+        env: &Env,
+        table: TableId,
+        mut writes: Vec<(Bytes, Facts)>,
+        full_keys: &[Bytes],
+        is_inherited: bool,
+    ) -> Work {
+        let merger = if is_inherited { Merger::Inherited } else { Merger::Checked(self.wait.since) };
+        let (has_one_key, full_keys) = (writes.len() == 1, BTreeSet::from_iter(full_keys));
+        writes.retain(|(key, _)| !full_keys.contains(key));
+        let skips_reserving = planted(Bug::NoReservation) || is_inherited && planted(Bug::InheritedMergeIsForced);
+        if !env.has_limit(table) || writes.is_empty() || skips_reserving {
+            return Work::merge_for(env, merger, table, writes);
         }
-        let full_keys = BTreeSet::from_iter(full_keys);
-        let single = writes.iter().filter(|(key, facts)| facts.len() == 1 && !full_keys.contains(key));
-        let single = Vec::from_iter(single.cloned());
-        // As in the check, a frozen key must not hold up the others.
-        (!single.is_empty()).then(|| Work::reserve(env, *table, single, writes.len() == 1))
+        let Some(reserved) = &self.obligations.reserved else {
+            return Work::reserve(env, merger, table, writes, has_one_key);
+        };
+        let asked = |key: &Bytes| self.deferred.get(key).copied().filter(|_| !is_inherited).unwrap_or(u8::MAX);
+        let place = |key: &Bytes| match reserved.get(key) {
+            Some(&founding) => Reserved::Granted { founding },
+            None => Reserved::Deferred { asked: asked(key) },
+        };
+        Work::claim(env, merger, table, writes.into_iter().map(|(key, facts)| (place(&key), key, facts)))
     }
 
-    /// Ends the step if no key has room, and otherwise journals which have been `refused`.
-    pub(super) fn reserved(&mut self, cx: &mut Context, shared: &mut SchedulerState, refused: Vec<Bytes>) {
+    /// Ends the step if no key has room, and otherwise journals which reservations have been decided.
+    pub(super) fn reserved(&mut self, cx: &mut Context, shared: &mut SchedulerState, keys: Vec<(Bytes, Reserved)>) {
         let Some((_, Intent::Op { op: Op::Merge { writes, .. }, full_keys, .. })) = &self.obligations.pending else {
             unreachable!("only a merge reserves")
         };
+        let (mut granted, mut refused, mut deferred) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (key, reserved) in keys {
+            match reserved {
+                Reserved::Granted { founding } => granted.push((key, founding)),
+                Reserved::Refused => refused.push(key),
+                Reserved::Deferred { asked } => _ = deferred.insert(key, asked),
+                // This need not be journalled, since a successor would be told the same.
+                Reserved::Void => {
+                    covered("reserved again after a forced recovery");
+                    self.obligations.reserved = None;
+                    return self.act(cx, shared, None, true);
+                }
+            }
+        }
+        self.deferred = deferred;
         if full_keys.len() + refused.len() == writes.len() {
             return self.end_step(cx, shared, Outcome::Full);
         }
-        self.log(cx, shared, &encode(&JournalEntry::Reserved(refused.clone())));
-        self.obligations.note_reserved(refused).expect("a merge is pending");
+        self.log(cx, shared, &encode(&JournalEntry::Reserved { granted: granted.clone(), refused: refused.clone() }));
+        self.obligations.note_reserved(granted, refused).expect("a merge is pending");
         self.act_after_commit(cx, None);
     }
-}
-
-pub(super) fn merge_where_there_is_room(
-    env: &Env,
-    merger: Merger,
-    table: TableId,
-    writes: Vec<(Bytes, Facts)>,
-    full_keys: &[Bytes],
-) -> Work {
-    let full_keys = BTreeSet::from_iter(full_keys);
-    Work::merge_for(env, merger, table, writes.into_iter().filter(|(key, _)| !full_keys.contains(key)))
 }
