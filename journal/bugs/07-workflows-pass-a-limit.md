@@ -51,7 +51,8 @@ after which they cannot be refused. The old volume has at most a reservation, wh
 - **One into several keys, for a key that is frozen with no place left.** That reservation is now *deferred*: it waits beside the merges into the other keys, and is committed by itself. So is one for several facts that waits for a silent replica.
 - **One whose grant a forced recovery had voided.** We found this while fixing the others, and it needed a second recovery. A grant and its facts now name the shard's founding. A replica takes none under an earlier one, and the workflow reserves again.
 
-A refused fact can still come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
+If it is then refused, facts that it had sent before the recovery can be only on a volume of [the earlier history](../../docs/operations/recovery.md#data-of-another-history). An operator who goes back to that gives up all that has happened since, and the refusal with it.
+A refused fact can also come back on an old volume that starts with its anchor while no node that knows better answers, which is the [assumption about rollbacks](04-rolled-back-replica-never-asks.md).
 
 **An attempt that failed.** We gave workflows the gateway's rule, so that they did not say `full` once a replica that they had asked had lost its disk. The wrong answer was then never given, but nor was any other.
 After one lost disk the workflow still got 504 two minutes later, with its holds, and nobody could cancel it. So did an inherited merge with no disk lost, since a new leader does not know which incarnations were asked.
@@ -71,7 +72,7 @@ or the note that a volume has pulled again each makes at least one fail. `shuffl
 was lost, and three planted mistakes were each caught. The model of the seal already lets a frozen replica take any fact at any time if it goes mute, which covers the handing.
 
 `a_forced_recovery_from_an_old_volume_alone_does_not_keep_its_refused_fact` failed until several facts reserved. `protocols/refused_facts.rs` has the other two kinds, each of which fails without its part of the fix.
-The tests of vetting switch reservations off while they set up, so that they still have a refused fact to find. No test isolates the two changes to promotion, or the late copy of a reservation.
+The tests of vetting switch reservations off while they set up, so that they still have a refused fact to find. No test isolates the two changes to promotion, the late copy of a reservation, or the mends that [review](#review) asked for.
 
 ## Cost
 The format changes: a byte in each packet's header and each correlation id, and the suppliers in a forced write. A rule that watches a state with a limit waits for one more sync,
@@ -107,3 +108,6 @@ A second reader found one way round the vetting. A machine that was resumed from
 A replica that is catching up now ignores such an answer. `a_machine_that_is_resumed_does_not_finish_a_repair_…` failed before.
 
 On the mended code, 800 random schedules made 697 forced recoveries, and lost nothing that a present volume had acknowledged. Such schedules had not found the flaw in the handing, so only the scripted tests guard that.
+
+The rule that every merge of a workflow reserves was attacked on paper, which found two flaws. A deposed leader could copy refused values on the word of a replica that had only their paths, for other merges. A reservation is now copied or promoted only on the word of one that has the values.
+And a founder keeps its incarnation, so a forced write from before its founding was not outdated. Every forced reservation and promotion now names the founding too.

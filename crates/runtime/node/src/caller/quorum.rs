@@ -219,7 +219,7 @@ impl Quorum {
         self.ask(env, peers, correlation_id, replica_mask);
     }
 
-    /// Whether this is a merge for which its workflow has reserved the places.
+    /// Whether this is a merge of facts whose places are reserved: a workflow's, or a promotion.
     fn is_claim(&self) -> bool {
         matches!(self.stage, Stage::Merge { .. }) && self.founding.is_some()
     }
@@ -266,8 +266,8 @@ impl Quorum {
     fn request(&self) -> ToReplica<'_> {
         let facts = self.facts.view();
         match &self.stage {
-            Stage::Merge { forced: false } if let Some(founding) = self.founding => {
-                ToReplica::Claim { facts, founding }
+            &Stage::Merge { forced } if let Some(founding) = self.founding => {
+                ToReplica::Claim { facts, founding, suppliers: forced.then(|| self.suppliers()) }
             }
             Stage::Merge { forced: false } => ToReplica::Merge { facts, suppliers: None },
             Stage::Merge { forced: true } | Stage::ReadRepair => {
@@ -275,7 +275,9 @@ impl Quorum {
             }
             Stage::Check { .. } => ToReplica::Check { facts },
             Stage::Reserve { reserver: Reserver::Replica, forced: false } => ToReplica::HasReserved { facts },
-            Stage::Reserve { forced, .. } => ToReplica::Reserve { facts, suppliers: forced.then(|| self.suppliers()) },
+            &Stage::Reserve { forced, .. } => {
+                ToReplica::Reserve { facts, forced: self.founding.filter(|_| forced).map(|it| (self.suppliers(), it)) }
+            }
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => {
                 let heard = std::array::from_fn(|index| self.first_incarnations[index].max(self.incarnations[index]));
@@ -363,7 +365,7 @@ impl Quorum {
                 return self.handle_reserve_reply(env, correlation_id, (reserver, forced), voter, reply);
             }
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
-            (FromReplica::Outdated, Stage::Merge { forced: false }) if self.is_claim() => {
+            (FromReplica::Outdated, _) if self.is_claim() => {
                 return self.end_reservation(Reserved::Void);
             }
             (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
@@ -474,6 +476,10 @@ impl Quorum {
         }
         (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
             commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
+            // A promotion has no caller that still waits for its facts, so they may only be forced.
+            Stage::Merge { .. } if self.merger.is_none() && self.founding.take().is_some() => {
+                (Stage::Reserve { reserver: Reserver::Replica, forced: false }, std::mem::take(&mut self.facts))
+            }
             Stage::Merge { .. } => (Stage::Merge { forced: false }, std::mem::take(&mut self.facts)),
             Stage::Reserve { reserver, .. } => {
                 self.founding = None;

@@ -106,12 +106,12 @@ impl Replica {
     ) -> FromReplica<'static> {
         let (phase, founding) = (StoredValue::decode(disk.cache.get(key)).phase, self.reservations.founding);
         if phase == Phase::SEALED {
-            return FromReplica::Reserved { phase, is_full: true, founding };
+            return FromReplica::Reserved { phase, is_full: true, has_values: true, founding };
         }
         let places = self.places(disk, key, facts);
         let (is_full, has_room) = (places.facts >= limit, places.facts + places.new_facts <= limit);
         let stores = match request {
-            ToReplica::Reserve { suppliers: Some(_), .. } => true,
+            ToReplica::Reserve { forced: Some(_), .. } => true,
             // Without room, this may be a late copy of one that was refused before others brought its paths.
             ToReplica::Reserve { .. } => has_room && places.fit(limit),
             _ => false,
@@ -120,10 +120,17 @@ impl Replica {
             let reserved = StoredValue { facts, ..StoredValue::default() };
             self.merge(disk, &self.reservations.key_of(key), reserved, Source::Repair);
         }
+        // Others may have brought the paths of facts that were refused, whose values must then not spread on this replica's
+        // word. One fact that was refused has a full majority against it, which stops every promotion.
+        let is_reserve = matches!(request, ToReplica::Reserve { .. });
+        let is_one_fact = is_reserve && facts.iter().nth(1).is_none();
+        let has_values = stores || places.newly_taken == 0 && (is_one_fact || self.holds(disk, key, facts));
+        if has_values || is_reserve && places.newly_taken == 0 {
+            return FromReplica::Reserved { phase, is_full, has_values, founding };
+        }
         match request {
-            _ if stores || places.newly_taken == 0 => return FromReplica::Reserved { phase, is_full, founding },
             _ if is_full && phase.is_open() => return FromReplica::Full(phase, self.peers_as_full(disk, key)),
-            ToReplica::HasReserved { .. } => {}
+            _ if !is_reserve => {}
             _ if !has_room && phase.is_open() => return FromReplica::Full(phase, 0),
             _ => self.note_in_the_way(disk, key),
         }
@@ -159,12 +166,24 @@ impl Replica {
             return;
         }
         covered("waited for a reserved place");
-        let (number, reserved) = (disk.keys.digest(key, &[0]), self.reservations.key_of(key));
+        let number = disk.keys.digest(key, &[0]);
         if self.reservations.promotions.iter().all(|it| it.0 != number) {
-            self.large.write_back(&mut disk.cache, &reserved);
-            let reserved = StoredValue::decode(disk.cache.get(&reserved)).facts.to_facts();
+            let reserved = self.reserved(disk, key);
             self.reservations.in_the_way = Some((number, key.into(), reserved));
         }
+    }
+
+    /// Whether the key's facts and reservations have all of these values between them.
+    fn holds(&mut self, disk: &mut Disk, key: &[u8], facts: FactsRef) -> bool {
+        let reserved = self.reserved(disk, key);
+        self.large.write_back(&mut disk.cache, key);
+        StoredValue::decode(disk.cache.get(key)).facts.union(reserved.view()).view().covers(facts)
+    }
+
+    fn reserved(&mut self, disk: &mut Disk, key: &[u8]) -> Facts {
+        let key = self.reservations.key_of(key);
+        self.large.write_back(&mut disk.cache, &key);
+        StoredValue::decode(disk.cache.get(&key)).facts.to_facts()
     }
 
     fn places(&mut self, disk: &mut Disk, key: &[u8], new: FactsRef) -> Places {

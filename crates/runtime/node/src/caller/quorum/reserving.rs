@@ -42,7 +42,8 @@ impl Quorum {
         Quorum { asked, ..self }
     }
 
-    /// The exchange's `votes` are the replicas that have the reservation, and the `flagged` ones have refused it.
+    /// The exchange's `votes` are the replicas that have the reservation, and the `flagged` ones have refused it. One
+    /// that has the places only for other values is both.
     pub(super) fn handle_reserve_reply(
         &mut self,
         env: &mut Env,
@@ -57,6 +58,10 @@ impl Quorum {
                 self.start_again(env, correlation_id);
                 return SubRequestStatus::Waiting;
             }
+            FromReplica::Outdated => {
+                self.start_again(env, correlation_id);
+                return SubRequestStatus::Waiting;
+            }
             // The merge itself will find out whether the seal has the facts.
             FromReplica::Reserved { phase: Phase::SEALED, founding, .. } => {
                 return self.end_reservation(Reserved::Granted { founding });
@@ -67,8 +72,9 @@ impl Quorum {
             {
                 return SubRequestStatus::Done(Outcome::Full);
             }
-            FromReplica::Reserved { founding, .. } => {
-                (self.votes, self.founding) = (self.votes | voter, Some(founding))
+            FromReplica::Reserved { founding, has_values, .. } => {
+                (self.votes, self.founding) = (self.votes | voter, Some(founding));
+                self.flagged = if has_values { self.flagged & !voter } else { self.flagged | voter };
             }
             FromReplica::Full(phase, vouched) => {
                 self.vouched |= vouched;
@@ -84,7 +90,7 @@ impl Quorum {
 
         let replicas = env.replicas(self.shard).len() as u32;
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
-        let lacking = self.flagged | self.frozen;
+        let (holders, lacking) = (self.votes & !self.flagged, self.flagged | self.frozen);
         match reserver {
             Reserver::Workflow { .. } if let Some(founding) = self.founding.filter(|_| majority(self.votes)) => {
                 return self.end_reservation(Reserved::Granted { founding });
@@ -92,13 +98,13 @@ impl Quorum {
             Reserver::Replica if majority(self.votes) => {
                 covered("reservation promoted");
                 let suppliers = std::mem::take(&mut self.votes);
-                (self.flagged, self.frozen, self.founding, self.round) = (0, 0, None, self.round + 1);
+                (self.flagged, self.frozen, self.round) = (0, 0, self.round + 1);
                 self.force(env, correlation_id, suppliers);
             }
             _ if forced => {}
-            _ if self.votes != 0 && lacking != 0 => {
+            _ if holders != 0 && lacking != 0 => {
                 covered("reservation copied past a limit");
-                (self.stage, self.suppliers) = (Stage::Reserve { reserver, forced: true }, self.votes);
+                (self.stage, self.suppliers) = (Stage::Reserve { reserver, forced: true }, holders);
                 self.send(env, correlation_id, !self.votes);
             }
             // A promotion goes on once it has heard from the replica that has the reservations.
