@@ -797,10 +797,11 @@ After that check, the simulator changed three more times.
 
 An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, but it has not read them.
 
-## When every merge of a workflow began to reserve
+## With the last fixes to keys that have a limit
 | Change | Why |
 | --- | --- |
 | `a_forced_recovery_from_an_old_volume_alone_…` is no longer expected to fail | [The bug](bugs/07-workflows-pass-a-limit.md) is fixed. Its schedule and its assertion are as they were. |
 | `with_a_refused_fact` plants `NoReservation` while it sets up | Its workflow would now leave only a reservation on the old volume, and the tests of vetting would pass with nothing to find. With the plant they have the same fact as before. |
 | The scripted workflow `tip` takes a list of keys | New tests need that. With one key it is as it was. |
 | The simulator no longer excuses a wait at a limit for one fact and a key that was fenced | That wait is gone. This is stricter. |
+| `a_late_copy_of_a_full_merge_does_not_raise_…` and `a_merge_that_was_told_full_does_not_land_on_…` plant `NobodyIsBehind` | Each needs a merge to reach a replica that has missed facts, which [a check now prevents](bugs/280-returning-replica-admits-facts.md) if its absence was noticed. With the plant their schedules and assertions are as they were. |

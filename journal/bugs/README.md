@@ -173,3 +173,4 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 271 | [A wave of large carts took its leader to ten times its memory](271-workflows-grow-past-the-budget.md) | Fixed |
 | 272 | [Adds to a cart that has just filled get 504 while a replica's clock is stopped](272-full-key-and-a-stopped-clock.md) | **Open** |
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | **Open** |
+| 280 | [A replica that had been away let new facts into a full key](280-returning-replica-admits-facts.md) | **Partly open** |

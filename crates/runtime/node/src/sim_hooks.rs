@@ -80,6 +80,7 @@ bugs! {
     InheritedMergeIsForced,
     MergeIgnoresReservations,
     NoReservation,
+    NobodyIsBehind,
     NoPromotion,
     RefusedFactIsPromoted,
     WaitersNotWoken,

@@ -50,6 +50,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // Quillmart's workflows merge nothing. The runtime's own tests plant these.
             Bug::NoReservation | Bug::MergeIgnoresReservations => continue,
             Bug::NoPromotion | Bug::RefusedFactIsPromoted => continue,
+            // The oracle allows any key to pass its limit, up to its bound.
+            Bug::NobodyIsBehind => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
             Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.

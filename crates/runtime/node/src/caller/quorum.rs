@@ -65,7 +65,7 @@ pub struct Quorum {
     founding: Option<u64>,
     /// On whose word this is, if it is a gateway's reopening.
     decider: Option<Box<Decider>>,
-    /// The merge or check that waits while its key is read, which happens at most once.
+    /// The merge or check that waits while its key is read, which happens at most once for each.
     interrupted: Option<Box<rereading::Interrupted>>,
     has_reread: bool,
 }
@@ -74,7 +74,8 @@ pub enum Stage {
     Merge {
         forced: bool,
     },
-    /// A dry run of a merge, which can find the key full with nothing sent that could land later.
+    /// A dry run of a merge, which can find the key full with nothing sent that could land later. If the exchange has
+    /// a `merger`, the merge itself follows.
     Check {
         waits_for_thaw: bool,
     },
@@ -200,6 +201,13 @@ impl Quorum {
             _ => peers.incarnations(env, self.shard),
         };
         self.choose_recipients(env, peers);
+        if self.merger == Some(Merger::Ordinary)
+            && self.allowed & peers.behind(env, self.shard) != 0
+            && !planted(Bug::NobodyIsBehind)
+        {
+            covered("checked for room beside a replica that is behind");
+            self.stage = Stage::Check { waits_for_thaw: true };
+        }
         let is_direct =
             matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. } | Stage::Reserve { .. }) || self.is_claim();
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
@@ -393,7 +401,7 @@ impl Quorum {
             }
             // The merge itself will find out what becomes of facts that a sealed or a frozen key is sent.
             (FromReplica::Final(..), Stage::Check { .. }) => {
-                return SubRequestStatus::Done(Outcome::FullKeys(Vec::new()));
+                return self.end_check(env, correlation_id, false);
             }
             (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
             (FromReplica::Room(phase) | FromReplica::Full(phase, _), Stage::Check { .. }) => {

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::large::is_large;
+use super::missed::Missed;
 use super::{Replica, Source};
 use crate::caller::Responder;
 use crate::env::Env;
@@ -54,6 +55,7 @@ struct PeerBacklog {
     /// Buckets in which a key may have changed at its size limit since the peer last agreed on them; and since they were
     /// last offered.
     filled: [Bits; 2],
+    missed: Missed,
     /// Buckets to send. They go in order, round and round, so that after a long absence they come in runs.
     differing: BTreeSet<u32>,
     next_differing: u32,
@@ -73,10 +75,9 @@ struct Debt {
 }
 
 /// An exchange about some of the differing buckets, with its number.
-#[derive(PartialEq)]
 enum Push {
     Comparing(u64, Vec<u32>),
-    Sent(u64),
+    Sent(u64, Vec<u32>),
 }
 
 impl Repair {
@@ -97,8 +98,16 @@ impl Repair {
 
     /// Records that a change has left a key in this bucket at its size limit, or past that.
     pub(super) fn filled(&mut self, bucket: u32) {
-        let bits = self.peers.iter_mut().flatten().flat_map(|backlog| &mut backlog.filled);
-        bits.for_each(|filled| _ = filled.replace(bucket, true));
+        for backlog in self.peers.iter_mut().flatten() {
+            backlog.filled.iter_mut().for_each(|filled| _ = filled.replace(bucket, true));
+            backlog.missed.note_filled(bucket);
+        }
+    }
+
+    /// The peers that are [behind](super::missed), as a mask of replica indexes.
+    pub fn behind(&self) -> u8 {
+        let is_behind = |backlog: &Option<PeerBacklog>| backlog.as_ref().is_some_and(|it| it.missed.has_a_full_key());
+        self.peers.iter().enumerate().filter(|it| is_behind(it.1)).fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
     /// The peers that have durably held each of this bucket's full keys just as it is here, as a mask of replica indexes.
@@ -119,6 +128,9 @@ impl Repair {
             if !differs && !backlog.filled[1].get(bucket) {
                 backlog.filled[0].replace(bucket, false);
             }
+            if !differs {
+                backlog.missed.note_received(bucket, !backlog.filled[1].get(bucket));
+            }
             if differs && (!suspect || backlog.puts_off_repair(bucket)) {
                 backlog.suspect.replace(bucket, true);
                 backlog.enqueue(bucket);
@@ -129,10 +141,11 @@ impl Repair {
     }
 
     pub fn handle_receipt(&mut self, env: &Env, replica_index: usize, number: u64) {
-        if let Some(backlog) =
-            self.peers[replica_index].as_mut().filter(|backlog| backlog.push == Some(Push::Sent(number)))
-        {
-            (backlog.push, backlog.push_at) = (None, env.now + BULK_PAUSE);
+        let Some(backlog) = &mut self.peers[replica_index] else { return };
+        let is_awaited = |push: &mut Push| matches!(push, Push::Sent(sent, _) if *sent == number);
+        if let Some(Push::Sent(_, buckets)) = backlog.push.take_if(is_awaited) {
+            buckets.into_iter().for_each(|bucket| backlog.missed.note_received(bucket, false));
+            backlog.push_at = env.now + BULK_PAUSE;
         }
     }
 
@@ -171,7 +184,13 @@ impl Replica {
         self.follow_incarnations(&lifecycle.identity.incarnations);
         for &(replica_index, node) in &lifecycle.peers {
             let Some(backlog) = &mut self.repair.peers[replica_index] else { continue };
-            if !lifecycle.peer_is_serving(env.now, replica_index) || planted(Bug::NoAntiEntropy) {
+            let is_serving = lifecycle.peer_is_serving(env.now, replica_index);
+            if !self.limits.is_empty() {
+                let offered = backlog.offer.iter().flat_map(|offer| &offer.1);
+                let unconfirmed = backlog.queue.iter().chain(&backlog.differing).chain(offered).copied();
+                backlog.missed.follow(is_serving, lifecycle.is_silent(env.now, replica_index), unconfirmed);
+            }
+            if !is_serving || planted(Bug::NoAntiEntropy) {
                 continue;
             }
             self.repair.next_number += 1;
@@ -234,6 +253,7 @@ impl PeerBacklog {
             queued: Bits::new(buckets),
             suspect: Bits::new(buckets),
             filled: [Bits::new(buckets), Bits::new(buckets)],
+            missed: Missed::default(),
             differing: BTreeSet::new(),
             next_differing: 0,
             debts: BTreeMap::new(),
@@ -297,20 +317,21 @@ impl PeerBacklog {
     /// Sends the stored values whose fingerprints the peer lacks. Each bucket is then offered again, so a lost repair
     /// is noticed.
     fn push(&mut self, env: &mut Env, disk: &Disk, to: NodeId, number: u64, buckets: &[u32], theirs: &[Fingerprints]) {
-        let mut entries = Entries::new();
+        let (mut entries, mut sent) = (Entries::new(), Vec::new());
         for ((stored_values, &bucket), theirs) in stored_values(env, disk, buckets).into_iter().zip(buckets).zip(theirs)
         {
             self.charge(bucket, &stored_values, env.config.tuning.large_bytes);
             let lacking =
                 |(key, value): &(Bytes, Bytes)| theirs.binary_search(&fingerprint(disk, number, key, value)).is_err();
             entries.extend(stored_values.into_iter().filter(lacking));
+            sent.push(bucket);
             self.differing.remove(&bucket);
             self.next_differing = bucket + 1;
             self.enqueue(bucket);
         }
         env.counts.repair_bytes += size(&entries) as u64;
         env.outbox.send_durably(to, &Message::Peer(PeerMessage::Repair { number, entries }));
-        (self.push, self.push_at) = (Some(Push::Sent(number)), env.now + GIVE_UP);
+        (self.push, self.push_at) = (Some(Push::Sent(number, sent)), env.now + GIVE_UP);
     }
 }
 

@@ -12,10 +12,14 @@ use crate::{Status, Time};
 impl StorageNode {
     pub fn header(&self, env: &Env) -> Header {
         let absent = self.lifecycle.peers.iter().filter(|peer| !self.lifecycle.peer_is_serving(env.now, peer.0));
+        let absent_peers = absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index);
+        // A caller whose coordinator is behind hears from no other replica.
+        let is_behind = self.called_behind_by & !absent_peers != 0;
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
-            absent_peers: absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index),
+            absent_peers,
+            behind: self.replica.repair.behind() | u8::from(is_behind) << self.lifecycle.replica_index,
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),

@@ -1,5 +1,6 @@
 //! A better value for a path that a key has needs no room. That must not let in a merge that was told `full`.
 
+use becalm_node::sim_hooks::{Bug, plant};
 use becalm_node::{MILLISECOND, SECOND};
 
 use crate::cluster::{Cluster, GATE, SETS};
@@ -7,6 +8,8 @@ use crate::quorums::separate_the_replicas;
 
 #[test]
 fn a_late_copy_of_a_full_merge_does_not_raise_a_path_that_another_merge_has_brought() {
+    // The replica that is left out must admit a fact later, as it would if nobody had noticed its absence.
+    plant(Some(Bug::NobodyIsBehind));
     let [first, _, absent] = SETS;
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
@@ -37,4 +40,5 @@ fn a_late_copy_of_a_full_merge_does_not_raise_a_path_that_another_merge_has_brou
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abcd1", "a merge that was told `full` leaves nothing");
     assert_eq!([cluster.ask("raise k d5"), cluster.ask("read k")], ["Done", "open abcd5"]);
+    plant(None);
 }

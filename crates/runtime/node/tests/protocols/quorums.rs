@@ -177,6 +177,9 @@ fn merges_that_wait_at_a_full_key_do_not_pass_its_limit_when_a_replica_is_replac
 /// The replica that was away has room, so its copy must not be taken for proof that the key has.
 #[test]
 fn a_merge_that_was_told_full_does_not_land_on_a_replica_that_has_half_caught_up() {
+    // A check for room would keep the merge from being sent at all.
+    #[cfg(feature = "sim")]
+    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NobodyIsBehind));
     let [loser, away, other] = SETS;
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
@@ -201,4 +204,6 @@ fn a_merge_that_was_told_full_does_not_land_on_a_replica_that_has_half_caught_up
     cluster.cut_links.clear();
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abc");
+    #[cfg(feature = "sim")]
+    becalm_node::sim_hooks::plant(None);
 }

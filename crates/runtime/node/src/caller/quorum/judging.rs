@@ -58,10 +58,10 @@ impl Quorum {
                 return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
             }
             Stage::Check { .. } if majority(self.flagged) && self.must_reread() => self.reread(env, correlation_id),
-            Stage::Check { .. } if enough => {
-                let full = majority(self.flagged).then(|| self.key.clone());
-                return SubRequestStatus::Done(Outcome::FullKeys(Vec::from_iter(full)));
+            Stage::Check { .. } if enough && self.flagged != 0 && !majority(self.flagged) && !self.has_reread => {
+                self.reread(env, correlation_id)
             }
+            Stage::Check { .. } if enough => return self.end_check(env, correlation_id, majority(self.flagged)),
             // A coordinator may be one of several for the same merge, so what to do at a size limit is left to the owner.
             Stage::Merge { .. } if matches!(self.merger, Some(Merger::Forwarder(_))) => {}
             Stage::Merge { forced: false } if self.is_full(replicas) && !self.stays_unknown() => {
@@ -79,6 +79,24 @@ impl Quorum {
             _ => {}
         }
         self.wait(env, correlation_id)
+    }
+
+    /// Gives a check's outcome, or goes on to the merge that it came before.
+    pub(super) fn end_check(
+        &mut self,
+        env: &mut Env,
+        correlation_id: CorrelationId,
+        is_full: bool,
+    ) -> SubRequestStatus {
+        SubRequestStatus::Done(match self.merger {
+            None => Outcome::FullKeys(Vec::from_iter(is_full.then(|| self.key.clone()))),
+            Some(_) if is_full => Outcome::Full,
+            Some(_) => {
+                (self.stage, self.asked, self.has_reread) = (Stage::Merge { forced: false }, 0, false);
+                self.begin_round(env, correlation_id);
+                return SubRequestStatus::Waiting;
+            }
+        })
     }
 
     /// Acts on a majority's replies to a probe. What follows is a new round, in which its late replies do not count.

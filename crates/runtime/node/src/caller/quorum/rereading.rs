@@ -1,7 +1,10 @@
-//! The read that comes before a merge of several facts is told `full`.
+//! The read that settles whether a key is full, when the replicas' own counts do not.
 //!
-//! Each fact may have been acknowledged by a different majority, so that most replicas lack one of them and are full. A read
+//! It comes before a merge of several facts is told `full`. Each fact may have been acknowledged by a different majority, so that most replicas lack one of them and are full. A read
 //! repairs that: afterwards a majority has all of those facts, and so no majority is full. The check, reservation or merge is then tried again.
+//!
+//! It also comes when only some of the replicas that answer a check are full, since the others may have missed facts. If the
+//! value that is read has no room, the key is full.
 
 use std::mem::{replace, take};
 
@@ -10,7 +13,7 @@ use crate::caller::{Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, FromReplica};
-use crate::{Bytes, Facts, Outcome, Reserved};
+use crate::{Bytes, Facts, Outcome, Reserved, TableKind};
 
 /// What the exchange goes back to. A read leaves nothing that could land later, so `asked` is put back too.
 pub struct Interrupted {
@@ -41,14 +44,25 @@ impl Quorum {
             _ => {}
         }
         let status = self.count_reply(env, correlation_id, from, reply);
-        if !matches!(status, SubRequestStatus::Done(_)) {
-            return status;
-        }
+        let SubRequestStatus::Done(read) = status else { return status };
         if let Some(interrupted) = self.interrupted.take() {
             Interrupted { stage: self.stage, facts: self.facts, asked: self.asked } = *interrupted;
         }
+        if matches!(self.stage, Stage::Check { .. }) && self.lacks_room_in(env, &read) {
+            return self.end_check(env, correlation_id, true);
+        }
         self.begin_round(env, correlation_id);
         SubRequestStatus::Waiting
+    }
+
+    fn lacks_room_in(&self, env: &Env, read: &Outcome) -> bool {
+        let (Outcome::Facts(read), TableKind::Lattice { limit: Some(limit) }) =
+            (read, env.known_table(self.table).kind)
+        else {
+            return false;
+        };
+        let merged = read[0].view().union(self.facts.view()).len();
+        merged > limit.max(read[0].len())
     }
 
     /// This exchange as a reservation that is not decided yet, if it is one.
@@ -69,7 +83,7 @@ impl Quorum {
         self.begin_round(env, correlation_id);
     }
 
-    fn begin_round(&mut self, env: &mut Env, correlation_id: CorrelationId) {
+    pub(super) fn begin_round(&mut self, env: &mut Env, correlation_id: CorrelationId) {
         (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);
         self.round += 1;
         self.send(env, correlation_id, u8::MAX);

@@ -1,0 +1,106 @@
+//! A replica that was away while a key filled still has room in it. That must not let more facts in. The limit is 3 here.
+
+use becalm_node::{MILLISECOND, NodeId, SECOND};
+
+use crate::cluster::{Cluster, GATE, SETS};
+
+/// `k` fills while this replica is down. It is then started, and this runs until it serves.
+fn with_a_replica_back(away: NodeId, coordinators: bool) -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.coordinators = coordinators;
+    cluster.start(GATE);
+    cluster.quiesce();
+    cluster.kill(away);
+    cluster.wait(2 * SECOND);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.wait(2 * SECOND);
+    assert_eq!(cluster.ask("add k d"), "Full");
+    cluster.start(away);
+    cluster
+}
+
+fn assert_the_key_stays_full(cluster: &mut Cluster, request: impl Fn(usize) -> String) {
+    for n in 0..200 {
+        assert_eq!(cluster.ask(&request(n)), "Full", "a full key takes no new fact");
+        cluster.wait(10 * MILLISECOND);
+    }
+}
+
+#[test]
+fn a_replica_that_has_been_restarted_admits_no_add_to_a_key_that_filled_meanwhile() {
+    for (away, coordinators) in SETS.into_iter().flat_map(|away| [(away, false), (away, true)]) {
+        let mut cluster = with_a_replica_back(away, coordinators);
+        assert_the_key_stays_full(&mut cluster, |n| format!("add k x{n}"));
+        assert_eq!(cluster.ask("read k"), "open abc");
+    }
+}
+
+/// `k` fills while this replica is cut off from all other nodes. It then stays cut off from its peers.
+fn with_a_replica_apart(apart: NodeId) -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(apart);
+    cluster.wait(2 * SECOND);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    let peers = Vec::from_iter(SETS.into_iter().filter(|&node| node != apart));
+    cluster.disconnect(&[apart], &peers);
+    cluster.disconnect(&peers, &[apart]);
+    cluster.cut_off.clear();
+    cluster
+}
+
+#[test]
+fn nor_does_one_that_cannot_hear_its_peers_admit_an_add_or_a_workflows_merge() {
+    for (apart, request) in SETS.into_iter().flat_map(|it| ["add k x", "pay k ", "tip k "].map(|request| (it, request)))
+    {
+        assert_the_key_stays_full(&mut with_a_replica_apart(apart), |n| format!("{request}{n}"));
+    }
+}
+
+#[cfg(feature = "sim")]
+#[test]
+fn both_would_admit_an_add_if_nobody_called_them_behind() {
+    use becalm_node::sim_hooks::{Bug, plant};
+
+    plant(Some(Bug::NobodyIsBehind));
+    for mut cluster in [with_a_replica_back(SETS[0], false), with_a_replica_apart(SETS[0])] {
+        assert!((0..200).any(|n| {
+            cluster.wait(10 * MILLISECOND);
+            cluster.ask(&format!("add k x{n}")) == "Done"
+        }));
+    }
+    plant(None);
+}
+
+#[test]
+fn other_adds_go_on_beside_it_although_a_peer_dies() {
+    let [apart, dead, _] = SETS;
+    let mut cluster = with_a_replica_apart(apart);
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.kill(dead);
+    let began = cluster.now;
+    assert_eq!(["add j b", "add k a", "add k d"].map(|it| cluster.ask(it)), ["Done", "Done", "Full"]);
+    assert!(cluster.now - began < SECOND / 2);
+}
+
+#[test]
+fn an_add_takes_one_round_again_once_the_replica_has_been_repaired() {
+    let mut cluster = with_a_replica_back(SETS[0], false);
+    cluster.quiesce();
+    cluster.wait(SECOND);
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.history.clear();
+    assert_eq!(cluster.ask("add j b"), "Done");
+    assert_eq!(cluster.packets(&[GATE], &SETS).len(), 3);
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a full key takes no new fact")]
+fn nor_does_a_replica_whose_absence_nobody_has_noticed() {
+    let mut cluster = Cluster::new();
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(SETS[0]);
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.cut_off.clear();
+    assert_the_key_stays_full(&mut cluster, |n| format!("add k x{n}"));
+}

@@ -1,0 +1,34 @@
+# 280. A replica that had been away let new facts into a full key
+
+**Part of this is still open.**
+
+## How it showed
+A tester found it on real processes. A cart filled while one replica was down, and its only client was told 413. The replica was started with its disk, and for a quarter of a second that client's new lines got 200: 35 to 48 of them in three runs.
+A workflow's merge did the same. Nothing was lost, and the bound of `limit` times replicas held, but nothing had raced.
+
+## Cause
+Each replica counts for itself, so one that has missed facts finds room. A fact that it has stored can no longer be refused, and is forced into the others.
+
+## Fix
+Such a replica must not be sent the fact before the key is known to have room.
+
+- A replica notes which of its peers were away while a key filled, until anti-entropy has brought them that key. Its packets' headers call those *behind* (`crdt/missed.rs`), and a replica that is called so says it too.
+- If a merge under a limit would go to a replica that is behind, its caller first checks for room at a majority, as a workflow always does. Nobody is left out, so a majority is still enough.
+- If only some replicas of that majority are full, the key is read. If what is read has no room, the answer is `full`, with nothing sent. That holds for a workflow's check too.
+
+## What is left
+The hint can be missing. That is so if the replica was silent for under a second, or only to the gateway; if all of its peers have since restarted; if the key fills just after the last header that the gateway had;
+or if a gateway hears only from a coordinator that is behind, and cannot hear its peers. Nor does a check notice a key that is full only when all replicas' facts are put together.
+
+No fix is whole while an add takes one round trip. A replica that has missed facts unnoticed is in the same state as one whose key has room, and there it must store the add at once, since one peer may be down.
+A read before every add would end it, at twice the hops and the cost of the whole key. That has not been built.
+
+## Test
+`protocols/behind.rs`. With `NobodyIsBehind` planted, it shows the adds getting in as they did. `nor_does_a_replica_whose_absence_nobody_has_noticed` is expected to fail.
+
+## Cost
+A byte in each header, and so a new format. While a replica that serves is behind, every merge under a limit at its shard takes one more round trip, which syncs nothing and goes by no coordinator.
+That ends with the repair of the keys that filled, and so lasts for as long as that replica cannot hear its peers. A merge into one of those keys may read it whole. These are reasoned, and not measured.
+
+## Review
+An attack on paper found most of the ways, above, for the hint to be missing. It found no way to lose data.
