@@ -4,7 +4,7 @@ use becalm_node::{MILLISECOND, NodeId, SECOND};
 
 use crate::cluster::{Cluster, GATE, SETS};
 
-/// `k` fills while this replica is down. It is then started, and this runs until it serves.
+/// `k` fills while this replica is down. It is then started, and its repair is held up.
 fn with_a_replica_back(away: NodeId, coordinators: bool) -> Cluster {
     let mut cluster = Cluster::new();
     cluster.coordinators = coordinators;
@@ -16,6 +16,8 @@ fn with_a_replica_back(away: NodeId, coordinators: bool) -> Cluster {
     cluster.wait(2 * SECOND);
     assert_eq!(cluster.ask("add k d"), "Full");
     cluster.start(away);
+    cluster.run_until(|cluster| cluster.status(away).ready);
+    cluster.disconnect(&[away], &Vec::from_iter(SETS.into_iter().filter(|&node| node != away)));
     cluster
 }
 
@@ -62,12 +64,15 @@ fn both_would_admit_an_add_if_nobody_called_them_behind() {
     use becalm_node::sim_hooks::{Bug, plant};
 
     plant(Some(Bug::NobodyIsBehind));
-    for mut cluster in [with_a_replica_back(SETS[0], false), with_a_replica_apart(SETS[0])] {
-        assert!((0..200).any(|n| {
+    let admits = |mut cluster: Cluster| {
+        (0..200).any(|n| {
+            let is_admitted = cluster.ask(&format!("add k x{n}")) == "Done";
             cluster.wait(10 * MILLISECOND);
-            cluster.ask(&format!("add k x{n}")) == "Done"
-        }));
-    }
+            is_admitted
+        })
+    };
+    let restarted = SETS.map(|away| admits(with_a_replica_back(away, false)));
+    assert_eq!([restarted, SETS.map(with_a_replica_apart).map(admits)], [[true; 3]; 2]);
     plant(None);
 }
 
@@ -85,6 +90,7 @@ fn other_adds_go_on_beside_it_although_a_peer_dies() {
 #[test]
 fn an_add_takes_one_round_again_once_the_replica_has_been_repaired() {
     let mut cluster = with_a_replica_back(SETS[0], false);
+    cluster.cut_links.clear();
     cluster.quiesce();
     cluster.wait(SECOND);
     assert_eq!(cluster.ask("add j a"), "Done");
