@@ -174,3 +174,4 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 272 | [Adds to a cart that has just filled get 504 while a replica's clock is stopped](272-full-key-and-a-stopped-clock.md) | **Open** |
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | **Open** |
 | 280 | [A replica that had been away let new facts into a full key](280-returning-replica-admits-facts.md) | **Partly open** |
+| 281 | [`resolve` overruled an open attempt after a step of the leader's clock, or if the node had abandoned it](281-clock-step-ends-the-wait-for-an-attempt.md) | Fixed |

@@ -5,7 +5,7 @@
 //! always leave some for the next (dynamic thresholds, Choudhury and Hahne 1998). Within a window, each [`Urgency`] leaves
 //! some for those before it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -13,7 +13,8 @@ use hashbrown::HashMap;
 use super::Queue;
 use super::congestion::Congestion;
 use crate::sim_hooks::covered;
-use crate::{Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
+use crate::sure_time::{SureDeadline, SureTime};
+use crate::{ATTEMPT_LIMIT, Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
 const OVERDUE: Micros = 4;
@@ -28,6 +29,10 @@ pub struct Services {
     windows: BTreeMap<&'static str, Window>,
     /// The attempts that have places, whether or not they have been sent.
     attempts: HashMap<CallId, Place, FixedState>,
+    /// The attempts that were abandoned, each with the time until which its service may still be at work on it; and their
+    /// order. A window abandons at most its size in a second.
+    abandoned: BTreeMap<CallId, SureDeadline>,
+    abandoned_in_order: VecDeque<CallId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,7 +99,14 @@ struct Window {
 impl Services {
     pub fn new(config: &Config) -> Services {
         let attempts = HashMap::with_hasher(FixedState::with_seed(config.seed));
-        Services { places: config.tuning.max_calls, taken: 0, windows: BTreeMap::new(), attempts }
+        Services {
+            places: config.tuning.max_calls,
+            taken: 0,
+            windows: BTreeMap::new(),
+            attempts,
+            abandoned: BTreeMap::new(),
+            abandoned_in_order: VecDeque::new(),
+        }
     }
 
     /// Gives an attempt a place if there is one, and otherwise queues it. Returns whether it has a place.
@@ -155,6 +167,22 @@ impl Services {
                 id
             })
         })
+    }
+
+    /// Remembers an abandoned attempt for as long as it could have stayed open, since its service may not notice.
+    pub fn note_abandoned(&mut self, id: CallId, time: &SureTime) {
+        while let Some(&oldest) = self.abandoned_in_order.front()
+            && time.has_reached(self.abandoned_attempt_ends_at(oldest))
+        {
+            self.abandoned_in_order.pop_front();
+            self.abandoned.remove(&oldest);
+        }
+        self.abandoned.insert(id, time.after(ATTEMPT_LIMIT));
+        self.abandoned_in_order.push_back(id);
+    }
+
+    pub fn abandoned_attempt_ends_at(&self, id: CallId) -> SureDeadline {
+        self.abandoned.get(&id).copied().unwrap_or_default()
     }
 
     pub fn is_congested(&self, now: Time, service: &str) -> bool {

@@ -74,6 +74,54 @@ fn a_new_leader_takes_no_answer_until_its_predecessors_attempt_must_be_over() {
 }
 
 #[test]
+fn nor_does_it_when_its_clock_leaps_forward() {
+    let (mut cluster, earlier, call) = with_a_stuck_call(true);
+    cluster.wait(35 * SECOND);
+    cluster.kill(earlier);
+    cluster.wait(5 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    cluster.start(earlier);
+    cluster.wait(3 * SECOND);
+    cluster.fast.insert(leader, 40 * SECOND);
+    cluster.wait(SECOND);
+    assert_eq!(resolve(&mut cluster, leader, &call, 200), Some(ResolveRefusal::MayBeInFlight));
+    assert!(listed_call(&mut cluster, leader).may_be_in_flight);
+    cluster.wait(ATTEMPT_LIMIT);
+    assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
+    assert!(cluster.workflows(leader).is_empty());
+}
+
+#[test]
+fn nor_does_a_leader_that_has_just_abandoned_an_attempt_to_make_room() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.max_calls = 10);
+    (cluster.stuck, cluster.hangs) = (Some("stuck"), true);
+    (0..8).for_each(|n| _ = cluster.send(&format!("order stuck {n}")));
+    cluster.wait(70 * SECOND);
+    let leader = cluster.leader(FLOWS);
+    // One attempt makes way for this, and its call is halted before it can be retried.
+    cluster.send("order k 1");
+    cluster.wait(10 * MILLISECOND);
+    assert_eq!((cluster.calls.len(), cluster.hanging.len()), (9, 7));
+    let calls = Vec::from_iter(cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call));
+    assert!(calls.len() == 8 && calls.iter().all(|call| call.may_be_in_flight));
+    for call in &calls {
+        let (workflow, idempotency_key) = (call.workflow, call.idempotency_key.clone());
+        cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
+    }
+    cluster.time_out_calls();
+    let mut open_after = |wait| {
+        cluster.wait(wait);
+        cluster
+            .workflows(leader)
+            .iter()
+            .filter_map(|it| it.stuck_call.as_ref())
+            .filter(|it| it.may_be_in_flight)
+            .count()
+    };
+    assert_eq!([open_after(20 * SECOND), open_after(12 * SECOND)], [1, 0]);
+}
+
+#[test]
 fn an_answer_that_fits_nothing_is_refused_and_withdraws_the_one_that_was_waiting() {
     let (mut cluster, leader, call) = with_a_stuck_call(false);
     cluster.cut_off.insert(FLOWS[2]);

@@ -20,6 +20,7 @@ use crate::flow_control::services::{Ticket, Urgency};
 use crate::leader::proposer::Then;
 use crate::leader::{Context, Numbers};
 use crate::sim_hooks::{Bug, covered, planted};
+use crate::sure_time::SureDeadline;
 use crate::{
     ATTEMPT_LIMIT, Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
 };
@@ -27,13 +28,15 @@ use crate::{
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
+/// For this long after an election, an attempt of an earlier leader may be open.
+pub(super) const EARLIER_ATTEMPTS_LAST: Micros = ROUND_LIMIT + ATTEMPT_LIMIT;
 const STUCK_AFTER: Micros = 60 * SECOND;
 
 pub struct Calling {
     pub call: Call,
     id: CallId,
     /// Until when an attempt that an earlier leader sent may be open.
-    inherited_attempts_end_at: Time,
+    inherited_attempts_end_at: SureDeadline,
     pub key: String,
     /// The keys of other calls that the workflow may have made, in what a forced recovery forgot.
     forgotten_calls: Vec<String>,
@@ -326,8 +329,9 @@ impl Calling {
         readings.clocks() >= 2 && readings.age_at_most(&self.since) >= self.retry_for
     }
 
-    pub(super) fn may_be_in_flight(&self, env: &Env, now: Time) -> bool {
-        env.services.is_in_flight(self.id) || now < self.inherited_attempts_end_at
+    pub(super) fn may_be_in_flight(&self, env: &Env) -> bool {
+        let ends = [self.inherited_attempts_end_at, env.services.abandoned_attempt_ends_at(self.id)];
+        env.services.is_in_flight(self.id) || !ends.into_iter().all(|end| env.clocks.sure.has_reached(end))
     }
 
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
@@ -345,7 +349,7 @@ impl Calling {
             withheld,
             forgotten_calls: self.forgotten_calls.clone(),
             may_have_been_decided: self.may_have_been_decided,
-            may_be_in_flight: self.may_be_in_flight(env, now),
+            may_be_in_flight: self.may_be_in_flight(env),
         };
         (age > STUCK_AFTER || expired || withheld).then(stuck)
     }
@@ -360,9 +364,9 @@ impl SchedulerState {
 
     /// An earlier leader may have sent an attempt just as this one was elected. Its response would reach no workflow.
     /// What was sent for a workflow from before a forced recovery is for the operator to find out.
-    fn inherited_attempts_end_at(&self, workflow: WorkflowId) -> Time {
+    fn inherited_attempts_end_at(&self, workflow: WorkflowId) -> SureDeadline {
         let is_inherited = (self.doubted_below.0..Numbers::start_of(self.term)).contains(&workflow.0);
-        if is_inherited { self.elected_at + ROUND_LIMIT + ATTEMPT_LIMIT } else { Time::MIN }
+        if is_inherited { self.earlier_attempts_end_at } else { SureDeadline::default() }
     }
 
     /// Whether this attempt is of this leader's term.

@@ -48,7 +48,7 @@ impl Workflow {
         } else {
             // A call that is not halted may have been attempted since the operator asked, even if it has expired since.
             let is_open = !calling.is_left_to_operator
-                || calling.may_be_in_flight(cx.env, cx.env.now)
+                || calling.may_be_in_flight(cx.env)
                 || cx.run_queue.has_response_for(self.id);
             is_open.then_some(ResolveRefusal::MayBeInFlight)
         }
