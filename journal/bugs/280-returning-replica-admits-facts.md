@@ -27,7 +27,7 @@ A read before every add would end it, at twice the hops and the cost of the whol
 `protocols/behind.rs`. With `NobodyIsBehind` planted, it shows the adds getting in as they did. `nor_does_a_replica_whose_absence_nobody_has_noticed` is expected to fail.
 
 ## Cost
-A byte in each header, and so a new format. While a replica that serves is behind, every merge under a limit at its shard takes one more round trip, which syncs nothing and goes by no coordinator.
+A new format, and a byte in each header while some replica is behind. While a replica that serves is behind, every merge under a limit at its shard takes one more round trip, which syncs nothing and goes by no coordinator.
 That ends with the repair of the keys that filled, and so lasts for as long as that replica cannot hear its peers. A merge into one of those keys may read it whole. These are reasoned, and not measured.
 
 ## Review

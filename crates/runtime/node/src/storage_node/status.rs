@@ -6,7 +6,7 @@ use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Leader;
 use crate::storage::Record;
-use crate::wire::Header;
+use crate::wire::{Header, ReplicaTroubles};
 use crate::{Status, Time};
 
 impl StorageNode {
@@ -15,11 +15,11 @@ impl StorageNode {
         let absent_peers = absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index);
         // A caller whose coordinator is behind hears from no other replica.
         let is_behind = self.called_behind_by & !absent_peers != 0;
+        let behind = self.replica.repair.behind() | u8::from(is_behind) << self.lifecycle.replica_index;
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
-            absent_peers,
-            behind: self.replica.repair.behind() | u8::from(is_behind) << self.lifecycle.replica_index,
+            replicas: ReplicaTroubles::new(absent_peers, behind),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
