@@ -3,6 +3,7 @@
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Much was
 measured on machines that were busy with other work; where that matters, the entry says so.
 Entries keep the words of their time, and [names.md](names.md) translates those that have changed since.
+Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0068ad4`, `8556573`, `519b100`, `f10b619`, `2bdfbdb` and `f4df5c3`. They were steps between `591b265` and `9e96c2a`, and only the result of those was kept.
 
 | | |
 | --- | --- |

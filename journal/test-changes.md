@@ -795,4 +795,5 @@ After that check, the simulator changed three more times.
   while its leader is new. The replica then came back, and the oracle judged the halted call again, as young. It now judges a call until the operator has halted it. A further attempt shows that the halt was lost, and the call is then judged again.
 - **Seed 36001657 of `shop` failed** the new rule on intact replicas. Its survivor had started 0.6 s before, and the rule allowed 0.5 s to join a majority, but forgot the probation that comes first. The 0.5 s now count from the end of that. The node had erred on the safe side.
 
-An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, but it has not read them.
+An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, and they were then checked independently, as was one more change:
+the world had taken a replica that was down for one that had kept running, which failed Quillmart's seed 37006269. One gap remains. A call whose halt is refused or lost, and which is never sent again, is not judged a second time.
