@@ -1,14 +1,20 @@
-# 272. Adds to a cart that has just filled get 504 while a replica's clock is stopped
+# 272. Adds to a cart that had just filled got 504 while a replica's clock was stopped
 
 ## How it showed
 The check of the promises found it, in `clocks-leaders` with seed 43000. A cart reached its limit while one Cart replica's clock was stopped. For 4.1 s, until the clock was mended, 36 adds to it got 504 and not 413. Nothing was lost, and no answer was untrue.
 
 ## Cause
-`full` needs the word of every replica that was asked, as in [bug 37](37-full-key-gets-504.md). We infer that a replica whose clock has stopped neither syncs nor notices that it has not, and yet answers reads, so that nobody leaves it out.
-A scripted replica that does just that gives the same 504, and with a running clock gives `full`. The real replica's state was not read.
+`full` needs the word of every replica that was asked, as in [bug 37](37-full-key-gets-504.md), and this replica was neither answering merges nor left out. That took two faults, each a wait that only its own clock could end.
 
-## What could be done
-No fix has been tried, as it was found last. A replica whose peers say that its clock is slow could report itself absent, as one with a slow disk does.
+- A busy node holds its log's batches until the sync interval has passed. If its clock stopped while it was busy, that never happened, and it synced only when 64 KiB had built up.
+- A replica whose log hangs falls silent, so that it is left out. But it timed the hang by its own clock, and so went on answering reads.
+
+## Fix
+A batch is held for at most four iterations of the loop, whatever the clock says (`server/src/sync_interval.rs`). So a replica whose clock has stopped goes on syncing, and says `full` itself.
+A log also counts as hanging once any two of the shard's clocks agree that a sync has taken too long (`Stopwatch`, in `node/src/clocks.rs`). That covers a disk which really hangs while the clock is stopped.
 
 ## Test
-`a_gateway_is_told_full_while_a_replicas_clock_is_stopped`, in `protocols/limits.rs`, is expected to fail.
+`a_busy_node_goes_on_syncing_when_its_clock_stops_or_crawls`, in `sync_interval.rs`, shows the first fault. `a_gateway_is_told_full_while_a_replicas_clock_is_stopped`, in `protocols/limits.rs`, shows the second, and was expected to fail.
+
+## Cost
+A node that runs more than four iterations within one interval syncs sooner than it did. That has not been measured. No format changes.

@@ -8,12 +8,17 @@ use becalm_node::{Anchor, Micros, Time};
 
 /// This many bytes are worth a sync at any time. Much more would not fit in the anchor, and would take two.
 const ENOUGH: usize = 64 << 10;
+/// No batch is held for more iterations of the loop than this, since a clock that has stopped would never end the
+/// interval. The loop waits for at most one interval while a batch is held, and the system times that wait.
+const MOST_ITERATIONS: u32 = 4;
 
 #[derive(Default)]
 pub struct SyncInterval {
     batches: Vec<(Anchor, Vec<u8>)>,
     bytes: usize,
     earliest: Time,
+    /// The iterations for which the oldest batch has been held.
+    iterations: u32,
 }
 
 impl SyncInterval {
@@ -27,12 +32,15 @@ impl SyncInterval {
         if self.batches.is_empty() { Time::MAX } else { self.earliest }
     }
 
-    /// Returns the batches to sync now, oldest first. Syncs are due a batch interval apart. One that comes late
-    /// does not put off the next, so that a follower keeps step with a leader whose entries arrive unevenly.
+    /// Is called once in each iteration, and returns the batches to sync now, oldest first. Syncs are due a batch
+    /// interval apart. One that comes late does not put off the next, so that a follower keeps step with a leader whose
+    /// entries arrive unevenly.
     pub fn take_due(&mut self, now: Time, batch_interval: Micros) -> Option<Vec<(Anchor, Vec<u8>)>> {
-        (now >= self.next_iteration() || self.bytes >= ENOUGH).then(|| {
+        self.iterations += u32::from(!self.batches.is_empty());
+        (now >= self.next_iteration() || self.bytes >= ENOUGH || self.iterations > MOST_ITERATIONS).then(|| {
             let half = batch_interval / 2;
-            (self.earliest, self.bytes) = ((self.earliest.min(now) + half).max(now) + half, 0);
+            self.earliest = (self.earliest.min(now) + half).max(now) + half;
+            (self.bytes, self.iterations) = (0, 0);
             std::mem::take(&mut self.batches)
         })
     }
@@ -67,5 +75,20 @@ mod tests {
         let at_once = ((1..=6).map(|position| vec![position]).collect(), Time::MAX);
         assert_eq!(syncs(0, 10), at_once);
         assert_eq!(syncs(4000, ENOUGH), at_once);
+    }
+
+    #[test]
+    fn a_busy_node_goes_on_syncing_when_its_clock_stops_or_crawls() {
+        for step in [0, 1] {
+            let (mut sync_interval, mut now) = (SyncInterval::default(), Time(5000));
+            for position in (1..=3).map(Position) {
+                sync_interval.hold(Anchor { incarnation: Incarnation(1), position }, vec![0; 10]);
+                let is_synced = (0..10).any(|_| {
+                    now += step;
+                    sync_interval.take_due(now, 1000).is_some()
+                });
+                assert!(is_synced, "the batch at {position:?} is held for ever");
+            }
+        }
     }
 }

@@ -425,9 +425,8 @@ fn add_beside_a_replica_that_does_not_sync(its_clock_stops: bool) -> Option<Stri
     cluster.answer_so_far(adds[1])
 }
 
-// Expected to fail: see "Known issues" in the README. A clock that has stopped keeps a replica's next sync from coming due.
+/// The replica must learn from its peers' clocks that its log hangs, and fall silent, so that it is left out.
 #[test]
-#[should_panic(expected = "a majority is enough to say `full`")]
 fn a_gateway_is_told_full_while_a_replicas_clock_is_stopped() {
     assert_eq!(add_beside_a_replica_that_does_not_sync(false).as_deref(), Some("Full"), "the control");
     let answer = add_beside_a_replica_that_does_not_sync(true);
