@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
 use super::undo::{Sweep, overtakes};
@@ -53,12 +54,21 @@ pub struct Transfer {
     pub restarts: u64,
 }
 
-/// Keeps the log that a copy needs from being trimmed.
-#[derive(Clone, Copy, Default)]
+/// Keeps the log that a copy needs from being trimmed. Each transfer has its own, so that a late fetch of one does not
+/// let go of the log that another needs.
 pub struct Pin {
+    /// The id of the transfer's latest fetch.
     request: u64,
     copied: Copied,
     until: Time,
+}
+
+impl Pin {
+    /// How many fetches later than the pinned one this is, or `None` if it is of another transfer. A transfer's ids
+    /// count up from a random number.
+    fn fetches_before(&self, request: u64) -> Option<i32> {
+        i32::try_from(request.wrapping_sub(self.request) as i64).ok()
+    }
 }
 
 impl Group {
@@ -111,7 +121,7 @@ impl Group {
         &mut self,
         env: &mut Env,
         disk: &Disk,
-        (replica_index, node): (usize, NodeId),
+        (member, node): (Incarnation, NodeId),
         request: u64,
         had: Copied,
         whole_below: Option<u64>,
@@ -120,6 +130,11 @@ impl Group {
         // Not `leading_term`: this follower may be needed to commit the term's first entry.
         if self.raft.raft.state != raft::StateRole::Leader || self.undo.is_pending || had.end >= all.end - all.start {
             return;
+        }
+        // An offer may have crossed the member's word that it has installed an earlier snapshot.
+        if self.has_log_for(member) {
+            covered("needless snapshot declined");
+            return self.raft.report_snapshot(member.0, SnapshotStatus::Failure);
         }
         let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
         let is_kept = whole_below.is_some_and(|below| below <= all.start + had.end);
@@ -133,12 +148,7 @@ impl Group {
         if whole_below.is_some_and(|below| overtakes(&(all.start + first..all.start + copied.end), first == 0, below)) {
             dedup_changes = self.resident.dedup_records.as_changes();
         }
-        let needed = if first == 0 { anew } else { had };
-        // A repeated fetch is answered from a later index, but the follower may have taken the first answer.
-        let pin = &mut self.pins[replica_index];
-        if pin.copied != needed && !(pin.request == request && env.now < pin.until) {
-            *pin = Pin { request, copied: needed, until: env.now + PIN_TIMEOUT };
-        }
+        self.pin(env.now, request, if first == 0 { anew } else { had });
         let snapshot_meta = (all.start + copied.end == all.end).then(|| self.snapshot_meta());
         let (term, dedup_changes) = (self.raft.raft.term, dedup_changes.into());
         let chunk = Chunk { term, first, writes, keys, dedup_changes, copied, snapshot_meta };
@@ -146,6 +156,26 @@ impl Group {
             node,
             &wire::Message::Peer(PeerMessage::Group(self.id.index, GroupMessage::Fetched { request, chunk })),
         );
+    }
+
+    /// Whether this leader still has every entry after those that the member has acknowledged.
+    fn has_log_for(&self, member: Incarnation) -> bool {
+        let raft = &self.raft.raft;
+        raft.prs().get(member.0).is_some_and(|it| it.matched > 0 && it.matched + 1 >= raft.raft_log.first_index())
+    }
+
+    /// Keeps the log that is `needed` by the transfer of this fetch. While a pin lasts, only a later fetch moves it: one
+    /// that is repeated or late is answered from a later index, but the follower may have taken the first answer.
+    fn pin(&mut self, now: Time, request: u64, needed: Copied) {
+        let new = Pin { request, copied: needed, until: now + PIN_TIMEOUT };
+        match self.pins.iter_mut().find_map(|pin| Some((pin.fetches_before(request)?, pin))) {
+            Some((later, pin)) if pin.copied != needed && (later > 0 || now >= pin.until) => *pin = new,
+            Some(_) => {}
+            None => {
+                self.pins.retain(|pin| now < pin.until);
+                self.pins.push(new);
+            }
+        }
     }
 
     /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer, and the changes to the

@@ -49,7 +49,7 @@ impl Member {
                 }
             }
             GroupMessage::Fetch { request, copied, whole_below } => {
-                group.handle_fetch(env, disk, (from.replica_index, from.node), request, copied, whole_below)
+                group.handle_fetch(env, disk, (sender, from.node), request, copied, whole_below)
             }
             GroupMessage::Fetched { request, chunk } => {
                 group.handle_chunk(env, disk, sender, request, chunk);

@@ -50,9 +50,6 @@ fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_fe
     for (pause, is_kept) in [(SECOND, true), (6 * SECOND, false)] {
         let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 450);
         let [leader, new, _] = UNITS;
-        let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
-            numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
-        };
         // A chunk is known by its size.
         let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
         increment(&mut cluster, 0..100);
@@ -101,9 +98,6 @@ fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
 #[test]
 fn a_repeated_fetch_does_not_let_go_of_the_log_after_its_first_answer() {
     let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 100_000), UNITS);
-    let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
-        numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
-    };
     increment(&mut cluster, 0..100);
     cluster.wait(FOUNDING_PINS);
     cluster.restart_with(new, Data::default());
@@ -117,4 +111,51 @@ fn a_repeated_fetch_does_not_let_go_of_the_log_after_its_first_answer() {
     }
     cluster.wait(SECOND);
     assert!(cluster.figure(leader, "log_entries") >= 200);
+}
+
+#[test]
+fn a_late_copy_of_an_earlier_fetch_does_not_let_go_of_the_log() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 450), UNITS);
+    let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.history.clear();
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| chunks(cluster) == 1);
+    let early = Vec::from_iter(cluster.history.iter().filter(|it| (it.0, it.1) == (new, leader)).cloned());
+    cluster.run_until(|cluster| chunks(cluster) == 3);
+    assert!(!cluster.status(new).ready, "a fourth chunk is still to come");
+    cluster.cut_off.insert(new);
+    increment(&mut cluster, 100..300);
+    for (from, _, bytes) in early {
+        cluster.input(leader, Input::Packet { from, bytes: &bytes });
+    }
+    cluster.wait(SECOND);
+    assert!(cluster.figure(leader, "log_entries") >= 200);
+}
+
+/// The leader offers a snapshot again before it hears that the member has installed the first.
+#[test]
+fn a_member_that_can_follow_the_log_is_sent_no_second_snapshot() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 100_000), UNITS);
+    let has_sent_a_snapshot = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().any(|&size| size > 1000);
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.restart_with(new, Data::default());
+    cluster.history.clear();
+    cluster.run_until(has_sent_a_snapshot);
+    cluster.disconnect(&[new], &[leader]);
+    increment(&mut cluster, 100..102);
+    cluster.wait(SECOND * 6 / 10);
+
+    cluster.cut_links.clear();
+    cluster.history.clear();
+    let latest_first = cluster.lost.drain(..).rev().collect();
+    cluster.deliver_again(latest_first);
+    cluster.quiesce();
+    assert!(!has_sent_a_snapshot(&cluster));
+}
+
+fn increment(cluster: &mut Cluster, numbers: Range<u32>) {
+    numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
 }
