@@ -20,7 +20,14 @@ Rounding a share up to a whole credit cured this seed, but left `limits.calm` 59
 `a_shard_with_rules_serves_again_soon_after_it_was_dead`, in `sim-tests/tests/overload.rs`, was expected to fail, and now passes. So do two unit tests in `caller/window.rs`.
 
 ## What is left
-The last search of fresh seeds found the same symptom in one of 66 overload seeds of `reach`, 246669: 205 of 230 clients were answered promptly, which is 89%. Its cause is unknown, and no further fix has been tried.
+The last search of fresh seeds found the same symptom in one of 66 overload seeds of `reach`, 246669: 205 of 230 clients were answered promptly, which is 89%.
+
+The cause is the same rerun of the rules. Each revived replica lists 107 keys, nearly all of whose consequences were saved long before, and takes 4.5 s over them. Their merges and replies are two thirds of the messages that it handles meanwhile.
+The fix above gives the rules what one caller has. This seed has only one gateway, whose calm traffic needs a little more than the rest. With the planted bug `RuleBacklogNotDurable`, which skips the rerun, 220 of 230 are prompt.
+
+No further fix has been tried. A smaller share for rules would only move the bug. One cure is to log that a key's rules have finished, so that a restart runs only what is unfinished; a mistake there would lose derived facts.
+Another is to let a rerun use only the credits that requests leave, which would hold up derived facts for as long as a shard is overloaded.
+
 `a_shard_with_rules_always_serves_nine_in_ten_promptly_after_it_was_dead`, in the same file of tests, is expected to fail.
 
 ## Cost
