@@ -28,5 +28,5 @@ Now a leader takes no answer for a call that it is still retrying: it halts the 
 `an_answer_is_not_taken_for_a_call_that_is_still_retried` failed before that. The operator of the scripted tests now repeats a `resolve` once if it is refused in this way.
 
 A second tester got the wrong answer twice more. If `retry for` ran out between the operator's question and the command, the first command was taken. So now every call must have been halted before, and `nor_is_it_for_one_that_has_expired_…` failed before that.
-And the command repeated itself after a forged 401, or advised a repeat after a lost answer. It now fails after a 401, and its advice says to ask the service again; those two changes have no test. Nobody has attacked this last repair.
+And the command repeated itself after a forged 401, or advised a repeat after a lost answer. It now fails after a 401, and its advice says to ask the service again. `a_resolve_whose_answer_is_forged_or_lost_…`, in `cli/tests/examples/on_the_path.rs`, fails without either change. Nobody has attacked this last repair.
 The simulator's operator repeats a refused `resolve` once, as that of the scripted tests does.

@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde_json::json;
 
@@ -69,4 +71,26 @@ fn an_old_answer_is_not_believed_even_with_its_old_challenge() {
     fleet.ok("status diverted.toml");
     let again = fleet.becalm("status diverted.toml");
     assert!(!again.status.success() && printed(&again).contains("is not signed"), "{}", printed(&again));
+}
+
+/// A first `resolve` halts the call and is refused, so that the operator asks the service again. A blind repeat would be
+/// taken for that second command.
+#[test]
+fn a_resolve_whose_answer_is_forged_or_lost_is_not_repeated_without_asking_the_service() {
+    let fleet = Fleet::running();
+    fleet.client(1).assert_waits("PUT /invitations/ann {}");
+    let key = wait_for(|| fleet.status()["stuck_calls"][0]["idempotency_key"].as_str().map(String::from));
+    let resolve = format!(r#"resolve diverted.toml {key} --status 599 --body {{"id":"ann"}}"#);
+    // The status fits no `answer` of the service, so the call is still there for the second case.
+    for first_answer in ["HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n", ""] {
+        let commands = Arc::new(AtomicUsize::new(0));
+        let seen = commands.clone();
+        divert(&fleet, move |request, response| {
+            let is_first = request == "POST /resolve" && seen.fetch_add(1, Ordering::SeqCst) == 0;
+            if is_first { first_answer.into() } else { response }
+        });
+        let advice = fleet.fails(&resolve);
+        assert_eq!(commands.load(Ordering::SeqCst), 1, "the command repeated itself: {advice}");
+        assert!(advice.contains("ask the service again before a `resolve`"), "{advice}");
+    }
 }
