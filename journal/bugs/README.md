@@ -157,7 +157,7 @@ The fixes changed what nodes store and send, from format 12 to 16. Each format [
 | 245 | [A response that was cut after its head was taken for `{}`](245-cut-response-taken-for-empty.md) | Fixed |
 | 246 | [Two kinds of valid exchange with a service never resolved their call](246-valid-calls-never-resolve.md) | Fixed |
 | 247 | [Numbers with a fraction were read through a float](247-numbers-read-through-a-float.md) | Fixed |
-| 248 | [Pipelined requests pass their deadline](248-pipelined-requests-pass-the-deadline.md) | **Open** |
+| 248 | [Pipelined requests pass their deadline](248-pipelined-requests-pass-the-deadline.md) | **Partly open** |
 | 250 | [A second `resolve` that was refused was reported as accepted](250-refused-resolve-reported-as-accepted.md) | Fixed |
 | 251 | [After a change of leader, `status` said healthy although a call was stuck](251-healthy-after-a-change-of-leader.md) | **Partly open** |
 | 252 | [Commands that ran at once failed, and blamed the `admin_key`](252-commands-use-up-challenges.md) | Fixed |

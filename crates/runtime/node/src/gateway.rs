@@ -108,11 +108,15 @@ impl Gateway {
             Err(reply) => return respond(env, id, reply),
         };
         let limit = if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
+        // Its client has waited long enough, and so have those of any requests that are pipelined behind it.
+        if waited >= limit {
+            return respond(env, id, too_late());
+        }
         let task = Task {
             flow: Coroutine::new(cx, routed.flow),
             step: 0,
             arrived: env.now,
-            deadline: env.now + limit.saturating_sub(waited),
+            deadline: env.now + (limit - waited),
             memory: 0,
             account: None,
             wrote: false,

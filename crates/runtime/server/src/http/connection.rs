@@ -101,6 +101,9 @@ pub struct Connection {
     parser: Parser,
     /// The bytes that have been read but not yet parsed.
     input: Vec<u8>,
+    /// How long those bytes have waited for the answers to earlier requests. The time for which they lay unread is not
+    /// known, and the time that the client took to read answers is its own.
+    pipelined_for: Micros,
 }
 
 impl Connection {
@@ -124,6 +127,7 @@ impl Connection {
             since: now,
             parser,
             input: Vec::new(),
+            pipelined_for: 0,
         }
     }
 
@@ -153,6 +157,7 @@ impl Connection {
         let State::Handling(mode) = self.state else { return Ok(()) };
         let mode = ResponseMode { close: mode.close || self.is_closing, ..mode };
         self.answered = true;
+        self.pipelined_for += now.since(self.since);
         response.write(ResponseMode { head_only: mode.head_only || is_spared, ..mode }, output);
         self.spared = (is_spared && response.has_body() && !mode.head_only).then(|| UnsentBody::new(response.body));
         // The request has its answer even if the write fails, and must not then count as abandoned.
@@ -327,6 +332,8 @@ impl Connection {
         if fresh.is_empty() && !pipelined {
             return Ok(());
         }
+        self.pipelined_for = if pipelined { self.pipelined_for } else { 0 };
+        let caller = Caller { waited: self.caller.waited + self.pipelined_for, ..self.caller };
         let mut kept = std::mem::take(&mut self.input);
         let mut rest = if kept.is_empty() {
             fresh
@@ -337,7 +344,7 @@ impl Connection {
         // What follows a malformed head or chunk is a body, which a proxy has passed on unexamined.
         let is_first = !self.answered && self.parser.held() == 0;
         let begins_http2 = is_first && rest.starts_with(PREFACE_START) && !self.parser.is_closed_to_pages();
-        let parsed = self.parser.parse(&mut rest, |request| handler(self.caller, request));
+        let parsed = self.parser.parse(&mut rest, |request| handler(caller, request));
         self.input = rest.to_vec();
 
         let (mode, response) = match parsed {

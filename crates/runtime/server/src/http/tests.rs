@@ -212,7 +212,6 @@ fn a_pipeline_is_answered_in_order() {
 }
 
 #[test]
-#[should_panic(expected = "its time in the pipeline was not counted")]
 fn a_pipelined_request_has_waited_since_it_arrived() {
     let mut rig = Rig::new(8, 1 << 20);
     let _client = rig.client("GET /later HTTP/1.1\r\n\r\nGET /next HTTP/1.1\r\n\r\n");
@@ -224,6 +223,42 @@ fn a_pipelined_request_has_waited_since_it_arrived() {
     rig.server.respond(rig.now, rig.later[0], Response::json(200, &b"{}"[..]));
     rig.run_until(|rig| rig.handled.len() == 2);
     assert!(rig.handled[1].0.waited >= 500 * MILLISECOND, "its time in the pipeline was not counted");
+}
+
+/// How long each request has waited, if these are sent one after another, and each `/later` takes half a second.
+fn waits_in_a_pipeline(writes: &[&[&str]]) -> Vec<Micros> {
+    let (mut rig, requests) = (Rig::new(8, 1 << 20), writes.concat().len());
+    let (mut client, mut writes) = (rig.client(""), writes.iter());
+    let mut write = || {
+        let wire = writes.next().into_iter().copied().flatten().map(|it| format!("GET {it} HTTP/1.1\r\n\r\n"));
+        client.write_all(wire.collect::<String>().as_bytes()).unwrap();
+    };
+    write();
+    loop {
+        rig.run_until(|rig| !rig.later.is_empty() || rig.handled.len() == requests);
+        let Some(id) = rig.later.pop() else { return rig.handled.iter().map(|it| it.0.waited).collect() };
+        write();
+        for _ in 0..50 {
+            rig.now += 10 * MILLISECOND;
+            rig.iterate();
+        }
+        rig.server.respond(rig.now, id, Response::json(200, &b"{}"[..]));
+    }
+}
+
+#[test]
+fn waits_in_a_pipeline_add_up_and_are_not_charged_to_requests_that_come_later() {
+    let waits = waits_in_a_pipeline(&[&["/later", "/later", "/next"], &[], &["/sent-later"]]);
+    assert_eq!(waits[..3], [0, 500 * MILLISECOND, SECOND]);
+    assert!(waits[3] <= 500 * MILLISECOND);
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "its time in the socket was not counted")]
+fn a_request_that_is_sent_while_another_is_served_has_waited_since_then() {
+    let waits = waits_in_a_pipeline(&[&["/later"], &["/next"]]);
+    assert!(waits[1] >= 400 * MILLISECOND, "its time in the socket was not counted");
 }
 
 #[test]
