@@ -12,9 +12,15 @@ The check of the promises found it, in `clocks-leaders` with seed 43000. A cart 
 ## Fix
 A batch is held for at most four iterations of the loop, whatever the clock says (`server/src/sync_interval.rs`). So a replica whose clock has stopped goes on syncing, and says `full` itself.
 A log also counts as hanging once any two of the shard's clocks agree that a sync has taken too long (`Stopwatch`, in `node/src/clocks.rs`). That covers a disk which really hangs while the clock is stopped.
+The ceiling on a group's log in memory was applied only at ticks, so a follower whose clock had stopped kept every entry. A review on paper found that, and the ceiling now applies in each iteration.
 
 ## Test
 `a_busy_node_goes_on_syncing_when_its_clock_stops_or_crawls`, in `sync_interval.rs`, shows the first fault. `a_gateway_is_told_full_while_a_replicas_clock_is_stopped`, in `protocols/limits.rs`, shows the second, and was expected to fail.
+`a_follower_whose_clock_has_stopped_does_not_keep_all_of_its_log`, in `protocols/snapshots.rs`, shows the last.
 
 ## Cost
 A node that runs more than four iterations within one interval syncs sooner than it did. That has not been measured. No format changes.
+A replica that works through a backlog of old packets may take their clocks' readings for a long wait. It then holds back its answers until that one sync has ended.
+
+## Limits
+If a peer is away as well, no two clocks agree, and a replica whose clock has stopped does not notice that its disk hangs. A replica that must fetch a snapshot, or catch up, still waits until its clock runs.

@@ -12,10 +12,12 @@ The simulator's count was right. A trace of the seed showed that two snapshots w
 
 ## Fix
 A leader answers no fetch from a member whose acknowledged log it can continue, and sends entries instead. Each transfer has a pin of its own, which only a later fetch of that transfer moves. Both are in `consensus/transfer.rs`.
+A review on paper added that the member's word may be lost, and nothing repeated it. So a member now answers each offer by saying how far it is.
 
 ## Test
-`a_member_that_can_follow_the_log_is_sent_no_second_snapshot` and `a_late_copy_of_an_earlier_fetch_does_not_let_go_of_the_log`, in `protocols/snapshots.rs`, both failed before.
+`a_member_that_can_follow_the_log_is_sent_no_second_snapshot`, `a_late_copy_of_an_earlier_fetch_…` and `a_member_whose_word_of_a_snapshot_is_lost_…`, in `protocols/snapshots.rs`, all failed before.
 `a_new_member_wastes_at_most_one_snapshot`, in `sim-tests/tests/examples.rs`, runs the seed, and was expected to fail.
 
 ## Cost
 The pin of a transfer that was given up lasts for its 5 s, even if the follower has begun another. The [ceiling on a pinned log](45-slow-snapshot-exhausts-the-leader.md) is as it was. No format changes.
+Pins still do not survive a change of leader, which can waste one snapshot.

@@ -75,10 +75,11 @@ impl Group {
     pub(super) fn handle_snapshot_offer(&mut self, env: &mut Env, snapshot_offer: &Message) {
         let (index, term, log) = (snapshot_offer.index, snapshot_offer.log_term, &self.raft.raft.raft_log);
         if index < log.committed || log.match_term(index, term) {
-            // This member has the snapshot's entries already, so Raft only needs to tell the leader how far it is.
-            let snapshot_meta =
-                SnapshotMeta { index, term, voters: vec![self.raft.raft.id], resident: Default::default() };
-            return self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
+            return self.acknowledge(snapshot_offer, index, term);
+        }
+        // The leader may still have the log from where this member stands, and have missed its word of that.
+        if let (index @ 1.., Ok(term)) = (log.committed, log.term(log.committed)) {
+            self.acknowledge(snapshot_offer, index, term);
         }
         let (leader, term, applied) = (snapshot_offer.from, snapshot_offer.term, self.applied());
         let (request, copied) = (env.random(), Copied::default());
@@ -87,6 +88,12 @@ impl Group {
         if term > transfer.term {
             (transfer.leader, transfer.term) = (leader, term);
         }
+    }
+
+    /// Has Raft tell the leader how far this member is, by giving it a snapshot whose entries it has already.
+    fn acknowledge(&mut self, snapshot_offer: &Message, index: u64, term: u64) {
+        let snapshot_meta = SnapshotMeta { index, term, voters: vec![self.raft.raft.id], resident: Default::default() };
+        self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
     }
 
     fn step_snapshot(&mut self, from: u64, term: u64, snapshot_meta: SnapshotMeta) {
@@ -132,8 +139,9 @@ impl Group {
             return;
         }
         // An offer may have crossed the member's word that it has installed an earlier snapshot.
-        if self.has_log_for(member) {
+        if let Some(index) = self.continues_from(member) {
             covered("needless snapshot declined");
+            self.pin(env.now, request, Copied { end: 0, index });
             return self.raft.report_snapshot(member.0, SnapshotStatus::Failure);
         }
         let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
@@ -158,10 +166,10 @@ impl Group {
         );
     }
 
-    /// Whether this leader still has every entry after those that the member has acknowledged.
-    fn has_log_for(&self, member: Incarnation) -> bool {
-        let raft = &self.raft.raft;
-        raft.prs().get(member.0).is_some_and(|it| it.matched > 0 && it.matched + 1 >= raft.raft_log.first_index())
+    /// The last entry that the member has acknowledged, if this leader still has every entry after it.
+    fn continues_from(&self, member: Incarnation) -> Option<u64> {
+        let matched = self.raft.raft.prs().get(member.0)?.matched;
+        (matched > 0 && matched + 1 >= self.raft.raft.raft_log.first_index()).then_some(matched)
     }
 
     /// Keeps the log that is `needed` by the transfer of this fetch. While a pin lasts, only a later fetch moves it: one

@@ -152,8 +152,42 @@ fn a_member_that_can_follow_the_log_is_sent_no_second_snapshot() {
     cluster.history.clear();
     let latest_first = cluster.lost.drain(..).rev().collect();
     cluster.deliver_again(latest_first);
-    cluster.quiesce();
+    cluster.run_until(|cluster| cluster.status(new).log_ends == cluster.status(leader).log_ends);
+    cluster.wait(SECOND);
     assert!(!has_sent_a_snapshot(&cluster));
+}
+
+#[test]
+fn a_member_whose_word_of_a_snapshot_is_lost_does_not_fetch_all_of_another() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 450), UNITS);
+    let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.history.clear();
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| cluster.status(new).log_ends[0].1 > 0);
+    cluster.disconnect(&[new], &[leader]);
+    increment(&mut cluster, 100..102);
+    cluster.wait(SECOND * 6 / 10);
+
+    cluster.cut_links.clear();
+    cluster.history.clear();
+    cluster.run_until(|cluster| cluster.status(new).log_ends == cluster.status(leader).log_ends);
+    assert!(chunks(&cluster) <= 2, "{:?}", cluster.packets(&[leader], &[new]));
+}
+
+#[test]
+fn a_follower_whose_clock_has_stopped_does_not_keep_all_of_its_log() {
+    let (mut cluster, [_, follower, _]) = (Cluster::tuned(|tuning| tuning.log_bytes = 1 << 30), UNITS);
+    cluster.fast.insert(follower, 3600 * SECOND);
+    // The log may grow to 8 MiB, and each of these entries has over 10 KB.
+    for n in 0..1500 {
+        let before = cluster.now;
+        assert_eq!(cluster.ask(&format!("increment u {n:010000}")), "Done");
+        *cluster.fast.get_mut(&follower).unwrap() -= cluster.now - before;
+    }
+    assert!(cluster.figure(follower, "consensus_entries") >= 1400);
+    assert!(cluster.figure(follower, "log_entries") < 1000);
 }
 
 fn increment(cluster: &mut Cluster, numbers: Range<u32>) {
