@@ -157,7 +157,7 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 245 | [A response that was cut after its head was taken for `{}`](245-cut-response-taken-for-empty.md) | Fixed |
 | 246 | [Two kinds of valid exchange with a service never resolved their call](246-valid-calls-never-resolve.md) | Fixed |
 | 247 | [Numbers with a fraction were read through a float](247-numbers-read-through-a-float.md) | Fixed |
-| 248 | [Pipelined requests pass their deadline](248-pipelined-requests-pass-the-deadline.md) | **Open** |
+| 248 | [Pipelined requests pass their deadline](248-pipelined-requests-pass-the-deadline.md) | **Partly open** |
 | 250 | [A second `resolve` that was refused was reported as accepted](250-refused-resolve-reported-as-accepted.md) | Fixed |
 | 251 | [After a change of leader, `status` said healthy although a call was stuck](251-healthy-after-a-change-of-leader.md) | **Partly open** |
 | 252 | [Commands that ran at once failed, and blamed the `admin_key`](252-commands-use-up-challenges.md) | Fixed |
@@ -171,5 +171,5 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 265 | [A shard that came back slow went on being taken for dead](265-slow-shard-stays-dead.md) | Fixed |
 | 270 | [A wave of large carts was rejected as `unavailable` with every node up](270-unavailable-for-want-of-room.md) | Fixed |
 | 271 | [A wave of large carts took its leader to ten times its memory](271-workflows-grow-past-the-budget.md) | Fixed |
-| 272 | [Adds to a cart that has just filled get 504 while a replica's clock is stopped](272-full-key-and-a-stopped-clock.md) | **Open** |
-| 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | **Open** |
+| 272 | [Adds to a cart that had just filled got 504 while a replica's clock was stopped](272-full-key-and-a-stopped-clock.md) | Fixed |
+| 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | Fixed |

@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
 use super::undo::{Sweep, overtakes};
@@ -53,22 +54,32 @@ pub struct Transfer {
     pub restarts: u64,
 }
 
-/// Keeps the log that a copy needs from being trimmed.
-#[derive(Clone, Copy, Default)]
+/// Keeps the log that a copy needs from being trimmed. Each transfer has its own, so that a late fetch of one does not
+/// let go of the log that another needs.
 pub struct Pin {
+    /// The id of the transfer's latest fetch.
     request: u64,
     copied: Copied,
     until: Time,
+}
+
+impl Pin {
+    /// How many fetches later than the pinned one this is, or `None` if it is of another transfer. A transfer's ids
+    /// count up from a random number.
+    fn fetches_before(&self, request: u64) -> Option<i32> {
+        i32::try_from(request.wrapping_sub(self.request) as i64).ok()
+    }
 }
 
 impl Group {
     pub(super) fn handle_snapshot_offer(&mut self, env: &mut Env, snapshot_offer: &Message) {
         let (index, term, log) = (snapshot_offer.index, snapshot_offer.log_term, &self.raft.raft.raft_log);
         if index < log.committed || log.match_term(index, term) {
-            // This member has the snapshot's entries already, so Raft only needs to tell the leader how far it is.
-            let snapshot_meta =
-                SnapshotMeta { index, term, voters: vec![self.raft.raft.id], resident: Default::default() };
-            return self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
+            return self.acknowledge(snapshot_offer, index, term);
+        }
+        // The leader may still have the log from where this member stands, and have missed its word of that.
+        if let (index @ 1.., Ok(term)) = (log.committed, log.term(log.committed)) {
+            self.acknowledge(snapshot_offer, index, term);
         }
         let (leader, term, applied) = (snapshot_offer.from, snapshot_offer.term, self.applied());
         let (request, copied) = (env.random(), Copied::default());
@@ -77,6 +88,12 @@ impl Group {
         if term > transfer.term {
             (transfer.leader, transfer.term) = (leader, term);
         }
+    }
+
+    /// Has Raft tell the leader how far this member is, by giving it a snapshot whose entries it has already.
+    fn acknowledge(&mut self, snapshot_offer: &Message, index: u64, term: u64) {
+        let snapshot_meta = SnapshotMeta { index, term, voters: vec![self.raft.raft.id], resident: Default::default() };
+        self.step_snapshot(snapshot_offer.from, snapshot_offer.term, snapshot_meta);
     }
 
     fn step_snapshot(&mut self, from: u64, term: u64, snapshot_meta: SnapshotMeta) {
@@ -111,7 +128,7 @@ impl Group {
         &mut self,
         env: &mut Env,
         disk: &Disk,
-        (replica_index, node): (usize, NodeId),
+        (member, node): (Incarnation, NodeId),
         request: u64,
         had: Copied,
         whole_below: Option<u64>,
@@ -120,6 +137,12 @@ impl Group {
         // Not `leading_term`: this follower may be needed to commit the term's first entry.
         if self.raft.raft.state != raft::StateRole::Leader || self.undo.is_pending || had.end >= all.end - all.start {
             return;
+        }
+        // An offer may have crossed the member's word that it has installed an earlier snapshot.
+        if let Some(index) = self.continues_from(member) {
+            covered("needless snapshot declined");
+            self.pin(env.now, request, Copied { end: 0, index });
+            return self.raft.report_snapshot(member.0, SnapshotStatus::Failure);
         }
         let (budget, anew) = (env.config.tuning.chunk_bytes, Copied { end: 0, index: self.applied() });
         let is_kept = whole_below.is_some_and(|below| below <= all.start + had.end);
@@ -133,12 +156,7 @@ impl Group {
         if whole_below.is_some_and(|below| overtakes(&(all.start + first..all.start + copied.end), first == 0, below)) {
             dedup_changes = self.resident.dedup_records.as_changes();
         }
-        let needed = if first == 0 { anew } else { had };
-        // A repeated fetch is answered from a later index, but the follower may have taken the first answer.
-        let pin = &mut self.pins[replica_index];
-        if pin.copied != needed && !(pin.request == request && env.now < pin.until) {
-            *pin = Pin { request, copied: needed, until: env.now + PIN_TIMEOUT };
-        }
+        self.pin(env.now, request, if first == 0 { anew } else { had });
         let snapshot_meta = (all.start + copied.end == all.end).then(|| self.snapshot_meta());
         let (term, dedup_changes) = (self.raft.raft.term, dedup_changes.into());
         let chunk = Chunk { term, first, writes, keys, dedup_changes, copied, snapshot_meta };
@@ -146,6 +164,26 @@ impl Group {
             node,
             &wire::Message::Peer(PeerMessage::Group(self.id.index, GroupMessage::Fetched { request, chunk })),
         );
+    }
+
+    /// The last entry that the member has acknowledged, if this leader still has every entry after it.
+    fn continues_from(&self, member: Incarnation) -> Option<u64> {
+        let matched = self.raft.raft.prs().get(member.0)?.matched;
+        (matched > 0 && matched + 1 >= self.raft.raft.raft_log.first_index()).then_some(matched)
+    }
+
+    /// Keeps the log that is `needed` by the transfer of this fetch. While a pin lasts, only a later fetch moves it: one
+    /// that is repeated or late is answered from a later index, but the follower may have taken the first answer.
+    fn pin(&mut self, now: Time, request: u64, needed: Copied) {
+        let new = Pin { request, copied: needed, until: now + PIN_TIMEOUT };
+        match self.pins.iter_mut().find_map(|pin| Some((pin.fetches_before(request)?, pin))) {
+            Some((later, pin)) if pin.copied != needed && (later > 0 || now >= pin.until) => *pin = new,
+            Some(_) => {}
+            None => {
+                self.pins.retain(|pin| now < pin.until);
+                self.pins.push(new);
+            }
+        }
     }
 
     /// The writes that bring a follower's copy up to date, or about `budget` bytes nearer, and the changes to the
