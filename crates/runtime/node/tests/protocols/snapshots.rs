@@ -50,9 +50,6 @@ fn a_fetch_that_is_held_up_keeps_its_log_for_a_while_and_makes_up_for_it_in_a_fe
     for (pause, is_kept) in [(SECOND, true), (6 * SECOND, false)] {
         let mut cluster = Cluster::tuned(|tuning| tuning.chunk_bytes = 450);
         let [leader, new, _] = UNITS;
-        let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
-            numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
-        };
         // A chunk is known by its size.
         let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
         increment(&mut cluster, 0..100);
@@ -101,9 +98,6 @@ fn a_fetch_gains_on_more_writes_than_fit_in_one_chunk() {
 #[test]
 fn a_repeated_fetch_does_not_let_go_of_the_log_after_its_first_answer() {
     let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 100_000), UNITS);
-    let increment = |cluster: &mut Cluster, numbers: Range<u32>| {
-        numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
-    };
     increment(&mut cluster, 0..100);
     cluster.wait(FOUNDING_PINS);
     cluster.restart_with(new, Data::default());
@@ -117,4 +111,85 @@ fn a_repeated_fetch_does_not_let_go_of_the_log_after_its_first_answer() {
     }
     cluster.wait(SECOND);
     assert!(cluster.figure(leader, "log_entries") >= 200);
+}
+
+#[test]
+fn a_late_copy_of_an_earlier_fetch_does_not_let_go_of_the_log() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 450), UNITS);
+    let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.history.clear();
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| chunks(cluster) == 1);
+    let early = Vec::from_iter(cluster.history.iter().filter(|it| (it.0, it.1) == (new, leader)).cloned());
+    cluster.run_until(|cluster| chunks(cluster) == 3);
+    assert!(!cluster.status(new).ready, "a fourth chunk is still to come");
+    cluster.cut_off.insert(new);
+    increment(&mut cluster, 100..300);
+    for (from, _, bytes) in early {
+        cluster.input(leader, Input::Packet { from, bytes: &bytes });
+    }
+    cluster.wait(SECOND);
+    assert!(cluster.figure(leader, "log_entries") >= 200);
+}
+
+/// The leader offers a snapshot again before it hears that the member has installed the first.
+#[test]
+fn a_member_that_can_follow_the_log_is_sent_no_second_snapshot() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 100_000), UNITS);
+    let has_sent_a_snapshot = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().any(|&size| size > 1000);
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.restart_with(new, Data::default());
+    cluster.history.clear();
+    cluster.run_until(has_sent_a_snapshot);
+    cluster.disconnect(&[new], &[leader]);
+    increment(&mut cluster, 100..102);
+    cluster.wait(SECOND * 6 / 10);
+
+    cluster.cut_links.clear();
+    cluster.history.clear();
+    let latest_first = cluster.lost.drain(..).rev().collect();
+    cluster.deliver_again(latest_first);
+    cluster.run_until(|cluster| cluster.status(new).log_ends == cluster.status(leader).log_ends);
+    cluster.wait(SECOND);
+    assert!(!has_sent_a_snapshot(&cluster));
+}
+
+#[test]
+fn a_member_whose_word_of_a_snapshot_is_lost_does_not_fetch_all_of_another() {
+    let (mut cluster, [leader, new, _]) = (Cluster::tuned(|tuning| tuning.chunk_bytes = 450), UNITS);
+    let chunks = |cluster: &Cluster| cluster.packets(&[leader], &[new]).iter().filter(|&&size| size > 300).count();
+    increment(&mut cluster, 0..100);
+    cluster.wait(FOUNDING_PINS);
+    cluster.history.clear();
+    cluster.restart_with(new, Data::default());
+    cluster.run_until(|cluster| cluster.status(new).log_ends[0].1 > 0);
+    cluster.disconnect(&[new], &[leader]);
+    increment(&mut cluster, 100..102);
+    cluster.wait(SECOND * 6 / 10);
+
+    cluster.cut_links.clear();
+    cluster.history.clear();
+    cluster.run_until(|cluster| cluster.status(new).log_ends == cluster.status(leader).log_ends);
+    assert!(chunks(&cluster) <= 2, "{:?}", cluster.packets(&[leader], &[new]));
+}
+
+#[test]
+fn a_follower_whose_clock_has_stopped_does_not_keep_all_of_its_log() {
+    let (mut cluster, [_, follower, _]) = (Cluster::tuned(|tuning| tuning.log_bytes = 1 << 30), UNITS);
+    cluster.fast.insert(follower, 3600 * SECOND);
+    // The log may grow to 8 MiB, and each of these entries has over 10 KB.
+    for n in 0..1500 {
+        let before = cluster.now;
+        assert_eq!(cluster.ask(&format!("increment u {n:010000}")), "Done");
+        *cluster.fast.get_mut(&follower).unwrap() -= cluster.now - before;
+    }
+    assert!(cluster.figure(follower, "consensus_entries") >= 1400);
+    assert!(cluster.figure(follower, "log_entries") < 1000);
+}
+
+fn increment(cluster: &mut Cluster, numbers: Range<u32>) {
+    numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
 }
