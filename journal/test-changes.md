@@ -807,3 +807,4 @@ An independent checker found our first versions of the last two looser than need
 | The scripted workflow `tip` takes a list of keys | New tests need that. With one key it is as it was. |
 | The simulator no longer excuses a wait at a limit for one fact and a key that was fenced | That wait is gone. This is stricter. |
 | `a_late_copy_of_a_full_merge_does_not_raise_…` and `a_merge_that_was_told_full_does_not_land_on_…` plant `NobodyIsBehind` | Each needs a merge to reach a replica that has missed facts, which [a check now prevents](bugs/280-returning-replica-admits-facts.md) if its absence was noticed. With the plant their schedules and assertions are as they were. |
+| `a_gateway_is_told_full_while_a_replicas_clock_is_stopped` plants it too | It would otherwise pass without its own fix. |

@@ -407,6 +407,9 @@ fn a_merge_of_facts_that_were_all_acknowledged_is_not_full() {
 
 /// The answer to an add, 3 s after its key has filled while one replica syncs nothing, and reads go on.
 fn add_beside_a_replica_that_does_not_sync(its_clock_stops: bool) -> Option<String> {
+    // A check for room would give `full` whether or not that replica was left out.
+    #[cfg(feature = "sim")]
+    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NobodyIsBehind));
     let mut cluster = Cluster::new();
     cluster.fast.insert(SETS[0], 3600 * SECOND);
     assert_eq!(cluster.ask("add k a,b"), "Done");
@@ -422,6 +425,8 @@ fn add_beside_a_replica_that_does_not_sync(its_clock_stops: bool) -> Option<Stri
         }
         add
     });
+    #[cfg(feature = "sim")]
+    becalm_node::sim_hooks::plant(None);
     cluster.answer_so_far(adds[1])
 }
 
