@@ -175,3 +175,4 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | Fixed |
 | 280 | [A replica that had been away let new facts into a full key](280-returning-replica-admits-facts.md) | **Partly open** |
 | 281 | [`resolve` overruled an open attempt after a step of the leader's clock, or if the node had abandoned it](281-clock-step-ends-the-wait-for-an-attempt.md) | Fixed |
+| 282 | [A wave of folds of large values took their replicas to many times their memory](282-watermark-copies-large-outcomes.md) | **Partly open** |

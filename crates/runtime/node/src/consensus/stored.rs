@@ -35,7 +35,8 @@ pub enum Name<'a> {
     SuspendedFolds(#[serde(skip)] Partition, GroupId),
     /// The outcome of a fold of this key, whose workflow may have been suspended before it heard that.
     Folded(OperationId, &'a Bytes),
-    /// The outcome that goes with a [`DedupRecord::FoldedLarge`], for as long as that record is kept.
+    /// The outcome that goes with a [`DedupRecord::FoldedLarge`], for as long as that record is kept; or for good, if a
+    /// suspended workflow may still ask for it then.
     LargeOutcome(OperationId, &'a Bytes),
     /// That a workflow of this group has sealed the key for good. A forced recovery of the key's own shard may forget that.
     /// Like the lock before it, this is in the partition of the workflow's answer.

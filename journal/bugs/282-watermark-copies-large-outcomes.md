@@ -1,0 +1,22 @@
+# 282. A wave of folds of large values took their replicas to many times their memory
+
+**Part of this is still open.**
+
+## How it showed
+A tester found it on real processes, with no fault. 500 clients folded ten values of 500 KB. Replicas with a `memory` of 64 MiB took up to 700 MiB, and their leader was deposed. Their store then had 643 MiB, for 5 MB of values. No answer was wrong.
+
+## Cause
+Workflows that awaited their folds were suspended, so their leader's watermark asked for the records of folds to be kept. Every large outcome that it passed was then read and written again under another name, all in one Raft entry of up to 110 MiB.
+
+## Fix
+Such an outcome stays where it is, and a suspended workflow's fold looks for it there.
+
+## What is left
+The outcomes that are kept are never removed, since a watermark says only that some folds are awaited, and not which. A fold that a suspended workflow sends also stores its outcome twice for a time.
+And a workflow is given room for a large read or seal, but not for the outcome of a fold: in one run, ten workflows that folded values of 1.4 MB took their own replicas to three times their memory. No fix has been tried for these.
+
+## Test
+`a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes`, in `protocols/fold_records.rs`, failed before. The test after it shows the outcomes that stay, and is expected to fail. The workflows' own memory has no test.
+
+## Cost
+A suspended workflow's fold reads one more key. What is stored changes its meaning, and so the format.
