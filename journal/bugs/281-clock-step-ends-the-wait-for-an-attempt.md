@@ -10,7 +10,7 @@ With no fault, a node abandoned overdue attempts to make room for others. Those 
 The 31 s after an election were timed by the leader's clock alone, although any one clock may be wrong. And an abandoned attempt was forgotten as if it had been answered.
 
 ## Fix
-Such waits now go by a count of the time that has surely passed (`sure_time.rs`). It advances in steps of a fraction of a second, each by the lesser of what this replica's clock and one peer's have advanced, so no one clock can make it fast.
+Such waits now go by a count of the time that has surely passed (`clocks/sure_time.rs`). It advances in steps of a fraction of a second, each by the lesser of what this replica's clock and one peer's have advanced, so no one clock can make it fast.
 An abandoned attempt counts as open for 30 s more by that count. Nothing else in a `resolve` or a `cancel` is timed.
 
 ## Test

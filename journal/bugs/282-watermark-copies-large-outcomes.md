@@ -9,7 +9,7 @@ A tester found it on real processes, with no fault. 500 clients folded ten value
 Workflows that awaited their folds were suspended, so their leader's watermark asked for the records of folds to be kept. Every large outcome that it passed was then read and written again under another name, all in one Raft entry of up to 110 MiB.
 
 ## Fix
-Such an outcome stays where it is, and a suspended workflow's fold looks for it there.
+Such an outcome stays where it is, and a suspended workflow's fold looks for it there. In one run of the tester's script there was then no election, and the worst replica took 239 MiB, which is still too much.
 
 ## What is left
 The outcomes that are kept are never removed, since a watermark says only that some folds are awaited, and not which. A fold that a suspended workflow sends also stores its outcome twice for a time.

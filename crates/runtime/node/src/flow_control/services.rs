@@ -12,8 +12,8 @@ use hashbrown::HashMap;
 
 use super::Queue;
 use super::congestion::Congestion;
+use crate::clocks::{SureDeadline, SureTime};
 use crate::sim_hooks::covered;
-use crate::sure_time::{SureDeadline, SureTime};
 use crate::{ATTEMPT_LIMIT, Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.

@@ -13,14 +13,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::caller::{RpcId, WAIT_LEASE};
-use crate::clocks::{ClockReadings, slack};
+use crate::clocks::{ClockReadings, SureDeadline, slack};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::flow_control::services::{Ticket, Urgency};
 use crate::leader::proposer::Then;
 use crate::leader::{Context, Numbers};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::sure_time::SureDeadline;
 use crate::{
     ATTEMPT_LIMIT, Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
 };

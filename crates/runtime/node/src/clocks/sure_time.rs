@@ -3,7 +3,7 @@
 //! It advances in short steps, each by the lesser of what this replica's clock and one peer's have advanced. One of any two
 //! is right, so the count is never fast. It stands still while no peer is heard.
 
-use crate::clocks::MAX_REPLICAS;
+use super::MAX_REPLICAS;
 use crate::{MILLISECOND, Micros, Time};
 
 /// A step is at least this long, so that little is lost to the packets' varying delays.
