@@ -21,6 +21,7 @@ No fix can be whole. HTTP/1.1 sends answers in order, so a view that is sent beh
 ## Test
 `a_pipelined_request_has_waited_since_it_arrived`, in `server/src/http/tests.rs`, was expected to fail, and now passes. So does `a_request_that_has_spent_all_of_its_time_at_the_door_is_refused_at_once`, in `protocols/main.rs`, which failed before.
 `a_request_that_is_sent_while_another_is_served_has_waited_since_then`, beside the first, shows what is left, and is expected to fail.
+On real processes the four reads are now all answered after 1.8 s, and 2,000 quick ones that are sent at once are all served.
 
 ## Cost
 A request that has waited behind others for its whole time limit gets 503 and must be sent again, where it got a late answer.

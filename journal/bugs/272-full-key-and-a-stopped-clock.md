@@ -18,6 +18,8 @@ The ceiling on a group's log in memory was applied only at ticks, so a follower 
 `a_busy_node_goes_on_syncing_when_its_clock_stops_or_crawls`, in `sync_interval.rs`, shows the first fault. `a_gateway_is_told_full_while_a_replicas_clock_is_stopped`, in `protocols/limits.rs`, shows the second, and was expected to fail.
 `a_follower_whose_clock_has_stopped_does_not_keep_all_of_its_log`, in `protocols/snapshots.rs`, shows the last.
 
+On real processes, with `batch_ms = 5` and a load of views, a replica's clock was stopped just before a cart filled. In four trials of four its anchor stood still and the adds got 504. With the fix it synced, and they got 413, in all four. `clocks-leaders` with seed 43000 then held.
+
 ## Cost
 A node that runs more than four iterations within one interval syncs sooner than it did. That has not been measured. No format changes.
 A replica that works through a backlog of old packets may take their clocks' readings for a long wait. It then holds back its answers until that one sync has ended.
