@@ -173,3 +173,4 @@ The fixes changed what nodes store and send, from format 12 to 16. Each format [
 | 271 | [A wave of large carts took its leader to ten times its memory](271-workflows-grow-past-the-budget.md) | Fixed |
 | 272 | [Adds to a cart that had just filled got 504 while a replica's clock was stopped](272-full-key-and-a-stopped-clock.md) | Fixed |
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | Fixed |
+| 290 | [`resolve` commands that ran at once refused one another](290-resolves-refuse-one-another.md) | Fixed |

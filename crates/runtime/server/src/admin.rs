@@ -108,9 +108,7 @@ impl Admin {
                 ("GET", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
                 ("GET", "/metrics") => Response::text(page.get_or_init(|| metrics(&status(node.as_deref()))).clone()),
                 ("GET", "/challenge") => Response::text(self.guard.challenge(now).into()),
-                _ if !self.guard.admits(now, &request) => {
-                    Response::problem(401, "unauthorized", "Only /metrics and /ready are open. Use `becalm status`.")
-                }
+                _ if !self.guard.admits(now, &request) => self.guard.refuse(&request),
                 ("GET", "/status") => {
                     let body = serde_json::to_vec(&status(node.as_deref())).expect("plain data");
                     self.guard.sign(&request, Response::json(200, body))

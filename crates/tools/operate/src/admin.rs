@@ -14,8 +14,8 @@ const MOST_AT_ONCE: usize = 400;
 
 /// How long a command waits for each answer.
 pub const TIMEOUT: Duration = Duration::from_secs(5);
-/// Another operator's command, a restart or its age can change a node's challenge before it is met. A refusal is not
-/// signed, and may hide that the command was carried out, so a command that is repeated must be harmless to repeat.
+/// Another operator's command, a restart or its age can change a node's challenge before it is met. A refusal that is
+/// not signed may hide that the command was carried out, so a command that is repeated after one must be harmless to repeat.
 /// A request is repeated for this long, provided that the challenge has changed each time.
 const CONTENTION_LIMIT: Duration = Duration::from_secs(10);
 /// It is also repeated this often, since each refusal shows that another command has got through, however slowly.
@@ -104,13 +104,20 @@ impl<'a> Admin<'a> {
             );
             let signature = self.key.sign(&AdminRequest { node: &node.name, challenge, method, target, body }.parts());
             let request = ureq::http::Request::builder().method(method).uri(format!("{base}{target}"));
-            let authorization = format!("Bearer {signature}.{}", nonce());
+            let authorization = format!("Bearer {signature}.{}.{challenge}", nonce());
             let response = self.agent.run(request.header("Authorization", &authorization).body(body)?)?;
-            if response.status() != 401 {
-                return self.verify(&authorization, response);
+            let (status, answer) = (response.status().as_u16(), self.verify(&authorization, response));
+            if status != 401 {
+                let answer = answer?;
+                ensure!(status == 200, "it answered {status}: {}", String::from_utf8_lossy(&answer));
+                return Ok(answer);
             }
-            // A refusal may hide that the call was halted, and the repeat would then be taken for a second command.
-            ensure!(target != "/resolve", "it asks for a new signature, as when another command has just run");
+            // A refusal that is not signed may hide that the call was halted, and the repeat would then be taken for a
+            // second command.
+            ensure!(
+                target != "/resolve" || answer.is_ok(),
+                "it asks for a new signature, and may have had this command"
+            );
             repeats += 1;
             ensure!(
                 Instant::now() < deadline || repeats < LEAST_REPEATS,
@@ -130,7 +137,6 @@ impl<'a> Admin<'a> {
             signature.is_some_and(|signature| answer.is_signed(&self.key, signature.as_bytes())),
             "its answer ({status}) is not signed with the `admin_key`, so it may have been changed on the way"
         );
-        ensure!(status == 200, "it answered {status}: {}", String::from_utf8_lossy(&body));
         Ok(body)
     }
 }

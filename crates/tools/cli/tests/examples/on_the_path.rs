@@ -94,3 +94,24 @@ fn a_resolve_whose_answer_is_forged_or_lost_is_not_repeated_without_asking_the_s
         assert!(advice.contains("ask the service again before a `resolve`"), "{advice}");
     }
 }
+
+#[test]
+fn a_resolve_whose_challenge_another_command_has_used_up_is_sent_again() {
+    let fleet = Arc::new(Fleet::running());
+    fleet.client(1).assert_waits("PUT /invitations/ann {}");
+    let key = wait_for(|| fleet.status()["stuck_calls"][0]["idempotency_key"].as_str().map(String::from));
+    let resolve = |file, status| format!("resolve {file} {key} --status {status} --body {{}}");
+    let (other, rival) = (Arc::downgrade(&fleet), resolve(".", 598));
+    // The rival runs once the list has been read and checked, between the command's challenge and the command itself.
+    let [mut listed, mut checked, mut interrupted] = [false; 3];
+    divert(&fleet, move |request, response| {
+        listed |= request.starts_with("GET /workflows");
+        checked |= listed && request == "GET /status";
+        if checked && request == "GET /challenge" && !std::mem::replace(&mut interrupted, true) {
+            other.upgrade().unwrap().fails(&rival);
+        }
+        response
+    });
+    let said = fleet.fails(&resolve("diverted.toml", 599));
+    assert!(said.contains("match no `answer`"), "{said}");
+}
