@@ -796,3 +796,5 @@ After that check, the simulator changed three more times.
 - **Seed 36001657 of `shop` failed** the new rule on intact replicas. Its survivor had started 0.6 s before, and the rule allowed 0.5 s to join a majority, but forgot the probation that comes first. The 0.5 s now count from the end of that. The node had erred on the safe side.
 
 An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, but it has not read them.
+
+`odd_bodies_get_the_documented_answers` demanded a 400 for `{"\ud800": 1}`, although the language says that unknown fields are ignored ([291](bugs/291-name-that-is-no-text.md)). It now demands a 200, and also a 400 where such a name is a map's key or a variant, or is not JSON.

@@ -34,8 +34,8 @@ impl fmt::Display for Invalid {
 
 impl std::error::Error for Invalid {}
 
-/// The members of an object, in their order and with any repeats.
-pub(crate) struct Object<'j>(Vec<(String, &'j RawValue)>);
+/// The members of an object, in their order and with any repeats. A name is `None` if its escapes stand for no text.
+pub(crate) struct Object<'j>(Vec<(Option<String>, &'j RawValue)>);
 
 impl<'j> Deserialize<'j> for Object<'j> {
     fn deserialize<D: Deserializer<'j>>(parser: D) -> Result<Object<'j>, D::Error> {
@@ -51,8 +51,8 @@ impl<'j> Visitor<'j> for Object<'j> {
     }
 
     fn visit_map<A: MapAccess<'j>>(mut self, mut members: A) -> Result<Object<'j>, A::Error> {
-        while let Some(member) = members.next_entry()? {
-            self.0.push(member);
+        while let Some((name, json)) = members.next_entry()? {
+            self.0.push((read(name), json));
         }
         Ok(self)
     }
@@ -61,7 +61,7 @@ impl<'j> Visitor<'j> for Object<'j> {
 impl Object<'_> {
     /// A field that is missing counts as `null`.
     pub(crate) fn field(&self, name: &str, ty: &Type, program: &Program) -> Result<Value, Invalid> {
-        let mut given = self.0.iter().filter(|(key, _)| key == name).map(|(_, json)| *json);
+        let mut given = self.0.iter().filter(|(key, _)| key.as_deref() == Some(name)).map(|(_, json)| *json);
         match (given.next(), given.next()) {
             (json, None) => Value::from_json(json.unwrap_or(RawValue::NULL), ty, program),
             _ => Err(Invalid::expected("only one value")),
@@ -91,7 +91,10 @@ impl Value {
             Type::List(item) => Value::List(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),
             Type::Set(item) => Value::Set(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),
             Type::Map(key, value) if matches!(**key, Type::Text(_)) => {
-                let entry = |(k, v): &(String, &RawValue)| Ok((Value::from_text(k, key, program)?, parse(v, value)?));
+                let entry = |(k, v): &(Option<String>, &RawValue)| {
+                    let k = k.as_ref().ok_or_else(|| Invalid::expected("a text"))?;
+                    Ok((Value::from_text(k, key, program)?, parse(v, value)?))
+                };
                 Value::Map(object()?.0.iter().map(entry).collect::<Result<_, _>>()?)
             }
             Type::Map(key, value) => {
@@ -192,7 +195,7 @@ fn variant(json: &RawValue, definition: &Enum, program: &Program) -> Result<Valu
     for (index, (name, payload)) in definition.variants.iter().enumerate() {
         match (payload, members.as_slice()) {
             (None, _) if word.as_ref() == Some(name) => return Ok(Value::Variant(index, None)),
-            (Some(ty), [(given, json)]) if given == name => {
+            (Some(ty), [(Some(given), json)]) if given == name => {
                 let payload = Value::from_json(json, ty, program).map_err(|invalid| invalid.within(name))?;
                 return Ok(Value::Variant(index, Some(Box::new(payload))));
             }

@@ -262,19 +262,13 @@ impl<'de, T> DeserializeSeed<'de> for Name<T> {
     type Value = Option<usize>;
 
     fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<Option<usize>, D::Error> {
-        parser.deserialize_str(self)
-    }
-}
-
-impl<T> Visitor<'_> for Name<T> {
-    type Value = Option<usize>;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a name")
-    }
-
-    fn visit_str<E: de::Error>(self, key: &str) -> Result<Option<usize>, E> {
-        Ok(self.0.iter().position(|(name, _)| *name == key))
+        // A key need only follow JSON's grammar. One with half of a surrogate pair is no text, and so is none of the names.
+        let quoted = <&RawValue>::deserialize(parser)?.get();
+        let position = |key: &str| self.0.iter().position(|(name, _)| *name == key);
+        Ok(match quoted.contains('\\') {
+            true => serde_json::from_str::<String>(quoted).ok().and_then(|key| position(&key)),
+            false => position(&quoted[1..quoted.len() - 1]),
+        })
     }
 }
 
