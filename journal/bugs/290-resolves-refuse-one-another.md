@@ -12,6 +12,7 @@ Letting several commands share a challenge would have been simpler. But someone 
 
 ## Test
 `a_resolve_whose_challenge_another_command_has_used_up_is_sent_again`, in `cli/tests/examples/on_the_path.rs`, and `a_refusal_is_signed_only_for_a_command_that_was_never_carried_out`, in `server/src/admin/guard.rs`.
+The first failed before. On real processes, three rounds of 24 commands at once then all succeeded.
 
 ## Cost
 A token now ends with its challenge, which older nodes take for part of the nonce. Of two commands that are the same in every byte and run at once, one still fails, since the node cannot tell it from a copy.

@@ -174,3 +174,5 @@ The fixes changed what nodes store and send, from format 12 to 16. Each format [
 | 272 | [Adds to a cart that had just filled got 504 while a replica's clock was stopped](272-full-key-and-a-stopped-clock.md) | Fixed |
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | Fixed |
 | 290 | [`resolve` commands that ran at once refused one another](290-resolves-refuse-one-another.md) | Fixed |
+| 291 | [A response with half of a surrogate pair in the name of an unknown field never resolved its call](291-name-that-is-no-text.md) | Fixed |
+| 292 | [HTTP/1.1 and HTTP/2 had different limits on a request's head](292-two-limits-on-a-head.md) | Fixed |

@@ -10,7 +10,7 @@ use httparse::Status;
 use super::{Response, browsers};
 
 pub const MAX_HEAD: usize = 16 << 10;
-const MAX_HEADERS: usize = 100;
+pub const MAX_HEADERS: usize = 100;
 
 /// How a request wants to be answered.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -5,9 +5,8 @@
 
 use becalm_node::{MAX_BODY, Request};
 
-use super::hpack::FIELD_OVERHEAD;
 use crate::http::Response;
-use crate::http::parse::{MAX_HEAD, number};
+use crate::http::parse::{MAX_HEAD, MAX_HEADERS, number};
 
 /// These belong to one hop of HTTP/1.1, and mean nothing in HTTP/2.
 const HOP_BY_HOP: [&[u8]; 5] = [b"connection", b"keep-alive", b"proxy-connection", b"transfer-encoding", b"upgrade"];
@@ -38,7 +37,10 @@ pub enum Refusal {
 #[derive(Default)]
 pub struct Fields {
     request: Incoming,
+    /// The size that the fields would have over HTTP/1.1, and the number of headers that they would be.
     size: usize,
+    headers: usize,
+    has_cookie: bool,
     /// Whether there has been a `:method`, a `:path`, a `:scheme` and an `:authority`.
     pseudo: [bool; 4],
     has_ordinary: bool,
@@ -48,8 +50,14 @@ pub struct Fields {
 
 impl Fields {
     pub fn add(&mut self, name: &[u8], value: &[u8]) {
-        self.size += name.len() + value.len() + FIELD_OVERHEAD;
-        if self.size > MAX_HEAD {
+        self.size += name.len() + value.len() + ": \r\n".len();
+        self.headers += usize::from(match name {
+            b":method" | b":path" | b":scheme" => false,
+            // A client may split this header into a field for each cookie.
+            b"cookie" => !std::mem::replace(&mut self.has_cookie, true),
+            _ => true,
+        });
+        if self.size > MAX_HEAD || self.headers > MAX_HEADERS {
             self.request.refusal = Some(Refusal::TooLarge);
         } else if let Err(detail) =
             if name.starts_with(b":") { self.pseudo(name, value) } else { self.ordinary(name, value) }
@@ -147,7 +155,9 @@ impl Refusal {
     pub fn response(self) -> Response<'static> {
         match self {
             Refusal::Invalid(detail) => Response::problem(400, "invalid", detail),
-            Refusal::TooLarge => Response::problem(431, "too_large", "The request's head is over 16 KiB."),
+            Refusal::TooLarge => {
+                Response::problem(431, "too_large", "The request's head is over 16 KiB, or 100 headers.")
+            }
         }
     }
 }

@@ -64,6 +64,34 @@ fn a_head_of_several_frames_that_is_far_too_large_fails_only_its_own_request() {
 }
 
 #[test]
+fn a_head_has_the_same_limits_in_both_versions() {
+    let long = "v".repeat(175);
+    for (count, value, is_served) in [(99, "v", true), (100, "v", false), (85, &long, true), (95, &long, false)] {
+        let mut rig = rig();
+        let wire = format!("GET /a HTTP/1.1\r\nHost: localhost\r\n{}\r\n", format!("x: {value}\r\n").repeat(count));
+        let old = rig.client(&wire);
+        rig.run_until(|_| old.peek(&mut [0]).is_ok());
+        assert_eq!(rig.handled.len(), usize::from(is_served), "{count} headers over HTTP/1.1");
+
+        let mut client = connected(&mut rig);
+        let stream = client.open("GET", "/a", &[], END);
+        for (count, flags) in [(50, 0), (count - 50, END_HEADERS)] {
+            client.frame(CONTINUATION, flags, stream, &encode(&vec![("x", value); count]));
+        }
+        assert_eq!(client.answer(&mut rig, stream) == "GET /a ", is_served, "{count} headers over HTTP/2");
+    }
+}
+
+/// HTTP/2 lets a client split its one `Cookie` header into a field for each cookie.
+#[test]
+fn cookies_count_as_one_header() {
+    let mut rig = rig();
+    let mut client = connected(&mut rig);
+    let stream = client.open("GET", "/a", &[("cookie", "a=b"); 200], END_HEADERS | END);
+    assert_eq!(client.answer(&mut rig, stream), "GET /a ");
+}
+
+#[test]
 fn the_headers_of_a_refused_or_forgotten_stream_still_enter_the_table() {
     beside_a_waiting_client(|rig, balancer| {
         let (bad_then_path, later_path) = (b"\x82\x86\0\x07:scheme\x01\x01\x44\x06/still", b"\x40\x01a\x01b");
