@@ -797,7 +797,6 @@ After that check, the simulator changed three more times.
 
 An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, and they were then checked independently, as was one more change:
 the world had taken a replica that was down for one that had kept running, which failed Quillmart's seed 37006269. One gap remains. A call whose halt is refused or lost, and which is never sent again, is not judged a second time.
-An independent checker found our first versions of the last two looser than need be: they never judged the call again, and allowed 1.2 s whatever the probation took. These are what it asked for, but it has not read them.
 
 ## With the last fixes to keys that have a limit
 | Change | Why |
@@ -808,3 +807,5 @@ An independent checker found our first versions of the last two looser than need
 | The simulator no longer excuses a wait at a limit for one fact and a key that was fenced | That wait is gone. This is stricter. |
 | `a_late_copy_of_a_full_merge_does_not_raise_…` and `a_merge_that_was_told_full_does_not_land_on_…` plant `NobodyIsBehind` | Each needs a merge to reach a replica that has missed facts, which [a check now prevents](bugs/280-returning-replica-admits-facts.md) if its absence was noticed. With the plant their schedules and assertions are as they were. |
 | `a_gateway_is_told_full_while_a_replicas_clock_is_stopped` plants it too | It would otherwise pass without its own fix. |
+
+`odd_bodies_get_the_documented_answers` demanded a 400 for `{"\ud800": 1}`, although the language says that unknown fields are ignored ([291](bugs/291-name-that-is-no-text.md)). It now demands a 200, and also a 400 where such a name is a map's key or a variant, or is not JSON.
