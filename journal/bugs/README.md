@@ -176,3 +176,4 @@ The fixes changed what nodes store and send, from format 12 to 16. Each format [
 | 290 | [`resolve` commands that ran at once refused one another](290-resolves-refuse-one-another.md) | Fixed |
 | 291 | [A response with half of a surrogate pair in the name of an unknown field never resolved its call](291-name-that-is-no-text.md) | Fixed |
 | 292 | [HTTP/1.1 and HTTP/2 had different limits on a request's head](292-two-limits-on-a-head.md) | Fixed |
+| 293 | [A blank replica that was started once with the wrong secrets then refused the right ones](293-blank-folder-keeps-the-wrong-identity.md) | Fixed |

@@ -6,14 +6,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use becalm_cluster::LOCK_FILE;
-use becalm_node::NodeId;
+use becalm_node::{NodeId, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::anchor::Found;
 use super::aside::Aside;
 use super::errors::{damage, is_damage};
-use super::files::{make_private, read_durably, sync, sync_parents, unless_missing};
+use super::files::{make_private, paths_in, read_durably, sync, sync_parents, unless_missing};
+use super::manifest::UNLISTED;
+use super::segment::Segment;
 use crate::setup::ClusterIdentity;
 
 /// Whose data a folder holds. **Its fields must never change**, nor those of [`ClusterIdentity`]: releases up to format 12
@@ -86,7 +88,7 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Locks a folder that exists, and refuses it if it is someone else's.
+    /// Locks a folder that exists, and refuses it if someone else has written to it.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder> {
         let name = path.display();
         let lock =
@@ -101,10 +103,45 @@ impl Folder {
             Err(error) if is_damage(&error) => None,
             owner => Some(owner.with_context(|| format!("cannot tell whose the data folder {name} is"))?),
         };
-        if let Some(objection) = owner.and_then(|owner| identity.objection_to(&owner)) {
+        let Some(objection) = owner.as_ref().and_then(|owner| identity.objection_to(owner)) else { return Ok(folder) };
+        // Only in this release's own format can it tell what a folder holds.
+        let format = identity.cluster_identity.format;
+        let is_legible = matches!(owner, Some(Owner::Node(owner)) if owner.cluster_identity.format == format);
+        if !(is_legible && folder.is_unused().with_context(|| format!("cannot read the data folder {name}"))?) {
             bail!("the data folder {name} {objection}");
         }
+        tracing::warn!(
+            "the data folder {name} {objection}; but nothing was ever written to it, so it is now this node's"
+        );
+        folder.replace_identity().with_context(|| format!("cannot use the data folder {name}"))?;
         Ok(folder)
+    }
+
+    /// Whether the folder is as a first start leaves it, with no batch, no table, and nothing that was kept aside. A blank
+    /// replica that was started with the wrong configuration leaves such a folder.
+    fn is_unused(&self) -> io::Result<bool> {
+        let store = self.path.join("store");
+        for folder in [store.join("tables"), store.join(UNLISTED), self.path.join("leftovers")] {
+            if !paths_in(&folder)?.is_empty() {
+                return Ok(false);
+            }
+        }
+        for path in paths_in(&self.path.join("log"))? {
+            let segment = path.file_name().and_then(|name| Segment::parse(name.to_str()?));
+            if segment.is_none_or(|it| it.first != Position(1)) || fs::metadata(path)?.len() > 0 {
+                return Ok(false);
+            }
+        }
+        Ok(!self.aside.exists())
+    }
+
+    /// The new identity is written beside the old one, so that a crash leaves one of them whole.
+    fn replace_identity(&self) -> io::Result<()> {
+        let draft = self.path.join("identity.new");
+        fs::write(&draft, self.identity.encode())?;
+        sync(&draft)?;
+        fs::rename(draft, self.path.join("identity"))?;
+        sync(&self.path)
     }
 
     /// Opens what is in the folder; or, if that is missing or damaged, empties the folder and opens that.

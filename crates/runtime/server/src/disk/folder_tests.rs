@@ -7,7 +7,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::errors::damage;
 use super::folder::{Folder, Identity};
-use super::tests::{scratch, snapshot};
+use super::tests::{options, scratch, snapshot};
+use super::{Log, Mark, Options, Tree};
 use crate::setup::ClusterIdentity;
 
 /// Releases up to format 12 take an identity with any other fields for damage, so this text must never change.
@@ -88,4 +89,31 @@ fn setting_data_aside_keeps_what_was_set_aside_before() {
     start(folder.path()).unwrap();
     let kept = ["1/log", "1/store", "2/log", "2/store"].map(read);
     assert_eq!(kept, ["first", "first", "second", "second"].map(|contents| Some(contents.into())));
+}
+
+#[test]
+fn a_folder_is_nobodys_until_something_is_written_to_it() {
+    let stranger = Identity { node: "b".into(), ..identity() };
+    for written in [None, Some("log/file"), Some("store/tables/0"), Some("damaged/1/log/file"), Some("leftovers/file")]
+    {
+        let root = scratch();
+        let options = Options { identity: stranger.clone(), ..options(root.path()) };
+        let data = &options.storage.data;
+        fs::create_dir(data).unwrap();
+        let open = |path: &Path| {
+            Tree::open_within(&path.join("store"), options.memory, options.open_tables)?;
+            Log::recover(&path.join("log"), Mark::origin(1), options.segment_bytes).map(drop)
+        };
+        Folder::open(data, &stranger).unwrap().recover(None, open).unwrap();
+        let Some(file) = written.map(|it| data.join(it)) else {
+            Folder::open(data, &identity()).unwrap().recover(None, open).unwrap();
+            assert_eq!(fs::read_to_string(data.join("identity")).unwrap(), with_checksum(IDENTITY));
+            assert!(!data.join("damaged").exists());
+            continue;
+        };
+        fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(&file, "precious")).unwrap();
+        let before = snapshot(data);
+        assert!(format!("{:#}", start(data).unwrap_err()).contains("belongs to `b`"), "{file:?}");
+        assert!(snapshot(data) == before, "it changed something");
+    }
 }
