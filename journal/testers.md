@@ -21,6 +21,7 @@ They read the code, and showed what they found on real processes, with load and 
 
 ## Leads that nobody followed
 - A secret that is rotated to another account at the same address could charge twice, if the provider keeps idempotency keys for each account.
+- A response with a folded header, a byte order mark, or gzip that was not asked for never resolves its call.
 - An interrupted `cancel` does not name the workflows that went on by themselves. Cancelling 9,000 at once met an election four times of four, on a very busy machine.
 - After a forced recovery of a workflow's shard, a reservation that it has forgotten can become a fact at any later time.
 - A new leader with a fast clock may take an operator's answer before its predecessor's attempts have ended.
