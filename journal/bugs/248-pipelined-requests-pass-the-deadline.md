@@ -14,7 +14,7 @@ A request whose time has run out before its turn is refused at once, with 503, s
 
 ## What is left
 A connection is not read while its request is served, and one read takes at most 4 KiB. The time for which a request lies unread in the socket is not counted.
-The kernel says only when the last byte came. Counting from that would refuse nearly all of a long batch that a client has sent at once, and that is now served in full.
+The kernel says only when the last byte came. Counting from that would refuse nearly all of a long batch that a client has sent at once, and that is served in full if disks are quick.
 
 No fix can be whole. HTTP/1.1 sends answers in order, so a view that is sent behind a checkout waits for up to 10 s whatever the gateway does. Clients that wait for each answer, and clients of HTTP/2, are not affected.
 
@@ -25,3 +25,5 @@ On real processes the four reads are now all answered after 1.8 s, and 2,000 qui
 
 ## Cost
 A request that has waited behind others for its whole time limit gets 503 and must be sent again, where it got a late answer.
+A tester of the fix measured that. Of 120 adds that were sent at once, 58 were served with syncs of 30 ms, and 18 with syncs of 100 ms, where all had been. A view or an add behind a checkout of 2 s now gets 503, and no sooner than its answer came before.
+No refused add appeared, and 1,000 adds on quick disks were all served.

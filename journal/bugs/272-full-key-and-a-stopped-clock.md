@@ -21,8 +21,9 @@ The ceiling on a group's log in memory was applied only at ticks, so a follower 
 On real processes, with `batch_ms = 5` and a load of views, a replica's clock was stopped just before a cart filled. In four trials of four its anchor stood still and the adds got 504. With the fix it synced, and they got 413, in all four. `clocks-leaders` with seed 43000 then held.
 
 ## Cost
-A node that runs more than four iterations within one interval syncs sooner than it did. That has not been measured. No format changes.
+A node that runs more than four iterations within one interval syncs sooner than it did. A tester counted about as many syncs as before with `batch_ms` at 1 and 3, and 135 a second against 99 at 20, in one run each. No format changes.
 A replica that works through a backlog of old packets may take their clocks' readings for a long wait. It then holds back its answers until that one sync has ended.
 
 ## Limits
 If a peer is away as well, no two clocks agree, and a replica whose clock has stopped does not notice that its disk hangs. A replica that must fetch a snapshot, or catch up, still waits until its clock runs.
+And a tester of the fix found that one whose disk is slow as well, and not hung, does not notice that. Adds to a full cart then still got 504 at times, up to 24 s after it had filled.

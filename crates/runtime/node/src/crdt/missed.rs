@@ -18,10 +18,10 @@ pub struct Missed {
 
 impl Missed {
     /// Notes how the peer is, given the buckets that it is not known to have. One that has yet to serve for the first time,
-    /// as in a shard that has just been founded, is away only if it is silent.
-    pub fn follow(&mut self, is_serving: bool, is_silent: bool, unconfirmed: impl Iterator<Item = u32>) {
+    /// as in a shard that has just been founded, is away only if callers may be leaving it out.
+    pub fn follow(&mut self, is_serving: bool, is_left_out: bool, unconfirmed: impl Iterator<Item = u32>) {
         self.has_served |= is_serving;
-        let is_away = is_silent || self.has_served && !is_serving;
+        let is_away = is_left_out || self.has_served && !is_serving;
         if std::mem::replace(&mut self.is_away, is_away) && !is_away {
             self.buckets.extend(unconfirmed);
         }

@@ -188,7 +188,7 @@ impl Replica {
             if !self.limits.is_empty() {
                 let offered = backlog.offer.iter().flat_map(|offer| &offer.1);
                 let unconfirmed = backlog.queue.iter().chain(&backlog.differing).chain(offered).copied();
-                backlog.missed.follow(is_serving, lifecycle.is_silent(env.now, replica_index), unconfirmed);
+                backlog.missed.follow(is_serving, lifecycle.peer_may_be_left_out(env.now, replica_index), unconfirmed);
             }
             if !is_serving || planted(Bug::NoAntiEntropy) {
                 continue;

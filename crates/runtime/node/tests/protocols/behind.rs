@@ -3,6 +3,7 @@
 use becalm_node::{MILLISECOND, NodeId, SECOND};
 
 use crate::cluster::{Cluster, GATE, SETS};
+use crate::troubled_disks::with_slow_syncs;
 
 /// `k` fills while this replica is down. It is then started, and its repair is held up.
 fn with_a_replica_back(away: NodeId, coordinators: bool) -> Cluster {
@@ -74,6 +75,29 @@ fn both_would_admit_an_add_if_nobody_called_them_behind() {
     let restarted = SETS.map(|away| admits(with_a_replica_back(away, false)));
     assert_eq!([restarted, SETS.map(with_a_replica_apart).map(admits)], [[true; 3]; 2]);
     plant(None);
+}
+
+/// Its peers hear from it all along, but gateways leave it out whenever its answers are late.
+#[test]
+fn nor_does_a_replica_whose_disk_is_steadily_slow() {
+    for slow in SETS {
+        let mut cluster = Cluster::new();
+        cluster.hung_logs.insert(slow, Default::default());
+        let (syncs_take, mut adds) = (600 * MILLISECOND, Vec::new());
+        with_slow_syncs(&mut cluster, &[slow], (syncs_take, 5 * SECOND), |cluster| {
+            cluster.send(&format!("add j{} a", cluster.now));
+        });
+        cluster.disconnect(&[GATE], &[slow]);
+        assert_eq!(cluster.ask("add k a,b,c"), "Done");
+        cluster.cut_links.clear();
+        with_slow_syncs(&mut cluster, &[slow], (syncs_take, 3 * SECOND), |cluster| {
+            adds.push(cluster.send(&format!("add k x{}", cluster.now)));
+        });
+        cluster.wait(2 * SECOND);
+        for add in adds {
+            assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Full"), "a full key takes no new fact");
+        }
+    }
 }
 
 #[test]
