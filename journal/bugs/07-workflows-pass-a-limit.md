@@ -48,7 +48,7 @@ after which they cannot be refused. The old volume has at most a reservation, wh
 
 - **Several facts for one key.** They now reserve too, but are refused only as their merge was: when every replica that may have been asked lacks room. So no replica that is in use has a refused one, and they can be promoted like any other.
   A promotion covers all of a key's reservations, so that a merge's facts stay together, and its first round no longer stores anything. Nor does a late copy of a reservation, where the key has no room for it.
-- **One into several keys, for a key that is frozen with no place left.** That reservation is now *deferred*: it waits beside the merges into the other keys, and is committed by itself. So is one for several facts that waits for a silent replica.
+- **One into several keys, for a key that is frozen with no place left.** That reservation is now *deferred*: it waits beside the merges into the other keys, and is committed after them. So is one for several facts that waits for a silent replica.
 - **One whose grant a forced recovery had voided.** We found this while fixing the others, and it needed a second recovery. A grant and its facts now name the shard's founding. A replica takes none under an earlier one, and the workflow reserves again.
 
 If it is then refused, facts that it had sent before the recovery can be only on a volume of [the earlier history](../../docs/operations/recovery.md#data-of-another-history). An operator who goes back to that gives up all that has happened since, and the refusal with it.
@@ -84,8 +84,11 @@ That adds two messages, and the records in the logged identity, in heartbeats an
 [caught up in 11.1 s, where it took 7.3 s](costs.md#catching-up-on-an-emptied-disk). That includes the other fixes between the two commits. The cost with five replicas is reasoned, and not measured.
 
 A workflow's merge of several facts now has [a reservation's cost](36-workflow-hangs-at-a-full-key.md#cost): four more hops, two more syncs, and a second copy of its facts. Its journal lists the keys that have granted.
-Each deferred key takes one more commit, after which the facts for the other keys are sent again. A promotion sends all of a key's reservations, and takes a further round trip if a peer lacks some.
+Deferred keys take one more commit, which those that are [decided together](283-lost-race-takes-a-commit-for-each-key.md) share, and after which the facts for the other keys are sent again. A promotion sends all of a key's reservations, and takes a further round trip if a peer lacks some.
 That changes the format. Quillmart does no more work. These are reasoned, and not measured.
+
+A tester measured workflows that filled one key to 20 MB, on real processes. With 128 MiB of `memory` they took 4 to 6 s and peaked at 210 to 264 MiB, where they had taken 2 s and 139 to 175 MiB (two runs each).
+With 32 MiB they took 21 s, where they had taken 1.7 s (one run). The cause has not been confirmed. One lead is that `lacks_room_for` in `crdt/mod.rs` looks only at the key, and not at its reservations.
 
 ## Review
 The simulator now holds every replica, read and sealed value to the bound. Its `--push-limits` reaches a key's replicas one at a time, loses disks, and kills leaders whose merges have found room. The program `limits.calm` has
@@ -111,3 +114,5 @@ On the mended code, 800 random schedules made 697 forced recoveries, and lost no
 
 The rule that every merge of a workflow reserves was attacked on paper, which found two flaws. A deposed leader could copy refused values on the word of a replica that had only their paths, for other merges. A reservation is now copied or promoted only on the word of one that has the values.
 And a founder keeps its incarnation, so a forced write from before its founding was not outdated. Every forced reservation and promotion now names the founding too.
+
+On real processes, the code before that rule brought back all 5 refused merges in both of a tester's runs, and the code after it none. 101,000 requests with 55 forced recoveries gave no wrong answer. The same tester found [bug 283](283-lost-race-takes-a-commit-for-each-key.md), which the rule had caused.

@@ -198,7 +198,10 @@ impl Caller {
 
     fn handle_timer(&mut self, env: &mut Env, id: CorrelationId) {
         let rpc = self.rpcs.get(id.rpc).expect("it is in flight");
-        let SubRequest { target, sending, .. } = rpc.work.sub_requests[id.sub_request as usize];
+        let SubRequest { ref exchange, target, sending, .. } = rpc.work.sub_requests[id.sub_request as usize];
+        if let (Some(_), Exchange::Done(_)) = (rpc.owner, exchange) {
+            return self.end_gathering_after_a_lull(env, id);
+        }
         let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
         let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
         // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it

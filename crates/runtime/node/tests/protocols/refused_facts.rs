@@ -188,3 +188,27 @@ fn a_grant_from_before_a_forced_recovery_leaves_no_refused_fact_for_the_next_one
         assert_eq!(recover_from_the_old_volume(cluster, replicas[0], request), "open ");
     }
 }
+
+/// The bytes that a workflow sends to the replicas, if so many keys fill between its check and its reservations.
+fn bytes_sent_in_a_lost_race(keys: usize, has_an_open_key: bool) -> usize {
+    let mut cluster = Cluster::new();
+    let keys = Vec::from_iter((0..keys).map(|n| format!("k{n:03}"))).join(",");
+    cluster.hung_logs.extend(FLOWS.map(|node| (node, Default::default())));
+    let tip = cluster.send(&format!("tip {keys}{} 1", if has_an_open_key { ",j" } else { "" }));
+    cluster.wait(10 * MILLISECOND);
+    ["a", "b"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add_to_each {keys} {fact}")), "Done"));
+    cluster.history.clear();
+    while FLOWS.map(|node| cluster.sync_one(node)).contains(&true) {}
+    cluster.hung_logs.clear();
+    assert_eq!([cluster.answer(tip), cluster.ask("read k000")], ["Full", "open ab"]);
+    assert_eq!(cluster.ask("read j"), if has_an_open_key { "open paidtipped" } else { "open " });
+    cluster.packets(&FLOWS, &SETS).iter().sum()
+}
+
+#[test]
+fn a_workflow_that_loses_a_race_for_many_keys_sends_no_more_for_each_than_if_they_were_few() {
+    for has_an_open_key in [false, true] {
+        let [few, many] = [20, 200].map(|keys| bytes_sent_in_a_lost_race(keys, has_an_open_key) / keys);
+        assert!(many < 2 * few, "{many} bytes for each of many keys, and {few} for each of few");
+    }
+}

@@ -10,7 +10,7 @@
 //! its shard, whose replicas then take no facts under them, and the workflow reserves again.
 //!
 //! The holder of one key's seal may be waiting for the facts of another. So a reservation that has to wait is *deferred*:
-//! it goes on beside the merges into the other keys. When it is decided, that is committed, and all of this begins again.
+//! it goes on beside the merges into the other keys. When some are decided, that is committed, and all of this begins again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
