@@ -197,6 +197,33 @@ fn a_paid_key_is_neither_thawed_nor_paid_for_again_while_its_commit_is_suspended
     }
 }
 
+/// So many workflows have been suspended for so long that each is looked at only every ten seconds or so.
+#[test]
+fn keys_do_not_stay_frozen_until_the_next_look_once_their_shard_is_back() {
+    let mut cluster = owing_the_commit_of_a_seal();
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    (0..20).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+    cluster.wait(SECOND / 2);
+    cluster.cut_off.extend(SETS);
+    cluster.answer_calls();
+    cluster.stuck = None;
+    for n in 0..1200 {
+        cluster.send(&format!("buy j{n} 1"));
+        cluster.wait(10 * MILLISECOND);
+    }
+    for _ in 0..36 {
+        cluster.wait(10 * SECOND);
+        cluster.history.clear();
+    }
+    assert!(suspended(&cluster) > 1200);
+    cluster.cut_off.clear();
+    let adds = Vec::from_iter((0..20).map(|n| cluster.send(&format!("add k{n} b"))));
+    cluster.wait(4 * SECOND);
+    adds.into_iter().for_each(|add| assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Sealed")));
+}
+
 #[test]
 fn an_answer_that_was_stored_with_a_commit_is_not_told_before_it_and_outlasts_its_version() {
     let mut cluster = owing_the_commit_of_a_seal();

@@ -257,6 +257,17 @@ impl Scheduler {
         }
     }
 
+    /// Looks at a suspended workflow before its reminder is due, unless memory is short.
+    pub(super) fn look_early(&mut self, cx: &mut Context, id: WorkflowId) {
+        let is_in_hand = self.running.contains_key(&id) || self.responses.has_one_for(id);
+        if !is_in_hand
+            && !self.is_short(cx.env)
+            && let Some(journal) = self.shared.suspended.journal(cx, id)
+        {
+            self.look_at(cx, id, &journal, None);
+        }
+    }
+
     /// Adds a caller to the waiters of a suspended workflow. An expensive one is left alone unless looks have time to
     /// spare, so that asking costs the leader no more than waiting does. So is any, while responses wait for room.
     /// Its caller asks again when its lease is over.

@@ -12,7 +12,7 @@ use crate::caller::{Owner, Probe, Purpose, Work};
 use crate::env::{Env, HashMap};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
-use crate::leader::workflow::{abridged, was_sealed};
+use crate::leader::workflow::{Lock, abridged, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WorkflowId, WorkflowSummary};
 
@@ -55,7 +55,12 @@ impl Scheduler {
     /// no later leader had locks of its own, and any workflow that seals the key from now on has a greater token.
     pub fn thaw(&mut self, cx: &mut Context, table: TableId, key: Bytes) {
         let (partition, lock_key) = (cx.disk.keys.partition(&key), (table, key));
-        let is_locked = self.shared.lock(cx, partition, &lock_key).is_some() || !self.unreadable.is_empty();
+        let lock = self.shared.lock(cx, partition, &lock_key);
+        // The key's shard may be back from an outage, and still be owed a decision by a workflow that is suspended.
+        if let Some((Lock::Changing, Some(owner))) = lock {
+            self.look_early(cx, owner);
+        }
+        let is_locked = lock.is_some() || !self.unreadable.is_empty();
         if (!is_locked || planted(Bug::ThawIgnoresLocks)) && self.thaws.keys.insert(lock_key.clone(), ()).is_none() {
             let token = FencingToken(self.shared.numbers.next());
             cx.proposer.then(Then::Thaw(Fence { table, key: lock_key.1, token }));
