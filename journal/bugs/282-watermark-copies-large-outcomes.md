@@ -13,10 +13,10 @@ Such an outcome stays where it is, and a suspended workflow's fold looks for it 
 
 ## What is left
 The outcomes that are kept are never removed, since a watermark says only that some folds are awaited, and not which. A fold that a suspended workflow sends also stores its outcome twice for a time.
-And a workflow is given room for a large read or seal, but not for the outcome of a fold: in one run, ten workflows that folded values of 1.4 MB took their own replicas to three times their memory. No fix has been tried for these.
+No fix has been tried for these. The memory of the workflows' own replicas is [bug 285](285-folds-grow-past-the-budget.md).
 
 ## Test
-`a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes`, in `protocols/fold_records.rs`, failed before. The test after it shows the outcomes that stay, and is expected to fail. The workflows' own memory has no test.
+`a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes`, in `protocols/fold_records.rs`, failed before. The test after it shows the outcomes that stay, and is expected to fail.
 
 ## Cost
 A suspended workflow's fold reads one more key. What is stored changes its meaning, and so the format.

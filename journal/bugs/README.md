@@ -178,6 +178,7 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 282 | [A wave of folds of large values took their replicas to many times their memory](282-watermark-copies-large-outcomes.md) | **Partly open** |
 | 283 | [A workflow that lost a race for many keys took a commit for each](283-lost-race-takes-a-commit-for-each-key.md) | Fixed |
 | 284 | [Carts stayed frozen for 21 s after a long outage of their shard](284-frozen-until-the-next-look.md) | Fixed |
+| 285 | [Workflows that folded large values took their own shard to seven times its memory](285-folds-grow-past-the-budget.md) | Fixed |
 | 290 | [`resolve` commands that ran at once refused one another](290-resolves-refuse-one-another.md) | Fixed |
 | 291 | [A response with half of a surrogate pair in the name of an unknown field never resolved its call](291-name-that-is-no-text.md) | Fixed |
 | 292 | [HTTP/1.1 and HTTP/2 had different limits on a request's head](292-two-limits-on-a-head.md) | Fixed |

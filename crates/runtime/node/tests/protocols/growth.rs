@@ -84,6 +84,84 @@ fn a_wave_of_workflows_that_seal_or_read_large_keys_stays_within_the_budget() {
     }
 }
 
+/// Folds one key twice, and says whether it found what the first fold had left.
+static FOLDING: Program = role(
+    1,
+    &[(0, 1, |cx, event| {
+        let fold = Op::Fold { table: 2, key: event.into(), event: Bytes::default() };
+        Box::pin(async move {
+            let first = cx.perform(41, fold.clone()).await;
+            match (first, cx.perform(42, fold).await) {
+                (Outcome::Folded { before: None, after }, Outcome::Folded { before, .. })
+                    if before.as_ref() == Some(&after) =>
+                {
+                    show(Outcome::Done)
+                }
+                _ => show(Outcome::RuntimeError),
+            }
+        })
+    })],
+);
+
+static LARGE_VALUES: Program = Program {
+    part: Part::Role {
+        role: 2,
+        route: |_, _| unreachable!("it is no front"),
+        workflows: &[],
+        folds: &[(41, 1, next_large_value), (42, 1, next_large_value)],
+        rules: &[],
+    },
+    ..ROLES[2]
+};
+
+fn next_large_value(before: Option<&[u8]>, _: &[u8]) -> Option<Bytes> {
+    Some(vec![before.map_or(0, |it| it[0] + 1); 50_000].into())
+}
+
+/// The first fold of each workflow has been answered, and most wait for room.
+fn stalled_wave_of_folds() -> (Cluster, Vec<RequestId>) {
+    let mut cluster = with_large_keys(&FOLDING, 0);
+    cluster.edited_units = Some(&LARGE_VALUES);
+    UNITS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    cluster.disconnect(&UNITS, &FLOWS);
+    let buys = stalled_wave(&mut cluster);
+    cluster.wait(SECOND / 2);
+    (cluster, buys)
+}
+
+#[test]
+fn a_wave_of_workflows_that_fold_large_values_stays_within_the_budget() {
+    let (mut cluster, buys) = stalled_wave_of_folds();
+    cluster.wait(SECOND);
+    let bytes = cluster.figure(cluster.leader(FLOWS), "flow_bytes");
+    assert!(bytes < 2 * BUDGET as u64, "the leader had {bytes} bytes on its account");
+    end_stall(&mut cluster);
+    buys.into_iter().for_each(|buy| assert_eq!(cluster.answer(buy), "Done"));
+}
+
+/// The wave drains slowly, so that watermarks go by while workflows wait for room.
+#[test]
+fn a_fold_whose_outcome_had_no_room_happens_once() {
+    for changes_leader in [false, true] {
+        let (mut cluster, _) = stalled_wave_of_folds();
+        for round in 0..100 {
+            FLOWS.into_iter().for_each(|node| while cluster.sync_one(node) {});
+            cluster.wait(100 * MILLISECOND);
+            if changes_leader && round == 30 {
+                end_stall(&mut cluster);
+                cluster.start(cluster.leader(FLOWS));
+                break;
+            }
+        }
+        if !changes_leader {
+            end_stall(&mut cluster);
+        }
+        cluster.quiesce();
+        (0..KEYS).for_each(|n| assert_eq!(cluster.ask(&format!("buy k{n} 1")), "Done"));
+    }
+}
+
 #[test]
 fn workflows_that_wait_for_a_service_give_their_room_to_those_that_wait_for_it() {
     let mut cluster = with_large_keys(&SEALING, 30_000);

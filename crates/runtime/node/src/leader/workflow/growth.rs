@@ -1,7 +1,7 @@
 //! How a workflow waits for room to grow. It is admitted small, and its size is known only once it has read its data.
 //!
 //! Data that there is no room for is thrown away before the flow or the journal has seen it, as it would be if the leader
-//! had crashed. In its turn the workflow asks again, as a new leader would.
+//! had crashed. In its turn the workflow asks again, as a new leader would. A fold is then answered from its record.
 
 use super::waiting::WaitHistory;
 use super::{OVERHEAD, SchedulerState, State, Workflow};
@@ -21,7 +21,7 @@ impl Workflow {
     /// The room that the workflow needs for this outcome of its step, if that is more than it was admitted with.
     pub fn room_needed_for(&self, outcome: &Outcome) -> Option<usize> {
         let bytes = match outcome {
-            Outcome::SealedValue(_) => outcome.bytes_carried(),
+            Outcome::SealedValue(_) | Outcome::Folded { .. } => outcome.bytes_carried(),
             _ if self.read.is_some() => outcome.bytes_read(),
             _ => 0,
         };
@@ -39,7 +39,7 @@ impl Workflow {
         if let State::AwaitingRoom { room, .. } = self.state { Some(room) } else { None }
     }
 
-    /// Gives the workflow the room that it waits for, and begins its seal or its read again.
+    /// Gives the workflow the room that it waits for, and begins its seal, its read or its fold again.
     pub fn go_on_with_room(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::AwaitingRoom { step, room } = self.state else { unreachable!("it is waiting") };
         (self.room, self.wait) = (room, WaitHistory::new(cx.env.now, false));
