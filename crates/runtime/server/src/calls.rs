@@ -23,6 +23,7 @@ use http_body_util::Full;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::HttpsConnectorBuilder;
+use hyper_util::client::legacy::Error as ClientError;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::runtime::Handle;
@@ -115,15 +116,18 @@ impl Calls {
         // Tasks begin in order, so each makes whichever call is next by then.
         runtime.spawn(async move {
             let Unbegun { id, key, call, abandoned } = shared.backlog.pop().expect("there is a call for each task");
-            let response = tokio::select! {
+            let report = tokio::select! {
                 outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call)) => {
                     let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
-                    outcome.map_err(|failure| shared.warn(&*failure)).ok()
+                    match outcome.inspect_err(|failure| shared.warn(&**failure)) {
+                        Err(failure) if failure.downcast_ref().is_some_and(ClientError::is_connect) => Report::Unreached(id),
+                        outcome => Report::Called(id, outcome.ok()),
+                    }
                 }
-                _ = abandoned => None,
+                _ = abandoned => Report::Called(id, None),
             };
             shared.in_flight().remove(&id);
-            shared.mailbox.post(Report::Called(id, response));
+            shared.mailbox.post(report);
         });
         Ok(())
     }
@@ -428,6 +432,20 @@ mod tests {
         assert!(matches!(reports.recv(), Ok(Report::Called(0 | 1, None))), "the budget has room for only one");
         let _answered = respond(2, "healthy", MAX_RESPONSE);
         assert!(reports.recv() == Ok(Report::Called(2, Some((200, vec![0; MAX_RESPONSE])))), "it was given up");
+    }
+
+    #[test]
+    fn a_call_that_never_reached_its_service_is_told_from_one_that_broke_off() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        calls.start(1, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        listener.accept().unwrap().0.read_exact(&mut [0; 4]).unwrap();
+        assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
+        // This port is bound, so that nobody else takes it, but nothing listens at it.
+        let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        closed.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        let address = closed.local_addr().unwrap().as_socket().unwrap();
+        calls.start(2, "key".into(), call_to(format!("http://{address}/"))).unwrap();
+        assert_eq!(reports.recv(), Ok(Report::Unreached(2)));
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub struct SureTime {
 }
 
 /// The end of a wait, by one process's [`SureTime`].
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SureDeadline(Micros);
 
 impl SureTime {

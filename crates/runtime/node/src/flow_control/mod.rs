@@ -10,6 +10,7 @@ mod memory;
 mod queue;
 mod room;
 pub(crate) mod services;
+mod unanswered;
 
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};

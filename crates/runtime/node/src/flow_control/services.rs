@@ -5,13 +5,14 @@
 //! always leave some for the next (dynamic thresholds, Choudhury and Hahne 1998). Within a window, each [`Urgency`] leaves
 //! some for those before it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use super::Queue;
 use super::congestion::Congestion;
+use super::unanswered::Unanswered;
 use crate::clocks::{SureDeadline, SureTime};
 use crate::sim_hooks::covered;
 use crate::{ATTEMPT_LIMIT, Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
@@ -29,10 +30,7 @@ pub struct Services {
     windows: BTreeMap<&'static str, Window>,
     /// The attempts that have places, whether or not they have been sent.
     attempts: HashMap<CallId, Place, FixedState>,
-    /// The attempts that were abandoned, each with the time until which its service may still be at work on it; and their
-    /// order. A window abandons at most its size in a second.
-    abandoned: BTreeMap<CallId, SureDeadline>,
-    abandoned_in_order: VecDeque<CallId>,
+    pub unanswered: Unanswered,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +78,14 @@ impl Ticket {
 struct Place {
     ticket: Ticket,
     sent_at: Option<Time>,
+    /// The end of its time limit, once it has been sent.
+    ends_at: SureDeadline,
+}
+
+impl Place {
+    fn new(ticket: Ticket) -> Place {
+        Place { ticket, sent_at: None, ends_at: SureDeadline::default() }
+    }
 }
 
 #[derive(Default)]
@@ -104,8 +110,7 @@ impl Services {
             taken: 0,
             windows: BTreeMap::new(),
             attempts,
-            abandoned: BTreeMap::new(),
-            abandoned_in_order: VecDeque::new(),
+            unanswered: Unanswered::default(),
         }
     }
 
@@ -120,7 +125,7 @@ impl Services {
         if is_granted {
             window.taken[class] += ticket.places();
             self.taken += ticket.places();
-            self.attempts.insert(ticket.id, Place { ticket, sent_at: None });
+            self.attempts.insert(ticket.id, Place::new(ticket));
         } else {
             covered("call waited for a place");
             match ticket.is_holding_up {
@@ -138,7 +143,7 @@ impl Services {
         for window in self.windows.values_mut() {
             while let Some(ticket) = window.pop(now, free) {
                 // A workflow that was suspended while it queued may have queued again.
-                if self.attempts.try_insert(ticket.id, Place { ticket, sent_at: None }).is_ok() {
+                if self.attempts.try_insert(ticket.id, Place::new(ticket)).is_ok() {
                     window.taken[ticket.urgency as usize] += ticket.places();
                     self.taken += ticket.places();
                     return Some((ticket, true));
@@ -171,18 +176,14 @@ impl Services {
 
     /// Remembers an abandoned attempt for as long as it could have stayed open, since its service may not notice.
     pub fn note_abandoned(&mut self, id: CallId, time: &SureTime) {
-        while let Some(&oldest) = self.abandoned_in_order.front()
-            && time.has_reached(self.abandoned_attempt_ends_at(oldest))
-        {
-            self.abandoned_in_order.pop_front();
-            self.abandoned.remove(&oldest);
-        }
-        self.abandoned.insert(id, time.after(ATTEMPT_LIMIT));
-        self.abandoned_in_order.push_back(id);
+        self.unanswered.note(id, time.after(ATTEMPT_LIMIT), time);
     }
 
-    pub fn abandoned_attempt_ends_at(&self, id: CallId) -> SureDeadline {
-        self.abandoned.get(&id).copied().unwrap_or_default()
+    /// Remembers an attempt that has broken off for the rest of its time limit, which one clock may have ended early.
+    pub fn note_broken(&mut self, id: CallId, time: &SureTime) {
+        if let Some(place) = self.attempts.get(&id) {
+            self.unanswered.note(id, place.ends_at, time);
+        }
     }
 
     pub fn is_congested(&self, now: Time, service: &str) -> bool {
@@ -216,9 +217,9 @@ impl Services {
         self.windows.values_mut().for_each(|window| window.congestion.end_promise(workflow));
     }
 
-    pub fn mark_sent(&mut self, now: Time, id: CallId) {
+    pub fn mark_sent(&mut self, now: Time, id: CallId, time: &SureTime) {
         let place = self.attempts.get_mut(&id).expect("only an attempt that has a place is sent");
-        place.sent_at = Some(now);
+        (place.sent_at, place.ends_at) = (Some(now), time.after(ATTEMPT_LIMIT));
         if place.ticket.urgency == Urgency::First {
             self.windows.entry(place.ticket.service).or_default().abandonable.insert((now, id));
         }
@@ -239,17 +240,20 @@ impl Services {
         }
     }
 
-    /// Takes back the places that a group's workflows have not used, when this node stops leading it.
-    pub fn give_back_all(&mut self, group: u8) {
+    /// Takes back the places that a group's workflows have not used, when this node stops leading it. Returns the attempts
+    /// that are in flight, which must be abandoned: the next leader waits for them only as long as a right clock would.
+    pub fn give_back_all(&mut self, group: u8) -> Vec<CallId> {
         let places = self.attempts.iter().filter(|(_, place)| place.ticket.workflow.group() == group);
-        let ids: Vec<_> = places.map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.give_back(id));
+        let mut ids: Vec<_> = places.map(|(&id, _)| id).collect();
+        ids.iter().for_each(|&id| self.give_back(id));
         self.windows.values_mut().for_each(|window| window.congestion.forget_group(group));
+        ids.retain(|&id| self.is_in_flight(id));
+        ids
     }
 
     /// Frees the place of an attempt that is over.
     pub fn end(&mut self, now: Time, id: CallId, is_answered: bool) -> Option<Ticket> {
-        let Place { ticket, sent_at } = self.attempts.remove(&id)?;
+        let Place { ticket, sent_at, .. } = self.attempts.remove(&id)?;
         let window = self.windows.entry(ticket.service).or_default();
         window.taken[ticket.urgency as usize] -= ticket.places();
         self.taken -= ticket.places();

@@ -73,7 +73,7 @@ impl StorageNode {
         });
         for group in 0..env.groups as u8 {
             caller.cancel_workflows(env, group);
-            env.services.give_back_all(group);
+            env.end_calls(group);
         }
         self.follow_leadership(env, caller);
     }

@@ -71,7 +71,7 @@ impl Member {
             self.group.resign(leader.term, may_lead);
             parts.env.notice(format!("no longer leads group {index}"));
             parts.caller.cancel_workflows(parts.env, index);
-            parts.env.services.give_back_all(index);
+            parts.env.end_calls(index);
         }
         if let (None, Some(term)) = (&self.leader, leading_term(&self.group)) {
             parts.env.notice(format!("leads group {index} in term {term}"));

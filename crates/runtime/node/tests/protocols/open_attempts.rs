@@ -122,6 +122,58 @@ fn nor_does_a_leader_that_has_just_abandoned_an_attempt_to_make_room() {
 }
 
 #[test]
+fn nor_does_one_whose_attempt_has_broken_off_before_its_time_was_over() {
+    let (mut cluster, leader, call) = with_a_stuck_call(true);
+    cluster.time_out_calls();
+    cluster.run_until(|cluster| !cluster.hanging.is_empty());
+    resolve(&mut cluster, leader, &call, 200);
+    let (_, id) = cluster.hanging.pop_first().unwrap();
+    cluster.input(leader, Input::CallBroken(id));
+    cluster.wait(20 * SECOND);
+    assert_eq!(resolve(&mut cluster, leader, &call, 200), Some(ResolveRefusal::MayBeInFlight));
+    cluster.wait(6 * SECOND);
+    assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
+}
+
+/// Its own time limit would not do, since its clock may be slow.
+#[test]
+fn a_leader_that_is_deposed_hangs_up() {
+    let (mut cluster, earlier, _) = with_a_stuck_call(true);
+    cluster.cut_off.insert(earlier);
+    cluster.wait(5 * SECOND);
+    cluster.cut_off.clear();
+    cluster.wait(SECOND);
+    assert!(cluster.hanging.iter().all(|&(node, _)| node != earlier));
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "an attempt that is open is listed as such")]
+fn an_attempt_is_listed_as_open_although_its_leader_is_cut_off_with_a_stopped_clock() {
+    let mut cluster = stocked(1);
+    cluster.fast.extend(FLOWS.map(|node| (node, 100 * SECOND)));
+    cluster.quiesce();
+    cluster.stuck = Some("k");
+    cluster.send("buy k 1");
+    cluster.wait(65 * SECOND);
+    cluster.hangs = true;
+    cluster.run_until(|cluster| !cluster.hanging.is_empty());
+    let earlier = cluster.leader(FLOWS);
+    cluster.hangs = false;
+    cluster.cut_off.insert(earlier);
+    let end = cluster.now + 40 * SECOND;
+    while cluster.now < end {
+        let before = cluster.now;
+        cluster.wait(10 * MILLISECOND);
+        *cluster.fast.get_mut(&earlier).unwrap() -= cluster.now - before;
+    }
+    let others = Vec::from_iter(FLOWS.into_iter().filter(|&node| node != earlier));
+    let listed = others.into_iter().find_map(|node| cluster.status(node).stuck_calls.pop()).unwrap();
+    let is_open = cluster.hanging.iter().any(|&(node, _)| node == earlier);
+    assert!(listed.may_be_in_flight || !is_open, "an attempt that is open is listed as such");
+}
+
+#[test]
 fn an_answer_that_fits_nothing_is_refused_and_withdraws_the_one_that_was_waiting() {
     let (mut cluster, leader, call) = with_a_stuck_call(false);
     cluster.cut_off.insert(FLOWS[2]);

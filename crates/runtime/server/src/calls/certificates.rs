@@ -117,7 +117,7 @@ mod tests {
         if service.read_exact(&mut [0; 4]).is_ok() {
             write!(service, "HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n").unwrap();
         }
-        reports.recv().unwrap() != Report::Called(1, None)
+        matches!(reports.recv().unwrap(), Report::Called(1, Some(_)))
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -83,6 +84,17 @@ impl Running {
     pub fn checkpoint(&mut self) -> &mut Running {
         self.disk.checkpoint(Checkpoint(self.last));
         self.wait_for(DiskEvent::Checkpointed(self.last));
+        self
+    }
+
+    /// Waits for the compaction that follows the start and, at most, one checkpoint. It deletes files, so a copy of the
+    /// folder could fail before that.
+    pub fn settle(&mut self) -> &mut Running {
+        let metrics = &self.disk.shared.metrics;
+        assert!(metrics.checkpoints.load(Relaxed) <= 1, "several checkpoints may share one round");
+        while metrics.compaction_rounds.load(Relaxed) <= metrics.checkpoints.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         self
     }
 

@@ -3,14 +3,18 @@
 use std::fs;
 use std::path::Path;
 
-use super::history_tests::{Machine, copy};
+use super::history_tests::{Machine, Running, copy};
 use super::tests::{scratch, snapshot};
 
 /// Starts the node a few times. Each file that was in these parts of its data must then be somewhere in its data folder.
 fn assert_keeps(machine: &Machine, parts: &[&str], before_the_start: impl FnOnce()) {
     let wanted = Vec::from_iter(parts.iter().flat_map(|part| snapshot(&machine.path("data").join(part))));
     before_the_start();
-    let files = [(); 2].map(|()| machine.run(|_| snapshot(&machine.path("data")).len()));
+    let count_files = |node: &mut Running| {
+        node.settle();
+        snapshot(&machine.path("data")).len()
+    };
+    let files = [(); 2].map(|()| machine.run(count_files));
     assert_eq!(files[0], files[1], "each start keeps more");
     // Once the node has caught up, its anchor vouches for its data, and its log's files are used again.
     for _ in 0..3 {
@@ -97,7 +101,7 @@ fn what_a_crash_left_is_deleted_if_the_anchor_vouches_for_the_rest() {
 fn newer_tables_are_kept_when_a_backup_is_copied_over_them_with_its_anchor() {
     let (machine, backup) = (Machine::new("a"), scratch());
     machine.run(|node| {
-        node.commit(3, 10).checkpoint();
+        node.commit(3, 10).checkpoint().settle();
         copy(&machine.path(""), backup.path());
         node.commit(3, 10).checkpoint();
     });

@@ -311,7 +311,7 @@ impl Calling {
     fn send(&mut self, env: &mut Env, id: CallId) {
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         (self.attempt, self.is_unsent) = (Attempt::Sent, false);
-        env.services.mark_sent(env.now, id);
+        env.services.mark_sent(env.now, id, &env.clocks.sure);
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
     }
@@ -329,7 +329,7 @@ impl Calling {
     }
 
     pub(super) fn may_be_in_flight(&self, env: &Env) -> bool {
-        let ends = [self.inherited_attempts_end_at, env.services.abandoned_attempt_ends_at(self.id)];
+        let ends = [self.inherited_attempts_end_at, env.services.unanswered.end_of(self.id)];
         env.services.is_in_flight(self.id) || !ends.into_iter().all(|end| env.clocks.sure.has_reached(end))
     }
 

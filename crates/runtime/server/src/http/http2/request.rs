@@ -3,6 +3,8 @@
 //! What HTTP/1.1 would answer with 400 or 431 gets the same here. What only HTTP/2 forbids has its stream reset. Neither
 //! touches the connection, since a balancer passes on much that its clients send without looking at it.
 
+use std::mem::replace;
+
 use becalm_node::{MAX_BODY, Request};
 
 use crate::http::Response;
@@ -41,6 +43,7 @@ pub struct Fields {
     size: usize,
     headers: usize,
     has_cookie: bool,
+    has_host: bool,
     /// Whether there has been a `:method`, a `:path`, a `:scheme` and an `:authority`.
     pseudo: [bool; 4],
     has_ordinary: bool,
@@ -50,13 +53,15 @@ pub struct Fields {
 
 impl Fields {
     pub fn add(&mut self, name: &[u8], value: &[u8]) {
-        self.size += name.len() + value.len() + ": \r\n".len();
-        self.headers += usize::from(match name {
-            b":method" | b":path" | b":scheme" => false,
+        let (size, headers) = match name {
+            b":method" | b":path" | b":scheme" => (name.len() + value.len() + ": \r\n".len(), 0),
             // A client may split this header into a field for each cookie.
-            b"cookie" => !std::mem::replace(&mut self.has_cookie, true),
-            _ => true,
-        });
+            b"cookie" if replace(&mut self.has_cookie, true) => (value.len() + "; ".len(), 0),
+            // These two are one header in HTTP/1.1.
+            b":authority" | b"host" if replace(&mut self.has_host, true) => (value.len() + 1, 0),
+            _ => (name.len() + value.len() + ": \r\n".len(), 1),
+        };
+        (self.size, self.headers) = (self.size + size, self.headers + headers);
         if self.size > MAX_HEAD || self.headers > MAX_HEADERS {
             self.request.refusal = Some(Refusal::TooLarge);
         } else if let Err(detail) =

@@ -92,6 +92,18 @@ fn cookies_count_as_one_header() {
 }
 
 #[test]
+fn cookies_and_the_host_take_no_more_of_a_heads_limits_than_over_http1() {
+    let mut rig = rig();
+    let mut client = connected(&mut rig);
+    let stream = client.open("GET", "/a", &[("host", "localhost")], END);
+    client.frame(CONTINUATION, 0, stream, &encode(&[("x", "v"); 98]));
+    for flags in [0, 0, END_HEADERS] {
+        client.frame(CONTINUATION, flags, stream, &encode(&[("cookie", "abcdefghij=klmnopqrs"); 200]));
+    }
+    assert_eq!(client.answer(&mut rig, stream), "GET /a ");
+}
+
+#[test]
 fn the_headers_of_a_refused_or_forgotten_stream_still_enter_the_table() {
     beside_a_waiting_client(|rig, balancer| {
         let (bad_then_path, later_path) = (b"\x82\x86\0\x07:scheme\x01\x01\x44\x06/still", b"\x40\x01a\x01b");
