@@ -8,10 +8,13 @@ HTTP/2 had no limit on the number of headers, and counted 32 bytes for each beyo
 
 ## Fix
 HTTP/2 counts fields as the lines that they would be in HTTP/1.1, and allows 100 headers too. All cookies count as one header (`Fields::add`, in `http/http2/request.rs`).
-The sizes still differ by a few dozen bytes, since the request line is spelled differently, and by ten for each further cookie.
+The sizes still differ by a few dozen bytes, since the request line is spelled differently.
 
 ## Test
 `a_head_has_the_same_limits_in_both_versions`, in `server/src/http/tests/neighbours.rs`, failed before.
 
 ## Cost
 A request with over 100 headers is now refused over HTTP/2.
+
+## Review
+A tester of the fix found that `host` beside `:authority` counted as two headers, and that 600 cookies of 13 KB in all were still refused. `cookies_and_the_host_take_no_more_…` failed before that was mended.

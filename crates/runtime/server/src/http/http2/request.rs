@@ -43,7 +43,7 @@ pub struct Fields {
     size: usize,
     headers: usize,
     has_cookie: bool,
-    has_host: bool,
+    has_counted_host: bool,
     /// Whether there has been a `:method`, a `:path`, a `:scheme` and an `:authority`.
     pseudo: [bool; 4],
     has_ordinary: bool,
@@ -58,7 +58,7 @@ impl Fields {
             // A client may split this header into a field for each cookie.
             b"cookie" if replace(&mut self.has_cookie, true) => (value.len() + "; ".len(), 0),
             // These two are one header in HTTP/1.1.
-            b":authority" | b"host" if replace(&mut self.has_host, true) => (value.len() + 1, 0),
+            b":authority" | b"host" if replace(&mut self.has_counted_host, true) => (value.len() + 1, 0),
             _ => (name.len() + value.len() + ": \r\n".len(), 1),
         };
         (self.size, self.headers) = (self.size + size, self.headers + headers);
