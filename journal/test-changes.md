@@ -808,4 +808,11 @@ the world had taken a replica that was down for one that had kept running, which
 | `a_late_copy_of_a_full_merge_does_not_raise_…` and `a_merge_that_was_told_full_does_not_land_on_…` plant `NobodyIsBehind` | Each needs a merge to reach a replica that has missed facts, which [a check now prevents](bugs/280-returning-replica-admits-facts.md) if its absence was noticed. With the plant their schedules and assertions are as they were. |
 | `a_gateway_is_told_full_while_a_replicas_clock_is_stopped` plants it too | It would otherwise pass without its own fix. |
 
+`newer_tables_are_kept_when_a_backup_is_copied_over_them_with_its_anchor` failed once on a busy machine: a file vanished while it copied the folder of a running node, whose compaction had not ended.
+It now waits for that, as does the count of files in `assert_keeps`. No assertion changed.
+
+The scripted cluster reports abandoned attempts after a node's other effects, and not in their midst, since 3,000 at once overflowed its stack. It reports them as broken off, as the real host does.
+
+The tests of certificates took any report but `Called(1, None)` for success. A refused certificate is now reported as `Unreached`, so they demand a response.
+
 `odd_bodies_get_the_documented_answers` demanded a 400 for `{"\ud800": 1}`, although the language says that unknown fields are ignored ([291](bugs/291-name-that-is-no-text.md)). It now demands a 200, and also a 400 where such a name is a map's key or a variant, or is not JSON.

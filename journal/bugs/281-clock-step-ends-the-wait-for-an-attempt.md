@@ -20,4 +20,5 @@ An abandoned attempt counts as open for 30 s more by that count. Nothing else in
 The wait after an election is up to a second longer, and does not run while the leader hears no peer. A call cannot be resolved for 30 s after its attempt was abandoned. Each such attempt takes a few dozen bytes for that time, or until the next. No format changes.
 
 ## Review
-Both of the tester's scripts passed on real processes, in one run each. Nobody has attacked the fix.
+Both of the tester's scripts passed on real processes, in one run each. A tester of the fix tried clocks that stop, leap, and run fast or slow, and found [two more ways](295-broken-attempt-counts-as-over.md) to the same wrong answer.
+With the new leader's clock at 0.3 times its rate, the wait took 98 s.

@@ -464,6 +464,8 @@ impl Cluster {
         let now = self.clock(node);
         let ((), work) = metered(|| self.nodes.get_mut(&node).unwrap().flush(now));
         self.most_work = self.most_work.max(std::mem::take(&mut self.work_so_far) + work);
+        // These are reported after the loop, since thousands at once would overflow the stack.
+        let mut abandoned = Vec::new();
         while let Some(effect) = self.nodes.get_mut(&node).unwrap().poll_effect() {
             let disk = self.disks[&node].0.clone();
             match effect {
@@ -504,13 +506,14 @@ impl Cluster {
                 }
                 Effect::Abandon(id) => {
                     self.hanging.remove(&(node, id));
-                    self.input(node, Input::Called { id, response: None });
+                    abandoned.push(id);
                 }
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(text) => self.notices.push((node, text)),
                 Effect::Trace(_) => {}
             }
         }
+        abandoned.into_iter().for_each(|id| self.input(node, Input::CallBroken(id)));
     }
 
     fn sync(&mut self, node: NodeId, anchor: Anchor, batch: Vec<u8>) {

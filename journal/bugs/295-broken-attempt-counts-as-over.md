@@ -1,0 +1,28 @@
+# 295. `resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow
+
+**Part of this is still open.**
+
+## How it showed
+A tester of the fix of [281](281-clock-step-ends-the-wait-for-an-attempt.md) found both on real processes, with Quillmart. In each the shopper was told `payment_declined`, was charged, and could buy the cart again.
+
+- An attempt's connection broke, or its leader's clock leapt past its time limit, while the provider went on. `may_be_in_flight` was false at once, and a refusal was taken 2 s after the attempt had been sent.
+- A leader whose clock ran at half speed was deposed. It kept its attempt open for longer than the 31 s that its successor waited.
+
+## Cause
+An attempt that ended with no response was forgotten, unless it had been abandoned. And an earlier leader's attempts were limited only by its own clock.
+
+## Fix
+An attempt that ends with no response counts as open until two clocks agree that its 30 s are over, unless no connection was made (`flow_control/unanswered.rs`). A node that stops leading a group hangs up on that group's attempts, whose responses could reach no workflow anyway.
+
+## What is left
+A leader that is cut off while its clock is stopped or slow does not know that it has been deposed. Its attempt can then be open although the list no longer says so. No decision is carried out until it is back, but the operator may have asked the service before that.
+This needs a service that takes over 31 s. An operator who waits for as long as the service can hold a request, as [the manual](../../docs/operations/workflows.md#attempts-that-may-still-take-effect) says, is safe.
+The list could say `may_be_in_flight` until every replica has been heard in the new term. That has not been tried.
+
+## Test
+`nor_does_one_whose_attempt_has_broken_off_…` and `a_leader_that_is_deposed_hangs_up`, in `protocols/open_attempts.rs`, each fail without their part of the fix. `an_attempt_is_listed_as_open_although_its_leader_is_cut_off_…` is expected to fail.
+The simulator's services do not break connections in this way.
+
+## Cost
+While a service breaks its connections, a halted call can be resolved only 30 s after its last attempt. If over 16,384 calls have had such an attempt in 30 s, no call on that node can be resolved until that has passed.
+At each change of leader a service sees its callers hang up, and then the same keys again. No format changes.
