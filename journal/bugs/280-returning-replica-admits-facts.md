@@ -15,6 +15,7 @@ Such a replica must not be sent the fact before the key is known to have room.
 - A replica notes which of its peers were away while a key filled, until anti-entropy has brought them that key. Its packets' headers call those *behind* (`crdt/missed.rs`), and a replica that is called so says it too.
 - If a merge under a limit would go to a replica that is behind, its caller first checks for room at a majority, as a workflow always does. Nobody is left out, so a majority is still enough.
 - If only some replicas of that majority are full, the key is read. If what is read has no room, the answer is `full`, with nothing sent. That holds for a workflow's check too.
+- Several facts can lack room in a key that is only nearly full, which a second tester showed after an ordinary restart. So headers also name the replicas that are *lagging*: away, or not yet repaired since. A merge of several facts checks first beside those too.
 
 ## What is left
 The hint can be missing. That is so if the replica was silent for under a second, or only to the gateway; if all of its peers have since restarted; if the key fills just after the last header that the gateway had;
@@ -24,11 +25,11 @@ No fix is whole while an add takes one round trip. A replica that has missed fac
 A read before every add would end it, at twice the hops and the cost of the whole key. That has not been built.
 
 ## Test
-`protocols/behind.rs`. With `NobodyIsBehind` planted, it shows the adds getting in as they did. `nor_does_a_replica_whose_absence_nobody_has_noticed` is expected to fail.
+`protocols/behind.rs`. With `NobodyIsBehind` planted, it shows the adds getting in as they did. `nor_does_either_admit_several_facts_…` failed until replicas were called lagging. `nor_does_a_replica_whose_absence_nobody_has_noticed` is expected to fail.
 
 ## Cost
 A new format, and a byte in each header while some replica is behind. While a replica that serves is behind, every merge under a limit at its shard takes one more round trip, which syncs nothing and goes by no coordinator.
-That ends with the repair of the keys that filled, and so lasts for as long as that replica cannot hear its peers. A merge into one of those keys may read it whole. These are reasoned, and not measured.
+That ends with the repair of the keys that filled, and so lasts for as long as that replica cannot hear its peers. A merge into one of those keys may read it whole. While a replica is lagging, headers have up to three more bytes, and merges of several facts take that round trip. These are reasoned, and not measured.
 
 ## Review
 An attack on paper found most of the ways, above, for the hint to be missing. It found no way to lose data. In the tester's script, on real processes, all 30,910 adds after the three restarts now got 413.

@@ -18,7 +18,7 @@ const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
 /// The version of the format of the log, the store and the frames between peers. `tests/format.rs` says when it must be
 /// raised.
-const FORMAT: u32 = 17;
+const FORMAT: u32 = 18;
 
 pub struct NodeSetup {
     pub program: &'static Program,

@@ -202,7 +202,7 @@ impl Quorum {
         };
         self.choose_recipients(env, peers);
         if self.merger == Some(Merger::Ordinary)
-            && self.allowed & peers.behind(env, self.shard) != 0
+            && self.allowed & peers.behind(env, self.shard, self.facts.len()) != 0
             && !planted(Bug::NobodyIsBehind)
         {
             covered("checked for room beside a replica that is behind");

@@ -3,6 +3,9 @@
 //! Such a peer is *behind*. It would find room in those keys, and a fact that it has stored can no longer be refused. So
 //! each packet's header names it, and callers then [check for room](crate::caller) before they merge. This is only a hint,
 //! which is not stored: the bound on a key's size does not rest on it.
+//!
+//! Several facts can lack room in a key that is not full. For them, headers name any peer that may have missed something
+//! while it was away. That peer is *lagging*.
 
 use std::collections::BTreeSet;
 
@@ -38,6 +41,10 @@ impl Missed {
         if is_level {
             self.filled.remove(&bucket);
         }
+    }
+
+    pub fn may_have_anything(&self) -> bool {
+        self.is_away || !self.buckets.is_empty()
     }
 
     pub fn has_a_full_key(&self) -> bool {

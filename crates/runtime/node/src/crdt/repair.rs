@@ -106,8 +106,17 @@ impl Repair {
 
     /// The peers that are [behind](super::missed), as a mask of replica indexes.
     pub fn behind(&self) -> u8 {
-        let is_behind = |backlog: &Option<PeerBacklog>| backlog.as_ref().is_some_and(|it| it.missed.has_a_full_key());
-        self.peers.iter().enumerate().filter(|it| is_behind(it.1)).fold(0, |mask, (index, _)| mask | 1 << index)
+        self.peers_whose(Missed::has_a_full_key)
+    }
+
+    /// The same for those that are lagging.
+    pub fn lagging(&self) -> u8 {
+        self.peers_whose(Missed::may_have_anything)
+    }
+
+    fn peers_whose(&self, missed: fn(&Missed) -> bool) -> u8 {
+        let is_one = |backlog: &Option<PeerBacklog>| backlog.as_ref().is_some_and(|it| missed(&it.missed));
+        self.peers.iter().enumerate().filter(|it| is_one(it.1)).fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
     /// The peers that have durably held each of this bucket's full keys just as it is here, as a mask of replica indexes.

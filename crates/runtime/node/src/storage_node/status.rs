@@ -14,12 +14,13 @@ impl StorageNode {
         let absent = self.lifecycle.peers.iter().filter(|peer| !self.lifecycle.peer_is_serving(env.now, peer.0));
         let absent_peers = absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index);
         // A caller whose coordinator is behind hears from no other replica.
-        let is_behind = self.called_behind_by & !absent_peers != 0;
-        let behind = self.replica.repair.behind() | u8::from(is_behind) << self.lifecycle.replica_index;
+        let itself = |called_by: u8| u8::from(called_by & !absent_peers != 0) << self.lifecycle.replica_index;
+        let behind = self.replica.repair.behind() | itself(self.called_behind_by);
+        let lagging = self.replica.repair.lagging() | itself(self.called_lagging_by);
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
-            replicas: ReplicaTroubles::new(absent_peers, behind),
+            replicas: ReplicaTroubles::new(absent_peers, behind, lagging),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),

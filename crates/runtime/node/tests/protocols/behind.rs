@@ -7,15 +7,19 @@ use crate::troubled_disks::with_slow_syncs;
 
 /// `k` fills while this replica is down. It is then started, and its repair is held up.
 fn with_a_replica_back(away: NodeId, coordinators: bool) -> Cluster {
+    with_a_replica_that_missed(["add k a,b,c", "add k d"], away, coordinators)
+}
+
+fn with_a_replica_that_missed([add, refused]: [&str; 2], away: NodeId, coordinators: bool) -> Cluster {
     let mut cluster = Cluster::new();
     cluster.coordinators = coordinators;
     cluster.start(GATE);
     cluster.quiesce();
     cluster.kill(away);
     cluster.wait(2 * SECOND);
-    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    assert_eq!(cluster.ask(add), "Done");
     cluster.wait(2 * SECOND);
-    assert_eq!(cluster.ask("add k d"), "Full");
+    assert_eq!(cluster.ask(refused), "Full");
     cluster.start(away);
     cluster.run_until(|cluster| cluster.status(away).ready);
     cluster.disconnect(&[away], &Vec::from_iter(SETS.into_iter().filter(|&node| node != away)));
@@ -40,10 +44,14 @@ fn a_replica_that_has_been_restarted_admits_no_add_to_a_key_that_filled_meanwhil
 
 /// `k` fills while this replica is cut off from all other nodes. It then stays cut off from its peers.
 fn with_a_replica_apart(apart: NodeId) -> Cluster {
+    with_a_replica_apart_from("add k a,b,c", apart)
+}
+
+fn with_a_replica_apart_from(add: &str, apart: NodeId) -> Cluster {
     let mut cluster = Cluster::new();
     cluster.cut_off.insert(apart);
     cluster.wait(2 * SECOND);
-    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    assert_eq!(cluster.ask(add), "Done");
     let peers = Vec::from_iter(SETS.into_iter().filter(|&node| node != apart));
     cluster.disconnect(&[apart], &peers);
     cluster.disconnect(&peers, &[apart]);
@@ -56,6 +64,20 @@ fn nor_does_one_that_cannot_hear_its_peers_admit_an_add_or_a_workflows_merge() {
     for (apart, request) in SETS.into_iter().flat_map(|it| ["add k x", "pay k ", "tip k "].map(|request| (it, request)))
     {
         assert_the_key_stays_full(&mut with_a_replica_apart(apart), |n| format!("{request}{n}"));
+    }
+}
+
+#[test]
+fn nor_does_either_admit_several_facts_to_a_key_that_is_nearly_full() {
+    for (away, is_restarted, coordinators) in
+        SETS.into_iter().flat_map(|it| [(it, false, false), (it, true, false), (it, true, true)])
+    {
+        let mut cluster = match is_restarted {
+            true => with_a_replica_that_missed(["add k a,b", "add k d,e"], away, coordinators),
+            false => with_a_replica_apart_from("add k a,b", away),
+        };
+        assert_the_key_stays_full(&mut cluster, |n| format!("add k x{n},y{n}"));
+        assert_eq!(["add k a,c", "read k"].map(|it| cluster.ask(it)), ["Done", "open abc"]);
     }
 }
 
