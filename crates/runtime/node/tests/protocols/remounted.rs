@@ -15,11 +15,10 @@ static WATCHED_SETS_WITH_A_LIMIT: Program = Program { schema: ROLES[0].schema, .
 /// A cluster in which this replica has a new volume, and the old one, with a fact for which a workflow was told `full`.
 ///
 /// Reservations are switched off meanwhile, so that the old volume has a fact for the vetting to find.
+#[cfg(feature = "sim")]
 pub fn with_a_refused_fact(replica: NodeId) -> (Cluster, Volume) {
-    #[cfg(feature = "sim")]
     becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NoReservation));
     let refused = with_a_refused_workflow(replica, "tip k 1");
-    #[cfg(feature = "sim")]
     becalm_node::sim_hooks::plant(None);
     refused
 }
@@ -47,6 +46,7 @@ pub fn with_a_refused_workflow(replica: NodeId, request: &str) -> (Cluster, Volu
     (cluster, volume)
 }
 
+#[cfg(feature = "sim")]
 #[test]
 fn a_volume_that_comes_back_does_not_bring_a_fact_that_a_workflow_was_told_is_full() {
     let (mut cluster, volume) = with_a_refused_fact(SETS[0]);

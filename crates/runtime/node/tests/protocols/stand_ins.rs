@@ -6,9 +6,9 @@ use becalm_node::{Input, MILLISECOND, NodeId, SECOND};
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::history::{Volume, mount};
 use crate::quorums::ROTATIONS;
-use crate::remounted::{
-    assert_all_have, await_admission, stand_in, store_only_at, with_a_refused_fact, with_a_refused_workflow,
-};
+#[cfg(feature = "sim")]
+use crate::remounted::with_a_refused_fact;
+use crate::remounted::{assert_all_have, await_admission, stand_in, store_only_at, with_a_refused_workflow};
 use crate::stocked;
 
 pub fn force_recovery(cluster: &mut Cluster) {
@@ -25,6 +25,7 @@ fn lose_the_anchor(cluster: &mut Cluster, node: NodeId) {
 }
 
 #[track_caller]
+#[cfg(feature = "sim")]
 fn assert_the_refused_fact_never_shows(cluster: &mut Cluster) {
     for _ in 0..10 {
         let read = cluster.ask("read k");
@@ -33,6 +34,7 @@ fn assert_the_refused_fact_never_shows(cluster: &mut Cluster) {
     assert_all_have(cluster, "k", "open abc");
 }
 
+#[cfg(feature = "sim")]
 #[test]
 fn a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vetted_yet() {
     for ([replica, first, second], case) in ROTATIONS.into_iter().flat_map(|it| (0..8).map(move |case| (it, case))) {
@@ -51,6 +53,7 @@ fn a_forced_recovery_does_not_keep_a_refused_fact_of_a_volume_that_was_not_vette
     }
 }
 
+#[cfg(feature = "sim")]
 #[test]
 fn a_disk_that_came_after_the_stand_in_knows_of_it_too() {
     let [replica, lost, survivor] = SETS;
@@ -64,6 +67,7 @@ fn a_disk_that_came_after_the_stand_in_knows_of_it_too() {
     assert_the_refused_fact_never_shows(&mut cluster);
 }
 
+#[cfg(feature = "sim")]
 #[test]
 fn one_disk_is_enough_to_vet_two_old_volumes() {
     let [replica, other, survivor] = SETS;
