@@ -1,7 +1,5 @@
 # 295. `resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow
 
-**Part of this is still open.**
-
 ## How it showed
 A tester of the fix of [281](281-clock-step-ends-the-wait-for-an-attempt.md) found both on real processes, with Quillmart. In each the shopper was told `payment_declined`, was charged, and could buy the cart again.
 
@@ -14,15 +12,13 @@ An attempt that ended with no response was forgotten, unless it had been abandon
 ## Fix
 An attempt that ends with no response counts as open until two clocks agree that its 30 s are over, unless no connection was made (`flow_control/unanswered.rs`). A node that stops leading a group hangs up on that group's attempts, whose responses could reach no workflow anyway.
 
-## What is left
-A leader that is cut off while its clock is stopped or slow does not know that it has been deposed. Its attempt can then be open although the list no longer says so. No decision is carried out until it is back, but the operator may have asked the service before that.
-This needs a service that takes over 31 s. An operator who waits for as long as the service can hold a request, as [the manual](../../docs/operations/workflows.md#attempts-that-may-still-take-effect) says, is safe.
-The list could say `may_be_in_flight` until every replica has been heard in the new term. That has not been tried.
+A leader that is cut off while its clock is stopped does not know that it has been deposed, and so does not hang up. Hence an inherited call also counts as open until every replica has logged an entry of the new leader's.
 
 ## Test
-`nor_does_one_whose_attempt_has_broken_off_…` and `a_leader_that_is_deposed_hangs_up`, in `protocols/open_attempts.rs`, each fail without their part of the fix. `an_attempt_is_listed_as_open_although_its_leader_is_cut_off_…` is expected to fail.
+`nor_does_one_whose_attempt_has_broken_off_…`, `a_leader_that_is_deposed_hangs_up` and `an_attempt_is_listed_as_open_although_its_leader_is_cut_off_…`, in `protocols/open_attempts.rs`, each fail without their part of the fix.
 The simulator's services do not break connections in this way.
 
 ## Cost
 While a service breaks its connections, a halted call can be resolved only 30 s after its last attempt. If over 16,384 calls have had such an attempt in 30 s, no call on that node can be resolved until that has passed.
+While a replica has been away since the election, `resolve` of an inherited call is refused, where it used to wait for that replica.
 At each change of leader a service sees its callers hang up, and then the same keys again. No format changes.

@@ -184,4 +184,4 @@ The fixes changed what nodes store and send, from format 12 to 17. Each format [
 | 292 | [HTTP/1.1 and HTTP/2 had different limits on a request's head](292-two-limits-on-a-head.md) | Fixed |
 | 293 | [A blank replica that was started once with the wrong secrets then refused the right ones](293-blank-folder-keeps-the-wrong-identity.md) | Fixed |
 | 294 | [A replica with a slow disk let new lines into a full cart](294-slow-replica-admits-facts.md) | Fixed |
-| 295 | [`resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow](295-broken-attempt-counts-as-over.md) | **Partly open** |
+| 295 | [`resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow](295-broken-attempt-counts-as-over.md) | Fixed |

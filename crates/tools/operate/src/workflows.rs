@@ -178,7 +178,7 @@ fn explain(refusal: ResolveRefusal) -> &'static str {
         ResolveRefusal::MayBeInFlight => {
             "your answer was not taken, because an attempt at this call may still be open at its service, or may \
              have been made since you asked it. The call is being halted. Wait until `becalm workflows --json` no longer says `may_be_in_flight`, which takes \
-             about half a minute. If the call is still listed, ask the service again, and only then repeat this command"
+             about half a minute, and after a change of leader needs every replica of the shard. If the call is still listed, ask the service again, and only then repeat this command"
         }
     }
 }

@@ -14,6 +14,9 @@ pub struct Unanswered {
     in_order: BTreeSet<(SureDeadline, CallId)>,
     /// The latest end of those that have been forgotten. Any call may have been one of them.
     forgotten_end: SureDeadline,
+    /// The groups in which some replica may not know yet that this node leads, each with an index of the log that would
+    /// tell it. If that replica led before, and its clock has stopped, it has not hung up.
+    pub unheard: BTreeMap<u8, u64>,
 }
 
 impl Unanswered {

@@ -146,9 +146,7 @@ fn a_leader_that_is_deposed_hangs_up() {
     assert!(cluster.hanging.iter().all(|&(node, _)| node != earlier));
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "an attempt that is open is listed as such")]
 fn an_attempt_is_listed_as_open_although_its_leader_is_cut_off_with_a_stopped_clock() {
     let mut cluster = stocked(1);
     cluster.fast.extend(FLOWS.map(|node| (node, 100 * SECOND)));
@@ -202,8 +200,13 @@ fn an_answer_is_not_taken_for_a_call_that_is_still_retried() {
     cluster.cut_off.insert(leader);
     cluster.input_once(leader, answer());
     cluster.kill(leader);
-    cluster.wait(34 * SECOND);
+    cluster.wait(33 * SECOND);
+    cluster.cut_off.clear();
+    cluster.start(leader);
+    cluster.wait(SECOND);
     let successor = cluster.leader(FLOWS);
+    let listed = listed_call(&mut cluster, successor);
+    assert!(!listed.expired && !listed.may_be_in_flight, "only its being retried is against it");
     cluster.input_once(successor, answer());
     assert_eq!(cluster.last_refusal(successor, call.workflow), Some(ResolveRefusal::MayBeInFlight));
     cluster.wait(SECOND);

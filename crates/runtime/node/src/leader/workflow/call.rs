@@ -34,8 +34,8 @@ const STUCK_AFTER: Micros = 60 * SECOND;
 pub struct Calling {
     pub call: Call,
     id: CallId,
-    /// Until when an attempt that an earlier leader sent may be open.
-    inherited_attempts_end_at: SureDeadline,
+    /// If an earlier leader may have sent an attempt: until when that may be open by a right clock, and its group.
+    inherited_attempts: Option<(SureDeadline, u8)>,
     pub key: String,
     /// The keys of other calls that the workflow may have made, in what a forced recovery forgot.
     forgotten_calls: Vec<String>,
@@ -101,7 +101,7 @@ impl Workflow {
         Some(Calling {
             call: *call,
             id: shared.call_id(self.id, step),
-            inherited_attempts_end_at: shared.inherited_attempts_end_at(self.id),
+            inherited_attempts: shared.inherited_attempts(self.id),
             key: key_of(step),
             forgotten_calls: self.forgotten_calls(shared).into_iter().map(key_of).collect(),
             may_have_been_decided,
@@ -329,8 +329,11 @@ impl Calling {
     }
 
     pub(super) fn may_be_in_flight(&self, env: &Env) -> bool {
-        let ends = [self.inherited_attempts_end_at, env.services.unanswered.end_of(self.id)];
-        env.services.is_in_flight(self.id) || !ends.into_iter().all(|end| env.clocks.sure.has_reached(end))
+        let (unanswered, time) = (&env.services.unanswered, &env.clocks.sure);
+        let is_open = |(end, group)| !time.has_reached(end) || unanswered.unheard.contains_key(&group);
+        env.services.is_in_flight(self.id)
+            || !time.has_reached(unanswered.end_of(self.id))
+            || self.inherited_attempts.is_some_and(is_open)
     }
 
     pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
@@ -363,9 +366,9 @@ impl SchedulerState {
 
     /// An earlier leader may have sent an attempt just as this one was elected. Its response would reach no workflow.
     /// What was sent for a workflow from before a forced recovery is for the operator to find out.
-    fn inherited_attempts_end_at(&self, workflow: WorkflowId) -> SureDeadline {
+    fn inherited_attempts(&self, workflow: WorkflowId) -> Option<(SureDeadline, u8)> {
         let is_inherited = (self.doubted_below.0..Numbers::start_of(self.term)).contains(&workflow.0);
-        if is_inherited { self.earlier_attempts_end_at } else { SureDeadline::default() }
+        is_inherited.then_some((self.earlier_attempts_end_at, self.group.index))
     }
 
     /// Whether this attempt is of this leader's term.
