@@ -19,6 +19,10 @@ A leader that is cut off while its clock is stopped does not know that it has be
 The simulator's services do not break connections in this way.
 
 ## Cost
-While a service breaks its connections, a halted call can be resolved only 30 s after its last attempt. If over 16,384 calls have had such an attempt in 30 s, no call on that node can be resolved until that has passed.
+While a service breaks its connections, a halted call can be resolved only 30 s after its last attempt. If over 16,384 calls have had such an attempt in 30 s, that goes for every call on that node, from when it is halted.
 While a replica has been away since the election, `resolve` of an inherited call is refused, where it used to wait for that replica.
 At each change of leader a service sees its callers hang up, and then the same keys again. No format changes.
+
+## Review
+A tester of the fix found that with 22,000 calls breaking off, no call could be resolved for as long as that lasted. The end for a call that an operator has halted is now kept apart from the others.
+The same tester got the wrong answer again through a proxy that answered 502, so that and 504 now count as breaking off. Any other status is taken for the service's own, and the manual's advice must cover a proxy that says 503.

@@ -123,16 +123,19 @@ fn nor_does_a_leader_that_has_just_abandoned_an_attempt_to_make_room() {
 
 #[test]
 fn nor_does_one_whose_attempt_has_broken_off_before_its_time_was_over() {
-    let (mut cluster, leader, call) = with_a_stuck_call(true);
-    cluster.time_out_calls();
-    cluster.run_until(|cluster| !cluster.hanging.is_empty());
-    resolve(&mut cluster, leader, &call, 200);
-    let (_, id) = cluster.hanging.pop_first().unwrap();
-    cluster.input(leader, Input::CallBroken(id));
-    cluster.wait(20 * SECOND);
-    assert_eq!(resolve(&mut cluster, leader, &call, 200), Some(ResolveRefusal::MayBeInFlight));
-    cluster.wait(6 * SECOND);
-    assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
+    for proxys_status in [None, Some(502), Some(504)] {
+        let (mut cluster, leader, call) = with_a_stuck_call(true);
+        cluster.time_out_calls();
+        cluster.run_until(|cluster| !cluster.hanging.is_empty());
+        resolve(&mut cluster, leader, &call, 200);
+        let (_, id) = cluster.hanging.pop_first().unwrap();
+        let from_a_proxy = |status| Input::Called { id, response: Some((status, Vec::new())) };
+        cluster.input(leader, proxys_status.map_or(Input::CallBroken(id), from_a_proxy));
+        cluster.wait(20 * SECOND);
+        assert_eq!(resolve(&mut cluster, leader, &call, 200), Some(ResolveRefusal::MayBeInFlight));
+        cluster.wait(6 * SECOND);
+        assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
+    }
 }
 
 /// Its own time limit would not do, since its clock may be slow.

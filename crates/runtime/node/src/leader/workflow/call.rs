@@ -33,7 +33,7 @@ const STUCK_AFTER: Micros = 60 * SECOND;
 
 pub struct Calling {
     pub call: Call,
-    id: CallId,
+    pub(super) id: CallId,
     /// If an earlier leader may have sent an attempt: until when that may be open by a right clock, and its group.
     inherited_attempts: Option<(SureDeadline, u8)>,
     pub key: String,

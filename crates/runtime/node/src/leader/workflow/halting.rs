@@ -25,6 +25,7 @@ impl Workflow {
         self.log_halt(cx, shared);
         if let State::Calling(_, calling) = &mut self.state {
             calling.is_left_to_operator = true;
+            cx.env.services.unanswered.watch(calling.id);
             if calling.attempt != Attempt::Sent {
                 self.back_off(cx.env, shared);
             }
