@@ -13,6 +13,7 @@ A claim gathers its decisions (`caller/gathering.rs`). It ends when no reservati
 
 ## Test
 `a_workflow_that_loses_a_race_for_many_keys_…`, in `protocols/refused_facts.rs`. Before the fix it sent 27,582 bytes for each of 200 keys, and 3,725 for each of 20.
+In one run of the tester's script afterwards, the loser took 0.04 s for 300 keys, 1.1 s for 1,000, 0.21 s for 3,000 and 0.34 s for 6,000.
 
 ## Cost
 If one deferred key is granted while another still waits, its facts are sent a tenth of a second after the last key that finishes meanwhile. That is reasoned, and not measured.
