@@ -32,4 +32,4 @@ A new format, and a byte in each header while some replica is behind. While a re
 That ends with the repair of the keys that filled, and so lasts for as long as that replica cannot hear its peers. A merge into one of those keys may read it whole. While a replica is lagging, headers have up to three more bytes, and merges of several facts take that round trip. These are reasoned, and not measured.
 
 ## Review
-An attack on paper found most of the ways, above, for the hint to be missing. It found no way to lose data. In the tester's script, on real processes, all 30,910 adds after the three restarts now got 413.
+An attack on paper found most of the ways, above, for the hint to be missing. It found no way to lose data. In the tester's script, on real processes, all 30,910 adds after the three restarts now got 413. So did all 2,161 merges of several facts in the second tester's.

@@ -12,6 +12,7 @@ As with reads, only a workflow's first large outcome waits. What it takes later 
 
 ## Test
 `a_wave_of_workflows_that_fold_large_values_…`, in `protocols/growth.rs`, had 10 MB on a budget of 2 MiB before. `a_fold_whose_outcome_had_no_room_happens_once` fails if watermarks leave out the workflows that wait for room.
+In one run of the tester's script afterwards, the worst of those replicas took 84 MiB, and there was no election.
 
 ## Cost
 An outcome for which there was no room crosses the network twice, and its record is kept for longer. That is reasoned, and not measured.
