@@ -26,4 +26,4 @@ A replica that works through a backlog of old packets may take their clocks' rea
 
 ## Limits
 If a peer is away as well, no two clocks agree, and a replica whose clock has stopped does not notice that its disk hangs. A replica that must fetch a snapshot, or catch up, still waits until its clock runs.
-And a tester of the fix found that one whose disk is slow as well, and not hung, does not notice that. Adds to a full cart then still got 504 at times, up to 24 s after it had filled.
+And a tester of the fix found that one whose disk is slow as well, and not hung, does not notice that. Adds to a full cart then still got 504 at times, until the fixes of [280](280-returning-replica-admits-facts.md) and [294](294-slow-replica-admits-facts.md).

@@ -14,3 +14,4 @@ A folder of this release's format is nobody's while it has no batch, no table, n
 
 ## Cost
 A node that is given another's unused folder now logs a warning and catches up, where it stopped.
+It also overwrites whichever anchor it is given, even another node's, as a node on a blank folder always has. A tester of the fix tried nine more wrong starts, and lost nothing.

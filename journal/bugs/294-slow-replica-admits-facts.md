@@ -11,7 +11,7 @@ The replica's answers come in bursts, so gateways leave it out and take it back 
 A peer that says that its disk is slow counts as away (`peer_may_be_left_out`). So it is behind from when a key fills until it has that key, and callers check for room first. What is left of bug 280 applies here too.
 
 ## Test
-`nor_does_a_replica_whose_disk_is_steadily_slow`, in `protocols/behind.rs`, failed before.
+`nor_does_a_replica_whose_disk_is_steadily_slow`, in `protocols/behind.rs`, failed before. On real processes, a tester of the fix then got only 413 in 24 carts, with syncs of 0.6 and 1.5 s.
 
 ## Cost
 While a slow replica lacks a full key, each merge under a limit at its shard takes one more round trip. That is reasoned, and not measured.

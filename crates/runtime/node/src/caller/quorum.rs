@@ -253,6 +253,8 @@ impl Quorum {
     /// Resends the request to the replicas that have not voted. A coordinator is not tried twice, so that from now on
     /// nothing depends on any one replica, or on the replicas' reaching each other.
     pub fn retry(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
+        // A coordinator never says `full`, so its silence is no sign that another replica is needed.
+        let has_no_need_of_more = self.coordinator.is_some() && self.merger == Some(Merger::Ordinary);
         if let Some(coordinator) = self.coordinator.take() {
             covered("went around a coordinator");
             // If the coordinator is finishing other sub-requests, this one is more likely waiting for a frozen key.
@@ -268,6 +270,9 @@ impl Quorum {
         }
         self.frozen = 0;
         self.choose_recipients(env, peers);
+        if has_no_need_of_more {
+            self.allowed &= self.asked | !peers.behind(env, self.shard, self.facts.len());
+        }
         self.ask(env, peers, correlation_id, !self.votes);
     }
 

@@ -99,6 +99,29 @@ fn both_would_admit_an_add_if_nobody_called_them_behind() {
     plant(None);
 }
 
+/// A coordinator never says `full`, so each of these adds is sent again, and some of them after the replica is back.
+#[test]
+fn nor_does_it_admit_an_add_that_was_under_way_when_it_came_back() {
+    for away in SETS {
+        let mut cluster = Cluster::new();
+        cluster.coordinators = true;
+        cluster.start(GATE);
+        cluster.quiesce();
+        cluster.kill(away);
+        cluster.wait(2 * SECOND);
+        assert_eq!(cluster.ask("add k a,b,c"), "Done");
+        for n in 0..400 {
+            if n == 200 {
+                cluster.start(away);
+            }
+            cluster.send(&format!("add k x{n}"));
+            cluster.wait(10 * MILLISECOND);
+        }
+        cluster.wait(2 * SECOND);
+        assert_eq!(cluster.ask("read k"), "open abc", "a full key takes no new fact");
+    }
+}
+
 /// Its peers hear from it all along, but gateways leave it out whenever its answers are late.
 #[test]
 fn nor_does_a_replica_whose_disk_is_steadily_slow() {
