@@ -8,6 +8,78 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### 9e96c2a
+The whole check ran once, by `verify/check 44000 7` on ten cores of its own, with the nodes' data on a disk that other work shared. It made 5,464,242 attempts. Of its 61 runs 56 held, none had a wrong answer, and none was repeated.
+The four timed runs ran side by side, and all of their late writes (P36) were sent in the same second, in which a sync beside the nodes took 0.85 s and the next 0.34 s. Each of those writes got 200.
+That is outside assumption T. A separate load that wrote heavily to the same disk was running then, and may have caused the stall.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 44000 | 195,866 | Held |  |
+| `clocks-followers` | 44001 | 178,085 | Held |  |
+| `clocks-groups` | 44002 | 197,172 | Held |  |
+| `hubs` | 44003 | 181,174 | Held |  |
+| `stuck-payments` | 44004 | 187,755 | Held |  |
+| `deck` | 44005 | 126,376 | Held |  |
+| `four-shards` | 44006 | 152,827 | Held |  |
+| `five-replicas` | 44007 | 128,898 | Held |  |
+| `fronts` | 44008 | 132,515 | Held |  |
+| `tls` | 44009 | 136,082 | Held |  |
+| `courtesy` | 44010 | 159,274 | **Timed**: 1 *adds-go-on* | The stall of the disk |
+| `courtesy-fronts` | 44011 | 108,709 | Held |  |
+| `outages` | 44012 | 167,728 | **Timed**: 25 *adds-go-on* | The stall of the disk |
+| `dead-shards` | 44013 | 210,818 | **Timed**: 74 *adds-go-on*, 6 *status* | The stall of the disk, after which `status` reported slow disks for 6 s |
+| `rush` | 44014 | 90,171 | Held |  |
+| `sick-disks` | 44015 | 79,602 | **Timed**: 27 *adds-go-on* | The stall of the disk |
+| `idle-disks` | 44016 | 51,004 | Held |  |
+| `upgrades` | 44017 | 122,056 | Held |  |
+| `volumes` | 44018 | 47,744 | Held |  |
+| `hostile` | 44019 | 73,907 | Held |  |
+| `overload` | 44020 | 134,329 | Held |  |
+| `busy-gateway` | 44021 | 37,617 | Held |  |
+| `passes` | 44022 | 69,875 | Held |  |
+| `full-disks` | 44023 | 60,737 | Held |  |
+| `large-carts` | 44024 | 115,712 | Held |  |
+| `large-carts-five` | 44025 | 97,417 | Held |  |
+| `recovery` | 44026 | 54,948 | Held |  |
+| `recovery-groups` | 44027 | 39,983 | Held |  |
+| `recovery-five` | 44028 | 43,381 | Held |  |
+| `stale-checkouts` | 44029 | 56,124 | Held |  |
+| `stale-checkouts-groups` | 44030 | 59,909 | Held |  |
+| `stale-survivors` | 44031 | 65,160 | Held |  |
+| `checkpoints` | 44032 | 60,683 | Held |  |
+| `aftermath` | 44033 | 35,734 | Held |  |
+| `new-provider` | 44034 | 47,913 | Held |  |
+| `backups` | 44035 | 60,038 | Held |  |
+| `bare-mounts` | 44036 | 11,083 | Held |  |
+| `throng` | 44037 | 19,074 | Held |  |
+| `strangers` | 44038 | 15,910 | Held |  |
+| `strangers-tls` | 44039 | 18,256 | Held |  |
+| `pages` | 44040 | 28,322 | Held |  |
+| `sluices` | 44041 | 28,405 | Held |  |
+| `auction` | 44042 | 23,306 | Held |  |
+| `chat` | 44043 | 37,096 | Held |  |
+| `ledger` | 44044 | 36,878 | Held |  |
+| `poll` | 44045 | 48,120 | Held |  |
+| `reach` | 44046 | 41,915 | Held |  |
+| `seats` | 44047 | 37,262 | Held |  |
+| `basket` | 44048 | 26,548 | Held |  |
+| `roads` | 44049 | 34,741 | Held |  |
+| `language` | 44050 | 64 | Held |  |
+| `cut-link` | 44051 | 44,651 | Held |  |
+| `stale-commands` | 44052 | 239,502 | Held |  |
+| `stale-commands-groups` | 44053 | 221,483 | Held |  |
+| `second-payments` | 44054 | 141,360 | Held |  |
+| `second-payments-groups` | 44055 | 171,663 | Held |  |
+| `silent-leaders` | 44056 | 71,352 | Held |  |
+| `surges` | 44057 | 71,956 | Held |  |
+| `backup-payments` | 44058 | 158,934 | **Trouble** | Seven of 24 `resolve` commands failed, since others had used up their challenges, which is [bug 290](bugs/290-resolves-refuse-one-another.md). Each cart had one charge |
+| `backup-payments-groups` | 44059 | 141,507 | Held |  |
+| `busy-carts` | 44060 | 27,531 | Held |  |
+
+A second load and checker ran a program that folds, takes, calls, seals, and merges under limits, while nodes were killed, paused, cut off and given empty disks. Its seven runs made 893,052 attempts, with no wrong answer.
+Trials of single shapes found that waves of folds of a large value take replicas to up to twelve times their `memory` (P51), and that a cart can stay frozen for 21 s after its shard is back from a long outage (P18).
+
 ### 2bdfbdb
 The whole check ran once, by `verify/check 43000 20` on 28 cores, with builds on the other four. It made 5,397,382 attempts. Of its 61 runs 59 held, none had a wrong answer, and none was repeated.
 Later commits change only tests, the simulator and documents.

@@ -818,3 +818,6 @@ The scripted cluster reports abandoned attempts after a node's other effects, an
 The tests of certificates took any report but `Called(1, None)` for success. A refused certificate is now reported as `Unreached`, so they demand a response.
 
 `odd_bodies_get_the_documented_answers` demanded a 400 for `{"\ud800": 1}`, although the language says that unknown fields are ignored ([291](bugs/291-name-that-is-no-text.md)). It now demands a 200, and also a 400 where such a name is a map's key or a variant, or is not JSON.
+
+Testers who had written none of it checked each change in this section, mostly by reading, and found each as strict as before or stricter. The three tests that plant `NobodyIsBehind` each failed when the code that it guards was broken.
+They noted three gaps. The simulator never breaks a call off, ignores `Abandon`, and cannot see a replica that is behind. And without the feature `sim`, `a_merge_that_was_told_full_does_not_land_on_…` may test nothing; `cargo test --workspace` has that feature.

@@ -16,6 +16,14 @@ They read the code, and showed what they found on real processes, with load and 
 | The fixes of `resolve` and `status` | `519b100` | Calls resolved among kills, and thousands of waiting workflows. | Holes in the fixes of 229, 251 and 252 |
 | The fixes of 270, 271, 230, 231 and 260 | `519b100` | Waves of large carts on slow links and starved cores. | A hole in the fix of 270 |
 | The last repairs, and 241 | `f10b619` | Shards that answer late and then die, and 9,130 keys with racing adds. | Two more holes in the fix of 229 |
+| The core, and every promise | `9e96c2a` | [The whole check](runs.md#9e96c2a). Seven runs of their own program, with 893,000 attempts under faults and no wrong answer. | [282](bugs/282-watermark-copies-large-outcomes.md), [284](bugs/284-frozen-until-the-next-look.md), [285](bugs/285-folds-grow-past-the-budget.md), [290](bugs/290-resolves-refuse-one-another.md) |
+| Clients and calls to services | `9e96c2a` | 112,000 requests beside `becalm run` under faults, and 159,000 on pipelines and streams that were reset. | [280](bugs/280-returning-replica-admits-facts.md), [291](bugs/291-name-that-is-no-text.md), [292](bugs/292-two-limits-on-a-head.md) |
+| The operator's tools | `9e96c2a` | Fourteen runs of lost anchors, backups and forced recoveries, which held. Five of `resolve` and `cancel` among faults, of which one had a wrong answer that was probably 281. | [281](bugs/281-clock-step-ends-the-wait-for-an-attempt.md), [293](bugs/293-blank-folder-keeps-the-wrong-identity.md) |
+| The fix of 7 | `0cdbf3d` | 101,000 requests and 55 forced recoveries, with no wrong answer. | [283](bugs/283-lost-race-takes-a-commit-for-each-key.md), which that fix had caused |
+| The fixes of 272, 273 and 248 | `0cdbf3d` | 289,000 folds while members caught up, and three audits, with no wrong answer. | [294](bugs/294-slow-replica-admits-facts.md) |
+| The fixes of 280 and 282 | `707c305` | Full keys under faults, and 7,000 folds of workflows that were suspended. | Two holes in the fix of 280 |
+| The fixes of 281 and 290 to 292 | `707c305` | Wrong clocks, replayed commands, and 3,000 odd bodies. | [295](bugs/295-broken-attempt-counts-as-over.md), and a hole in the fix of 292 |
+| The fixes of 293 to 295 | `a3af0ef` | Wrong starts, slow disks, and 5,900 checkouts under faults. | A hole in the fix of 295, and a bug that it had caused |
 
 **Every tester found something**, so more would find more. Nearly every group of fixes had a flaw that its author and a review on paper had missed.
 
@@ -24,7 +32,9 @@ They read the code, and showed what they found on real processes, with load and 
 - A response with a folded header, a byte order mark, or gzip that was not asked for never resolves its call.
 - An interrupted `cancel` does not name the workflows that went on by themselves. Cancelling 9,000 at once met an election four times of four, on a very busy machine.
 - After a forced recovery of a workflow's shard, a reservation that it has forgotten can become a fact at any later time.
-- A new leader with a fast clock may take an operator's answer before its predecessor's attempts have ended.
+- `cancel` does not say which state the operator saw. A workflow may pay and then err before the command arrives, and is then abandoned with no word of its call.
+- With syncs of 0.62 s a checkout took 11 to 15 s, which is twice what [bug 43](bugs/43-no-leader-on-slow-disks.md) records. After an outage of a shard of stock, its commits and releases may be as late as those of 284.
+- `becalm run` gives 400 for a map with the key `$serde_json::private::RawValue`, where a cluster gives 200. And HTTP/2 advertises a limit on a head that a client may count more strictly than the gateway does.
 - A fence that is dropped during a checkpoint, and a long request that is dropped from a full queue, get no receipt.
 - A step for one key that is never answered, on a shard that goes on answering others late, waits without a bound.
 - Once each, under a heavy load, a node took 15.9 s to drain, a cart was held for 25 s, and a node with 16 MiB of `memory` took 113.

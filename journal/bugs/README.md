@@ -4,7 +4,7 @@ One file for each bug that was known at commit 08985fa, or has been found since:
 Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
 there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), on [what had only been suspected](suspicions.md), and on [a second examination of the server](edge-review.md). Some numbers above 68 were never used.
 
-The fixes changed what nodes store and send, from format 12 to 17. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+The fixes changed what nodes store and send, from format 12 to 18. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
 
 ## Lost data and wrong answers that need no mistake by an operator
 | | Bug | State |
