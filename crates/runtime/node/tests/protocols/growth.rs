@@ -84,6 +84,20 @@ fn a_wave_of_workflows_that_seal_or_read_large_keys_stays_within_the_budget() {
     }
 }
 
+/// Those ahead of it might each keep their room while they waited for its key.
+#[test]
+fn a_workflow_that_holds_a_seal_already_is_the_first_to_get_room() {
+    let mut cluster = with_large_keys(&SEALING, 30_000);
+    assert_eq!(cluster.ask(&format!("add large {}", "x".repeat(30_000))), "Done");
+    cluster.disconnect(&SETS, &FLOWS);
+    let holder = cluster.send("buy small,large 1");
+    stalled_wave(&mut cluster);
+    cluster.wait(SECOND / 2);
+    end_stall(&mut cluster);
+    assert_eq!(cluster.answer(holder), "Done");
+    assert!(cluster.calls.len() < 2 * KEYS / 3, "it came after {} others", cluster.calls.len());
+}
+
 /// Folds one key twice, and says whether it found what the first fold had left.
 static FOLDING: Program = role(
     1,

@@ -12,7 +12,11 @@ impl Scheduler {
     pub(super) fn step_answered(&mut self, cx: &mut Context, id: WorkflowId, outcome: Outcome) {
         match self.running.get(&id).and_then(|workflow| workflow.room_needed_for(&outcome)) {
             Some(room) if !self.awaiting_room.is_empty() || !self.has_room_for(cx.env, room) => {
-                self.awaiting_room.push_back(id);
+                // Those ahead of it could each keep their room while they waited for its key.
+                match self.running[&id].holds_a_seal() {
+                    true => self.awaiting_room.push_front(id),
+                    false => self.awaiting_room.push_back(id),
+                }
                 self.with(cx, id, |workflow, _, _| workflow.wait_for_room(room));
             }
             room => self.with(cx, id, |workflow, cx, shared| {

@@ -29,6 +29,10 @@ impl Workflow {
         Some(GROWTH * bytes).filter(|&room| may_wait && room > OVERHEAD)
     }
 
+    pub fn holds_a_seal(&self) -> bool {
+        self.obligations.holds().any(|taken_at| self.obligations.is_seal(taken_at))
+    }
+
     pub fn wait_for_room(&mut self, room: usize) {
         covered("workflow waited for room to grow");
         let State::Working { step, .. } = self.state else { unreachable!("only a step that was answered needs room") };
