@@ -815,6 +815,8 @@ The scripted cluster reports abandoned attempts after a node's other effects, an
 
 `an_answer_is_not_taken_for_a_call_that_is_still_retried` left the old leader dead, and [an answer is now refused](bugs/295-broken-attempt-counts-as-over.md) until that is back. It starts the old leader again a second before the same two commands, and also asserts that no attempt is listed as open.
 
+The four tests that use `with_a_refused_fact` run only with the feature `sim`, without which they have no fact to vet.
+
 The tests of certificates took any report but `Called(1, None)` for success. A refused certificate is now reported as `Unreached`, so they demand a response.
 
 `odd_bodies_get_the_documented_answers` demanded a 400 for `{"\ud800": 1}`, although the language says that unknown fields are ignored ([291](bugs/291-name-that-is-no-text.md)). It now demands a 200, and also a 400 where such a name is a map's key or a variant, or is not JSON.

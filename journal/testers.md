@@ -24,6 +24,7 @@ They read the code, and showed what they found on real processes, with load and 
 | The fixes of 280 and 282 | `707c305` | Full keys under faults, and 7,000 folds of workflows that were suspended. | Two holes in the fix of 280 |
 | The fixes of 281 and 290 to 292 | `707c305` | Wrong clocks, replayed commands, and 3,000 odd bodies. | [295](bugs/295-broken-attempt-counts-as-over.md), and a hole in the fix of 292 |
 | The fixes of 293 to 295 | `a3af0ef` | Wrong starts, slow disks, and 5,900 checkouts under faults. | A hole in the fix of 295, and a bug that it had caused |
+| The fixes of 283 to 285, and the last repairs | `f4de7af` | 11,500 folds and 14,700 merges and seals under faults, and `resolve` after six kinds of fault. | A long wait that the fix of 285 had caused |
 
 **Every tester found something**, so more would find more. Nearly every group of fixes had a flaw that its author and a review on paper had missed.
 
@@ -34,6 +35,7 @@ They read the code, and showed what they found on real processes, with load and 
 - After a forced recovery of a workflow's shard, a reservation that it has forgotten can become a fact at any later time.
 - `cancel` does not say which state the operator saw. A workflow may pay and then err before the command arrives, and is then abandoned with no word of its call.
 - With syncs of 0.62 s a checkout took 11 to 15 s, which is twice what [bug 43](bugs/43-no-leader-on-slow-disks.md) records. After an outage of a shard of stock, its commits and releases may be as late as those of 284.
+- Workflows that each hold a seal, and then merge into each other's frozen keys, may still wait long for room, since all go to the front of its queue.
 - `becalm run` gives 400 for a map with the key `$serde_json::private::RawValue`, where a cluster gives 200. And HTTP/2 advertises a limit on a head that a client may count more strictly than the gateway does.
 - A fence that is dropped during a checkpoint, and a long request that is dropped from a full queue, get no receipt.
 - A step for one key that is never answered, on a shard that goes on answering others late, waits without a bound.

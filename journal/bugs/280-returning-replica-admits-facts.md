@@ -35,4 +35,4 @@ That ends with the repair of the keys that filled, and so lasts for as long as t
 An attack on paper found most of the ways, above, for the hint to be missing. It found no way to lose data. In the tester's script, on real processes, all 30,910 adds after the three restarts now got 413. So did all 2,161 merges of several facts in the second tester's.
 
 That tester also found that a merge which was sent again, around a coordinator, went to a replica that had come back meanwhile, with no check. That resend now adds no replica that is behind. `nor_does_it_admit_an_add_that_was_under_way_…` failed before.
-Under random faults, 4 to 6 merges in 85,000 requests still passed a limit with one shard, where about 1,500 had. With four shards, and so coordinators, 64 did before this last repair.
+Under random faults, 4 to 6 merges in 85,000 requests still passed a limit with one shard, where about 1,500 had. With four shards, and so coordinators, 64 did before this last repair, and 2 in 44,800 after it. Those were not traced.

@@ -12,7 +12,7 @@ The replicas reported the frozen keys within 2 s, but the leader found them lock
 If a reported key's lock is changing and its owner is suspended, the leader looks at that owner at once, unless it is short of memory for workflows. Then the next report, or the usual look, does it.
 
 ## Test
-`keys_do_not_stay_frozen_until_the_next_look_…`, in `protocols/owing.rs`, failed before. The tester's script takes a quarter of an hour, and was not run again.
+`keys_do_not_stay_frozen_until_the_next_look_…`, in `protocols/owing.rs`, failed before. Another tester ran the script again, and the longest wait was 1.4 s.
 
 ## Cost
 While replicas can report a key but do not hear its leader, its owner is looked at with each report. Such looks are charged like any other. That is reasoned, and not measured.

@@ -19,4 +19,5 @@ An outcome for which there was no room crosses the network twice, and its record
 
 ## Review
 A tester of the fix found that it had caused a long wait. A workflow that held a seal queued for room behind others, each of which then kept its room for 3 s while it waited for that key. The key stayed frozen for 40 s with every node up.
-A workflow that holds a seal now goes to the front of that queue, for a read or a further seal too. It can still wait 3 s. `a_workflow_that_holds_a_seal_already_is_the_first_to_get_room` failed before.
+A workflow that holds a seal now goes to the front of that queue, for a read or a further seal too. `a_workflow_that_holds_a_seal_already_is_the_first_to_get_room` failed before.
+In twelve more of the tester's waves the slowest request then took 8.5 s, where it had taken 3.9 s before this bug was fixed at all. 11,511 folds under faults were each applied once.

@@ -85,6 +85,30 @@ On mostly checkouts the median rose by 1%, which is less than the runs differ am
 Both commits missed the limits on latency at 140,000/s in their noisy run, and `08985fa` in a quiet one too; **`f10b619b` missed once on mostly checkouts while the host was quiet**, with a checkout p99 of 126 ms where the limit is 100, and we did not look for the cause.
 The one change to the runtime since then is in how `resolve` is refused, which no request reaches.
 
+## All the fixes up to `f4de7af0`
+These runs are as short as those above, and each commit ran with its own generator. None broke a promise. The p99 leaves out checkouts, which have their own column.
+The host kept the machine's cores waiting for 3.5 s in all in the first run of `08985fa`, and for under 2 s in each of the other five. Every run is counted.
+
+```sh
+$short --rate 100000 140000
+$short --rate 15000 -- --traffic checkout-heavy
+```
+
+| traffic | commit | passed | CPU µs a request | of which gateways | of which checkout nodes | p99, ms | checkout p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| standard, 100,000/s | `08985fa` | 3 | 56.0 (54.0–58.8) | 21.6 (20.1–23.7) | 13.1 (12.3–13.3) | 6.0 (5.8–6.4) | 26 (20–28) |
+| | `f4de7af0` | 3 | 56.9 (56.7–60.9) | 22.3 (22.3–26.3) | 12.6 (12.0–12.6) | 6.1 (6.0–7.7) | 26 (25–38) |
+| standard, 140,000/s | `08985fa` | 2 | 46.5 (44.5–47.4) | 21.4 (19.6–22.9) | 8.3 (8.2–8.4) | 9.2 (6.9–30) | 44 (35–65) |
+| | `f4de7af0` | 3 | 46.0 (45.3–46.9) | 21.2 (20.8–21.2) | 8.5 (8.5–8.5) | 9.3 (7.7–11) | 45 (40–55) |
+| mostly checkouts, 15,000/s | `08985fa` | 2 | 315 (284–337) | 51.8 (46.1–59.4) | 117 (104–125) | 5.6 (4.6–5.9) | 46 (36–121) |
+| | `f4de7af0` | 3 | 331 (327–333) | 55.3 (54.5–55.6) | 127 (127–128) | 5.6 (5.3–5.6) | 76 (64–78) |
+
+On the standard traffic the median CPU rose by 1.5% at 100,000/s and fell by 1% at 140,000/s. Both are less than the runs differ among themselves, so three runs neither confirm nor rule out the 4% that `f10b619b` showed.
+**On mostly checkouts the checkout nodes use 9% more CPU**, and every run of the new commit used more there than every run of the old. The whole service's median rose by 5%, which is within the range of the old commit's runs.
+**On that traffic the median checkout p99 rose from 46 ms to 76**, where the limit is 100. Every run of the new commit was slower by that measure than the two runs of the old that passed, though faster than the one that missed. We did not find out which fixes account for either rise.
+`f4de7af0` passed every time. `08985fa` missed twice, both in its first run: at 140,000/s with a p99 of 30 ms where the limit is 20, and on mostly checkouts with a checkout p99 of 121 ms.
+The one change to the runtime since then is the order in which workflows get room, when memory is short.
+
 ## Catching up on an emptied disk
 `e0987a75` is from before [the third lap](07-workflows-pass-a-limit.md) and [the undo records](210-half-a-snapshot-counts-twice.md). It took turns with `0c4941e2`, which has other fixes too.
 In each run one replica of each role lost its disk, under load. We timed it from its new process id in `cluster.json` until its `/ready` succeeded, asking about every 50 ms. All six runs passed, and none broke a promise.
