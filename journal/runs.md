@@ -8,6 +8,82 @@ Two or three runs shared four cores, on a machine whose other cores and disk wer
 Every run that was started is here, with the latest commit first. A *trouble* is something that a fault expected of the nodes, and did not find.
 The tables for 6f9c025 and the one after it were made with the checker's script by an author of the fixes.
 
+### 402a1a4
+The whole check ran once, by `verify/check 45000 16` on 24 cores of its own, with the nodes' data on a tmpfs. The simulator ran on the machine's other eight cores.
+It made 5,464,376 attempts. Of its 61 runs 60 held, none had a wrong answer or a timed finding, and none was repeated.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 45000 | 189,884 | Held |  |
+| `clocks-followers` | 45001 | 181,146 | Held |  |
+| `clocks-groups` | 45002 | 200,251 | Held |  |
+| `hubs` | 45003 | 171,090 | Held |  |
+| `stuck-payments` | 45004 | 189,837 | Held |  |
+| `deck` | 45005 | 124,252 | Held |  |
+| `four-shards` | 45006 | 158,182 | Held |  |
+| `five-replicas` | 45007 | 124,245 | Held |  |
+| `fronts` | 45008 | 131,385 | Held |  |
+| `tls` | 45009 | 130,658 | Held |  |
+| `courtesy` | 45010 | 146,208 | Held |  |
+| `courtesy-fronts` | 45011 | 99,822 | Held |  |
+| `outages` | 45012 | 162,160 | Held |  |
+| `dead-shards` | 45013 | 217,692 | Held |  |
+| `rush` | 45014 | 82,887 | Held |  |
+| `sick-disks` | 45015 | 83,087 | **Trouble** | Two of ten checkouts got 504, 503 and 503 after an election on very slow disks, as in [bug 240](bugs/240-slow-commits-fill-a-small-leader.md) (P49). Both were confirmed once the disks were well |
+| `idle-disks` | 45016 | 68,166 | Held |  |
+| `upgrades` | 45017 | 115,244 | Held |  |
+| `volumes` | 45018 | 45,943 | Held |  |
+| `hostile` | 45019 | 81,732 | Held |  |
+| `overload` | 45020 | 127,325 | Held |  |
+| `busy-gateway` | 45021 | 38,473 | Held |  |
+| `passes` | 45022 | 66,646 | Held |  |
+| `full-disks` | 45023 | 56,478 | Held |  |
+| `large-carts` | 45024 | 109,548 | Held |  |
+| `large-carts-five` | 45025 | 95,497 | Held |  |
+| `recovery` | 45026 | 54,452 | Held |  |
+| `recovery-groups` | 45027 | 41,749 | Held |  |
+| `recovery-five` | 45028 | 41,968 | Held |  |
+| `stale-checkouts` | 45029 | 54,333 | Held |  |
+| `stale-checkouts-groups` | 45030 | 62,985 | Held |  |
+| `stale-survivors` | 45031 | 60,602 | Held |  |
+| `checkpoints` | 45032 | 58,781 | Held |  |
+| `aftermath` | 45033 | 33,113 | Held |  |
+| `new-provider` | 45034 | 48,872 | Held |  |
+| `backups` | 45035 | 56,659 | Held |  |
+| `bare-mounts` | 45036 | 9,831 | Held |  |
+| `throng` | 45037 | 20,687 | Held |  |
+| `strangers` | 45038 | 17,546 | Held |  |
+| `strangers-tls` | 45039 | 18,664 | Held |  |
+| `pages` | 45040 | 30,061 | Held |  |
+| `sluices` | 45041 | 30,065 | Held |  |
+| `auction` | 45042 | 24,098 | Held |  |
+| `chat` | 45043 | 33,208 | Held |  |
+| `ledger` | 45044 | 34,121 | Held |  |
+| `poll` | 45045 | 41,008 | Held |  |
+| `reach` | 45046 | 37,645 | Held |  |
+| `seats` | 45047 | 36,787 | Held |  |
+| `basket` | 45048 | 31,168 | Held |  |
+| `roads` | 45049 | 33,719 | Held |  |
+| `language` | 45050 | 64 | Held |  |
+| `cut-link` | 45051 | 41,154 | Held |  |
+| `stale-commands` | 45052 | 239,128 | Held |  |
+| `stale-commands-groups` | 45053 | 242,077 | Held |  |
+| `second-payments` | 45054 | 177,861 | Held |  |
+| `second-payments-groups` | 45055 | 188,357 | Held |  |
+| `silent-leaders` | 45056 | 77,394 | Held |  |
+| `surges` | 45057 | 74,982 | Held |  |
+| `backup-payments` | 45058 | 144,373 | Held |  |
+| `backup-payments-groups` | 45059 | 141,701 | Held |  |
+| `busy-carts` | 45060 | 27,325 | Held |  |
+
+On the same commit the simulator ran 109,000 fresh seeds, from 38000000: 40,000 of Quillmart, 10,000 of each of the six other examples, and 3,000 of each of `limits`, `shop` and `several_keys`. Most programs also had 20 or 66 seeds of overload.
+Two failed, and neither with a wrong answer. Later commits change only documents, and add one expected failure.
+
+| Program | Seed | Broken promise | Verdict |
+| --- | --- | --- | --- |
+| `quillmart` | 38034597 | Only a recovery with no intact replica stops every call | A new bug, [296](bugs/296-founder-forgets-an-intact-survivor.md) |
+| `chat`, overload | 253337 | A surge leaves most of the capacity: 64%, where 70% is asked | The same symptom as seed 246678, under [92](bugs/92-surge-starves-some-requests.md). It was not diagnosed |
+
 ### 9e96c2a
 The whole check ran once, by `verify/check 44000 7` on ten cores of its own, with the nodes' data on a disk that other work shared. It made 5,464,242 attempts. Of its 61 runs 56 held, none had a wrong answer, and none was repeated.
 The four timed runs ran side by side, and all of their late writes (P36) were sent in the same second, in which a sync beside the nodes took 0.85 s and the next 0.34 s. Each of those writes got 200.

@@ -4,7 +4,7 @@
 
 ## How it showed
 The check of the promises found it, in `sick-disks` with seed 42015. After an election with syncs of 0.62 s, one of ten checkouts got 504, 503 and 503. [Bug 43](43-no-leader-on-slow-disks.md#refusals-after-the-election) had foreseen it.
-The next check, with seed 43015, failed in the same way, for four of the ten.
+The next check, with seed 43015, failed in the same way, for four of the ten. So did a later one, with seed 45015, for two.
 
 ## Cause
 At that speed a checkout takes about 6 s, and the election's backlog comes on top. A node of 16 MiB has 4 MiB for them, which about 360 fill. They are waiting for commits, so they are not suspended.

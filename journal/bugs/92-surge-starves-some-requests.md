@@ -45,4 +45,4 @@ By reading, a workflow's step at a node that also serves HTTP now has a smaller 
 
 ## A further case
 The last search of fresh seeds found one of 66 overload seeds of `chat`, 246678, that keeps 67% of the capacity, where 70% is asked. Two kinds of request fall to just over half of their rate, while the other two double.
-It is filed here for its symptom: its cause is unknown, and no fix has been tried. `a_surge_of_chat_leaves_most_of_each_kind_of_request`, in `sim-tests/tests/overload.rs`, is expected to fail.
+A later search found 253337, which keeps 64%. It is filed here for its symptom: its cause is unknown, and no fix has been tried. `a_surge_of_chat_leaves_most_of_each_kind_of_request`, in `sim-tests/tests/overload.rs`, is expected to fail.
