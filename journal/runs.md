@@ -84,6 +84,10 @@ Two failed, and neither with a wrong answer. Later commits change only documents
 | `quillmart` | 38034597 | Only a recovery with no intact replica stops every call | A new bug, [296](bugs/296-founder-forgets-an-intact-survivor.md) |
 | `chat`, overload | 253337 | A surge leaves most of the capacity: 64%, where 70% is asked | The same symptom as seed 246678, under [92](bugs/92-surge-starves-some-requests.md). It was not diagnosed |
 
+The 69 reproductions that came with the first 68 bugs were each run once on this commit, and 67 found nothing. That of [67](bugs/67-draining-gateway-breaks-requests.md) had one broken request in 15,239, which fits the known issue.
+That of [43](bugs/43-no-leader-on-slow-disks.md) also failed. A leader had been elected, but the script counts only checkouts that are confirmed at their first attempt, and with syncs of 0.62 s none was.
+With repeats, they took 12 to 15 s, which is past one attempt's 10 s. That was the same, to a tenth of a second, on `591b265`, `9e96c2a` and this commit, in two runs each.
+
 ### 9e96c2a
 The whole check ran once, by `verify/check 44000 7` on ten cores of its own, with the nodes' data on a disk that other work shared. It made 5,464,242 attempts. Of its 61 runs 56 held, none had a wrong answer, and none was repeated.
 The four timed runs ran side by side, and all of their late writes (P36) were sent in the same second, in which a sync beside the nodes took 0.85 s and the next 0.34 s. Each of those writes got 200.

@@ -34,7 +34,7 @@ They read the code, and showed what they found on real processes, with load and 
 - An interrupted `cancel` does not name the workflows that went on by themselves. Cancelling 9,000 at once met an election four times of four, on a very busy machine.
 - After a forced recovery of a workflow's shard, a reservation that it has forgotten can become a fact at any later time.
 - `cancel` does not say which state the operator saw. A workflow may pay and then err before the command arrives, and is then abandoned with no word of its call.
-- With syncs of 0.62 s a checkout took 11 to 15 s, which is twice what [bug 43](bugs/43-no-leader-on-slow-disks.md) records. After an outage of a shard of stock, its commits and releases may be as late as those of 284.
+- With syncs of 0.62 s a checkout [takes 12 to 15 s](runs.md#402a1a4), which is twice what [bug 43](bugs/43-no-leader-on-slow-disks.md) records. We do not know why. After an outage of a shard of stock, its commits and releases may be as late as those of 284.
 - Workflows that each hold a seal, and then merge into each other's frozen keys, may still wait long for room, since all go to the front of its queue.
 - `becalm run` gives 400 for a map with the key `$serde_json::private::RawValue`, where a cluster gives 200. And HTTP/2 advertises a limit on a head that a client may count more strictly than the gateway does.
 - A fence that is dropped during a checkpoint, and a long request that is dropped from a full queue, get no receipt.
