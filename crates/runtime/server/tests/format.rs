@@ -17,7 +17,7 @@ const CRATES: [&str; 3] = ["data", "node", "server"];
 const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
 
 /// What is encoded by hand: a file, and names in it.
-const BY_HAND: [(&str, &[&str]); 23] = [
+const BY_HAND: &[(&str, &[&str])] = &[
     ("data/src/collections.rs", &["encode"]),
     ("data/src/encoding.rs", &["encode"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
@@ -36,7 +36,8 @@ const BY_HAND: [(&str, &[&str]); 23] = [
     ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
     ("node/src/crdt/stored_value.rs", &["split"]),
     ("node/src/crdt/reservations.rs", &["key_of"]),
-    ("node/src/wire/mod.rs", &["close_packet", "frozen", "reopened", "SealPayload", "encode", "decode"]),
+    ("node/src/wire/header.rs", &["close_packet"]),
+    ("node/src/wire/replica.rs", &["frozen", "reopened", "SealPayload", "encode", "decode"]),
     ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
     ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
     ("server/src/disk/segment.rs", &["path", "record", "checksum"]),

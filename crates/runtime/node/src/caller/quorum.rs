@@ -7,6 +7,7 @@
 //! data. So a key never has more facts than its limit times its replicas.
 
 mod judging;
+mod replies;
 mod rereading;
 mod reserving;
 
@@ -15,14 +16,11 @@ use std::mem::replace;
 pub use reserving::Reserver;
 
 use super::peers::Peers;
-use super::{Merger, Probe, Purpose, Responder, SubRequestStatus};
+use super::{Merger, Probe, Responder};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{
-    CorrelationId, Decider, Forwarded, FromReplica, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers,
-    ToReplica,
-};
-use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Reserved, Shard, TableId, Time};
+use crate::wire::{CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Phase, Suppliers, ToReplica};
+use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
 pub struct Quorum {
     shard: Shard,
@@ -348,120 +346,6 @@ impl Quorum {
                 env.outbox.send(node, &message);
             }
         }
-    }
-
-    fn count_reply(
-        &mut self,
-        env: &mut Env,
-        correlation_id: CorrelationId,
-        from: &Responder,
-        reply: FromReplica,
-    ) -> SubRequestStatus {
-        if self.learn_incarnations(from) & self.suppliers != 0 {
-            self.start_again(env, correlation_id);
-        }
-        if from.header.incarnations[from.replica_index] != self.incarnations[from.replica_index] {
-            covered("reply from an ended incarnation");
-            return SubRequestStatus::Waiting;
-        }
-        if correlation_id.round != self.round {
-            return SubRequestStatus::Waiting;
-        }
-        let voter = 1 << from.replica_index;
-        match (reply, &self.stage) {
-            (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
-            (FromReplica::Facts(_, facts), Stage::Merge { .. } | Stage::Reserve { .. }) => {
-                self.fill_those_that_wait(env, correlation_id, voter, facts);
-                return SubRequestStatus::Waiting;
-            }
-            (_, &Stage::Reserve { reserver, forced }) => {
-                return self.handle_reserve_reply(env, correlation_id, (reserver, forced), voter, reply);
-            }
-            (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
-            (FromReplica::Outdated, _) if self.is_claim() => {
-                return self.end_reservation(Reserved::Void);
-            }
-            (FromReplica::Outdated, Stage::Fence { .. }) => self.send(env, correlation_id, voter),
-            // A key is sealed only once, so one replica can tell whose seal it is. That is no vote for a fence, which the
-            // other replicas might answer alone.
-            (
-                FromReplica::Stored(Phase::SEALED),
-                Stage::Probe(Probe { purpose: Purpose::Confirm { .. } | Purpose::Fence, .. }),
-            ) => {
-                self.post(env, correlation_id, voter, ToReplica::Read);
-                return SubRequestStatus::Waiting;
-            }
-            (
-                FromReplica::Final(_, payload),
-                &Stage::Probe(Probe { purpose: Purpose::Confirm { decision }, token, .. }),
-            ) => {
-                let seal = SealPayload::decode(payload);
-                let is_own = seal.token == token && decision.is_none_or(|it| it == seal.decision);
-                return SubRequestStatus::Done(if is_own { Outcome::Sealed } else { Outcome::HoldLost });
-            }
-            (FromReplica::Changed | FromReplica::Waiting | FromReplica::Outdated, _)
-            | (FromReplica::Final(..), Stage::SealDecision { .. } | Stage::FenceRepair { .. })
-            | (FromReplica::Final(..), Stage::Probe(Probe { purpose: Purpose::Reopen | Purpose::EndDoubt, .. })) => {
-                return SubRequestStatus::Waiting;
-            }
-            // The merge itself will find out what becomes of facts that a sealed or a frozen key is sent.
-            (FromReplica::Final(..), Stage::Check { .. }) => {
-                return self.end_check(env, correlation_id, false);
-            }
-            (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
-            (FromReplica::Room(phase) | FromReplica::Full(phase, _), Stage::Check { .. }) => {
-                self.learn_phase(phase);
-                self.votes |= voter;
-                self.flagged |= if let FromReplica::Full(..) = reply { voter } else { 0 };
-            }
-            (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
-            (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
-            (FromReplica::Final(facts, payload), _) => {
-                let unsealed = (self.votes | self.frozen | self.flagged) & !voter;
-                self.handle_sealed(voter, facts, payload);
-                self.write_seal_back(env, correlation_id, unsealed);
-            }
-            (FromReplica::Frozen(phase), _) => {
-                self.frozen |= voter;
-                self.frozen_at = self.frozen_at.max(phase);
-                self.send(env, correlation_id, !self.asked);
-            }
-            (FromReplica::Stored(Phase::SEALED), Stage::Probe(_)) => {
-                covered("sealed key not reopened");
-                return SubRequestStatus::Done(Outcome::Sealed);
-            }
-            (FromReplica::Stored(phase), Stage::Probe(_)) => {
-                self.probed = self.probed.max(phase);
-                self.votes |= voter;
-            }
-            (FromReplica::Stored(phase), Stage::SealDecision { phase: Phase::SEALED, .. })
-                if phase != Phase::SEALED =>
-            {
-                self.flagged |= voter
-            }
-            (FromReplica::Stored(phase), Stage::Merge { .. } | Stage::ReadRepair | Stage::SealDecision { .. }) => {
-                self.learn_phase(phase);
-                self.votes |= voter;
-            }
-            (FromReplica::Stored(_), Stage::FenceRepair { .. }) => self.votes |= voter,
-            (FromReplica::Room(_), Stage::Merge { forced: false })
-                if !matches!(self.merger, Some(Merger::Forwarder(_))) =>
-            {
-                covered("better value forced into a key past its limit");
-                self.force(env, correlation_id, voter);
-            }
-            (FromReplica::Full(phase, vouched), Stage::Merge { .. }) => {
-                self.learn_phase(phase);
-                self.vouched |= vouched;
-                self.flagged |= voter;
-            }
-            (FromReplica::Facts(phase, facts), Stage::Read | Stage::Fence { .. }) => {
-                self.learn_phase(phase);
-                self.gather(voter, facts);
-            }
-            _ => return SubRequestStatus::Waiting,
-        }
-        self.judge(env, correlation_id)
     }
 
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {

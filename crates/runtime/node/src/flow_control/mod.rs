@@ -4,16 +4,12 @@
 //! a shard's credits. Whatever has begun is charged to one account of [`Memory`]. Both serve the smallest share first,
 //! and drop from the largest.
 
-mod congestion;
 mod grant;
 mod memory;
 mod queue;
 mod room;
-pub(crate) mod services;
-mod unanswered;
 
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
 pub(crate) use room::{Charge, Room};
-pub use services::BYTES_PER_PLACE;

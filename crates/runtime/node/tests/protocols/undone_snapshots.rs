@@ -106,7 +106,7 @@ fn a_founder_with_no_log_keeps_each_counter_that_it_had_fetched_whole() {
 #[test]
 fn a_hold_that_had_been_settled_is_not_settled_again() {
     let commit_unheard = |cluster: &mut Cluster| {
-        cluster.disconnect(&UNITS, &crate::FLOWS);
+        cluster.disconnect(&UNITS, &crate::cluster::FLOWS);
         cluster.stuck = None;
         cluster.wait(10 * SECOND);
         increment::<12>(cluster);
@@ -231,7 +231,7 @@ fn a_copy_that_begins_again_takes_the_place_of_the_first_once_it_has_come_as_far
 fn of_two_replicas_with_no_log_the_one_that_has_fetched_more_founds_the_group() {
     let shard @ [.., behind, ahead] = [6, 7, 8, 10, 11];
     let recover = |groups: u8, packets, lost: &[NodeId]| {
-        let roles = vec![vec![crate::SETS.into()], vec![crate::FLOWS.into()], vec![shard.into()]];
+        let roles = vec![vec![crate::cluster::SETS.into()], vec![crate::cluster::FLOWS.into()], vec![shard.into()]];
         let mut cluster = Cluster::with_shards(groups.into(), roles);
         increment::<40>(&mut cluster);
         increment_a_later_counter_too(&mut cluster);
@@ -278,7 +278,7 @@ fn a_fold_is_applied_once(setback: Setback) {
         cluster.quiesce();
     };
     let fold_unheard = |cluster: &mut Cluster| {
-        cluster.disconnect(&UNITS, &crate::FLOWS);
+        cluster.disconnect(&UNITS, &crate::cluster::FLOWS);
         COUNTERS.iter().for_each(|key| _ = cluster.send(&format!("say {key} 1")));
         cluster.wait(SECOND);
         increment::<12>(cluster);
@@ -324,7 +324,7 @@ fn nothing_is_put_back_over_a_log_that_has_taken_the_place_of_the_snapshot() {
 #[test]
 fn a_member_that_is_elected_during_its_snapshot_gives_one_to_the_follower_that_it_needs() {
     let shard @ [first, second, third, fourth, fifth] = [6, 7, 8, 10, 11];
-    let roles = vec![vec![crate::SETS.into()], vec![crate::FLOWS.into()], vec![shard.into()]];
+    let roles = vec![vec![crate::cluster::SETS.into()], vec![crate::cluster::FLOWS.into()], vec![shard.into()]];
     let mut cluster = Cluster::with_shards(1, roles);
     cluster.tune = Some(|tuning| tuning.retained_bytes = 0);
     shard.into_iter().for_each(|node| cluster.start(node));

@@ -7,8 +7,8 @@
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
 
+use becalm_node::BYTES_PER_PLACE;
 use becalm_node::UNKNOWN_BODY;
-use becalm_node::flow_control::BYTES_PER_PLACE;
 use http_body_util::{BodyExt, Limited};
 use hyper::Response;
 use hyper::body::{Body, Incoming};

@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::Scheduler;
+use crate::calls::services::{BYTES_PER_PLACE, Ticket};
 use crate::env::Env;
-use crate::flow_control::services::{BYTES_PER_PLACE, Ticket};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::{Micros, SECOND, StepId, Time, WorkflowId};

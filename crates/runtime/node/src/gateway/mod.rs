@@ -4,13 +4,18 @@
 //! The gateway's one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has
 //! answered recently, and a request that has sent a write is never refused, since a late copy may still land.
 
+mod isolation;
+mod reopenings;
+
 use std::collections::BinaryHeap;
 use std::rc::Rc;
+
+pub use isolation::Isolation;
+use reopenings::Reopenings;
 
 use crate::caller::{Account, Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
-use crate::reopenings::Reopenings;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,

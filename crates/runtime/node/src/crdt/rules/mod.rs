@@ -13,17 +13,18 @@
 //! rules. Jobs wait for room. A backlog that is over its half forgets *what* has changed in the keys that it has, and
 //! spills other keys to the store. So rules never have a write refused, however far behind they are.
 //!
-//! A job does not wait for a [silent](super::rule_targets) shard. Its key is marked as *owing*, and is run whole once a
+//! A job does not wait for a [silent](targets) shard. Its key is marked as *owing*, and is run whole once a
 //! shard that was silent has answered.
+
+mod delta;
+mod run;
+mod spilled;
+mod sweep;
+mod targets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::delta::{Delta, ENTRY_BYTES};
 use super::large::LargeValues;
-use super::rule_run::{Effort, Run, write_bytes};
-use super::rule_sweep::Sweep;
-use super::rule_targets::{News, Number, Targets};
-use super::spilled::SpilledKeys;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::Holder;
@@ -31,6 +32,11 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Space, split};
 use crate::storage::{Disk, Meta};
 use crate::{Bytes, Derived, Facts, FactsRef, Rule, RuleInput, Time};
+use delta::{Delta, ENTRY_BYTES};
+use run::{Effort, Run, write_bytes};
+use spilled::SpilledKeys;
+use sweep::Sweep;
+use targets::{News, Number, Targets};
 
 /// The place of a rule among those of its role.
 type RuleIndex = usize;

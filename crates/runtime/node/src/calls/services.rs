@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use super::Queue;
 use super::congestion::Congestion;
 use super::unanswered::Unanswered;
 use crate::clocks::{SureDeadline, SureTime};
+use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
 use crate::{ATTEMPT_LIMIT, Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
 

@@ -1,0 +1,6 @@
+//! Calls to external services: how many may be open, which may still be, and which secrets they may carry.
+
+mod congestion;
+pub mod credentials;
+pub mod services;
+mod unanswered;

@@ -1,0 +1,181 @@
+//! How a replica answers a caller's request for one key.
+
+use super::{MergeResult, NEW, Replica, Source, StoredValue, has_at_least};
+use crate::env::Env;
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::Disk;
+use crate::storage::key::Key;
+use crate::wire::{CorrelationId, FromReplica, KeyRef, Message, Phase, SealPayload, ToReplica};
+use crate::{FencingToken, NodeId, Seen, TableKind};
+
+impl Replica {
+    /// Handles a caller's request for one key. A replica that is catching up applies new writes, but acknowledges none.
+    pub fn serve(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        is_catching_up: bool,
+        (to, correlation_id): (NodeId, CorrelationId),
+        key: KeyRef,
+        request: ToReplica,
+    ) {
+        let Some(TableKind::Lattice { limit }) = env.table(key.table).map(|table| table.kind) else { return };
+        let key = disk.keys.lattice(key.table, key.key);
+        if !disk.keys.owns(&key) {
+            return;
+        }
+        if disk.lacks_room_for(
+            &key,
+            !matches!(request, ToReplica::Read | ToReplica::Watch { .. } | ToReplica::Subscribe { .. }),
+        ) {
+            return covered("heavy value waited for a checkpoint");
+        }
+        let (request, is_claim) = match request {
+            ToReplica::Claim { founding, .. } | ToReplica::Reserve { forced: Some((_, founding)), .. }
+                if founding != self.reservations.founding =>
+            {
+                return env.outbox.send_durably(to, &Message::FromReplica(correlation_id, FromReplica::Outdated));
+            }
+            ToReplica::Claim { facts, suppliers, .. } => (ToReplica::Merge { facts, suppliers }, true),
+            _ => (request, false),
+        };
+        if !matches!(
+            request,
+            ToReplica::Merge { .. }
+                | ToReplica::Check { .. }
+                | ToReplica::Reserve { .. }
+                | ToReplica::HasReserved { .. }
+        ) {
+            self.large.write_back(&mut disk.cache, &key);
+        }
+        let (mut full, mut merged) = (false, MergeResult::Unchanged);
+        match request {
+            ToReplica::Merge { facts, suppliers } => {
+                // The last incarnation may have said that the key was full. It is full here again only once this
+                // replica has the copies of all its peers.
+                let limit = limit.map(|limit| if is_catching_up { 0 } else { limit });
+                let incoming = StoredValue { facts, ..StoredValue::default() };
+                merged = match (suppliers, limit) {
+                    (Some(_), _) => self.merge(disk, &key, incoming, Source::Repair),
+                    (None, None) => self.merge(disk, &key, incoming, NEW),
+                    (None, Some(limit)) => (self.meet_reservations(disk, &key, facts, limit, is_claim))
+                        .unwrap_or_else(|| self.merge(disk, &key, incoming, Source::Caller { limit })),
+                };
+                full = merged == MergeResult::Full;
+                env.counts.merges += 1;
+                env.counts.duplicate_merges += u64::from(merged == MergeResult::Unchanged);
+            }
+            ToReplica::Check { facts } => {
+                let (stored, added) = self.large.lacking(&mut disk.cache, &key, facts, self.large_bytes);
+                full = !added.is_empty() && limit.is_some_and(|limit| stored + added.len() > limit);
+            }
+            ToReplica::Reserve { facts, .. } | ToReplica::HasReserved { facts } if !is_catching_up => {
+                let Some(limit) = limit else { return };
+                let reply = self.reserve(disk, &key, facts, limit, request);
+                return self.reply(env, &key, (to, correlation_id), reply, disk.is_durable(env.now, &key));
+            }
+            ToReplica::Read if !is_catching_up => env.counts.reads += 1,
+            ToReplica::Watch { .. } | ToReplica::Subscribe { .. } => {}
+            ToReplica::Fence { .. } if planted(Bug::NoFence) => {}
+            ToReplica::Fence { token: token @ FencingToken(1..=0x7fff_ffff_ffff_fffe), .. } => {
+                self.merge(
+                    disk,
+                    &key,
+                    StoredValue { phase: Phase::frozen(token), ..StoredValue::default() },
+                    Source::Repair,
+                );
+            }
+            ToReplica::WriteBack { phase, facts, .. } if !phase.is_open() && phase != Phase::SEALED => {
+                if StoredValue::decode(disk.cache.get(&key)).phase > phase {
+                    return covered("stale fence");
+                }
+                let value = StoredValue { phase, facts, ..StoredValue::default() };
+                // The fence may never be committed, and its successor may read replicas that lack these facts.
+                if self.merge(disk, &key, value, Source::CatchUp) == MergeResult::Changed
+                    && !planted(Bug::WriteBackDoesNotMute)
+                {
+                    self.frozen.mute(disk, &key);
+                }
+            }
+            // Without the fence, this replica cannot tell that it has acknowledged nothing which the seal would erase.
+            ToReplica::SealDecision { phase: Phase::SEALED, payload, .. }
+                if StoredValue::decode(disk.cache.get(&key)).phase.freezing_token()
+                    != Some(SealPayload::decode(payload).token) => {}
+            ToReplica::SealDecision { phase, sealed_value, payload } if phase.is_open() || phase == Phase::SEALED => {
+                self.merge(disk, &key, StoredValue { phase, payload, facts: sealed_value }, Source::Repair);
+            }
+            ToReplica::WriteSealBack { sealed_value: facts, payload, .. } => {
+                self.merge(disk, &key, StoredValue { phase: Phase::SEALED, payload, facts }, Source::Repair);
+            }
+            _ => return,
+        }
+        if is_catching_up {
+            return;
+        }
+        let as_full = if full { self.peers_as_full(disk, &key) } else { 0 };
+        let is_read = matches!(request, ToReplica::Read);
+        let durable = disk.is_durable(env.now, &key) || is_read && planted(Bug::ReadShowsUnsynced);
+        let is_mute = self.frozen.is_mute(disk, &key);
+        let StoredValue { phase, payload, facts } = StoredValue::decode(disk.cache.get(&key));
+        let reply = match request {
+            ToReplica::SealDecision { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
+                FromReplica::Stored(phase)
+            }
+            ToReplica::Watch { digest } if digest == Seen::digest(facts, phase == Phase::SEALED) => {
+                FromReplica::Waiting
+            }
+            ToReplica::Watch { .. } => FromReplica::Changed,
+            ToReplica::Subscribe { digest, workflow } => {
+                let Some((shard, _)) = env.shard_and_index(to) else { return };
+                let has_changed = digest != Seen::digest(facts, phase == Phase::SEALED);
+                return self.waiters.subscriptions.add(env, &key, (shard, workflow), has_changed);
+            }
+            _ if phase == Phase::SEALED => FromReplica::Final(facts, payload),
+            // The facts under a later fencing token are not the sealed value for this one.
+            ToReplica::Fence { token, .. } if phase > Phase::frozen(token) => return covered("stale fence"),
+            ToReplica::Fence { .. } => FromReplica::Facts(phase, facts),
+            ToReplica::Merge { suppliers: Some(_), .. } if planted(Bug::ReadRepairIntoFrozen) => {
+                FromReplica::Stored(phase)
+            }
+            _ if is_mute => FromReplica::Frozen(phase),
+            ToReplica::Merge { facts: new, .. } | ToReplica::Check { facts: new }
+                if !phase.is_open() && !facts.covers(new) =>
+            {
+                FromReplica::Frozen(phase)
+            }
+            ToReplica::Read => FromReplica::Facts(phase, facts),
+            _ if full => FromReplica::Full(phase, as_full),
+            _ if merged == MergeResult::MustBeForced => FromReplica::Room(phase),
+            _ if merged == MergeResult::PlacesAreReserved => FromReplica::Frozen(phase),
+            ToReplica::Check { .. } => FromReplica::Room(phase),
+            ToReplica::Merge { .. } => FromReplica::Stored(phase),
+            ToReplica::Reserve { .. } | ToReplica::HasReserved { .. } | ToReplica::Claim { .. } => {
+                unreachable!("these do not get here")
+            }
+        };
+        self.reply(env, &key, (to, correlation_id), reply, durable)
+    }
+
+    /// Sends a reply at once if what it says is `durable`, and otherwise after the next sync.
+    pub(super) fn reply(
+        &mut self,
+        env: &mut Env,
+        key: &Key,
+        (to, correlation_id): (NodeId, CorrelationId),
+        reply: FromReplica,
+        durable: bool,
+    ) {
+        if let FromReplica::Frozen(_) | FromReplica::Waiting = reply {
+            self.waiters.add(key, (to, correlation_id));
+        }
+        let reply = Message::FromReplica(correlation_id, reply);
+        if durable { env.outbox.send(to, &reply) } else { env.outbox.send_durably(to, &reply) }
+    }
+
+    /// The peers that are known to have no room at all in this key, as a mask of replica indexes.
+    pub(super) fn peers_as_full(&mut self, disk: &mut Disk, key: &[u8]) -> u8 {
+        self.large.write_back(&mut disk.cache, key);
+        let is_at_limit = self.limit_at(key).is_some_and(|limit| has_at_least(disk.cache.get(key), limit));
+        if is_at_limit { self.repair.as_full(disk.keys.bucket(key)) } else { 0 }
+    }
+}

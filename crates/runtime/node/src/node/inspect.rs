@@ -1,0 +1,53 @@
+//! What only the simulator and the tests may ask of a node.
+
+use super::Node;
+use crate::{TableId, Term};
+
+impl Node {
+    /// Tells the simulator how far this node has applied a group's log, and a digest of the group's whole state
+    /// there. `None` if there is no such group, or while a snapshot is being fetched.
+    pub fn group_digest(&self, group: u8) -> Option<(u64, u64)> {
+        let storage_node = self.storage_node.as_ref()?;
+        storage_node.members.get(usize::from(group))?.group.digest(&storage_node.disk)
+    }
+
+    /// Lets a test skip a long stretch of work, as if this node had given out `count` more numbers as the leader of a
+    /// group. A term has 2^33, and the skip ends where its leader must resign, after half of them.
+    pub fn spend_numbers(&mut self, group: u8, count: u64) {
+        let Some(storage_node) = &mut self.storage_node else { return };
+        storage_node.lead(&mut self.env, &mut self.caller, group, |leader, _| leader.spend_numbers(count, 0));
+    }
+
+    /// Lets the simulator skip ahead in each group that this node leads, until at most `left` numbers remain before it
+    /// must resign.
+    pub fn leave_numbers(&mut self, left: u64) {
+        let members = self.storage_node.iter_mut().flat_map(|storage_node| &mut storage_node.members);
+        members.flat_map(|member| &mut member.leader).for_each(|leader| leader.spend_numbers(u64::MAX, left));
+    }
+
+    /// Tells the simulator whether this node has a key frozen.
+    pub fn is_frozen(&self, table: TableId, key: &[u8]) -> bool {
+        self.storage_node
+            .as_ref()
+            .is_some_and(|it| it.replica.frozen.contains(&it.disk, &it.disk.keys.lattice(table, key)))
+    }
+
+    /// Tells the simulator whether this replica has yet to end the probation with which it starts.
+    pub fn is_on_probation(&self) -> bool {
+        self.storage_node.as_ref().is_some_and(|it| it.is_on_probation())
+    }
+
+    /// Tells the simulator in which term the token was given under which this node has a key frozen.
+    pub fn term_of_freeze(&self, table: TableId, key: &[u8]) -> Option<Term> {
+        let disk = &self.storage_node.as_ref().filter(|_| self.is_frozen(table, key))?.disk;
+        let stored = disk.cache.get_uncached(&disk.keys.lattice(table, key));
+        let token = crate::crdt::StoredValue::decode(&stored).phase.freezing_token()?;
+        Some(Term(token.0 / crate::leader::Numbers::start_of(Term(1))))
+    }
+
+    /// Tells the simulator whether this node's member of a group has applied an entry since it was started.
+    pub fn has_applied_an_entry(&self, group: u8) -> bool {
+        let member = self.storage_node.as_ref().and_then(|it| it.members.get(usize::from(group)));
+        member.is_some_and(|member| member.group.has_applied_an_entry)
+    }
+}

@@ -1,0 +1,258 @@
+//! The node: hands each input to the part that it is for, and turns what they have to say into effects.
+
+#[cfg(feature = "sim")]
+mod inspect;
+mod operator;
+mod packets;
+
+use std::cell::Cell;
+
+use crate::assembly::Assembly;
+use crate::caller::{Caller, Owner};
+use crate::calls::credentials::Credentials;
+use crate::env::Env;
+use crate::flow_control::Memory;
+use crate::gateway::Gateway;
+use crate::gateway::Isolation;
+use crate::incarnation::PAUSE_THRESHOLD;
+use crate::last_seen::RollbackDetector;
+use crate::storage_node::StorageNode;
+use crate::{Config, Effect, Incarnation, Input, Micros, Part, Program, Recovered, Time, WorkflowId};
+
+pub struct Node {
+    env: Env,
+    caller: Caller,
+    assembly: Assembly,
+    rollback_detector: RollbackDetector,
+    /// A node has one of these two, or both if it is a front.
+    gateway: Option<Gateway>,
+    storage_node: Option<Box<StorageNode>>,
+    isolation: Isolation,
+    disk_failed: bool,
+    is_draining: bool,
+    /// How often [`Node::status`] has been called, which takes time from all other work.
+    statuses: Cell<u64>,
+}
+
+impl Node {
+    /// Starts a node from what it found on its `disk`, which is `None` for a gateway.
+    pub fn start(now: Time, program: &'static Program, config: Config, disk: Option<Recovered>) -> Node {
+        assert_eq!(config.settings.len(), program.versions().count(), "each version has settings of its own");
+        let mut env = Env::new(now, program.schema, config);
+        env.credentials = Credentials::new(&env.config, program);
+        let placed = env.shard_and_index(env.config.node).map(|(shard, _)| shard.role);
+        let mut rollback_detector = RollbackDetector::new(env.config.node, env.config.layout.nodes);
+        let storage_node = match (&program.part, disk) {
+            (Part::Gateway { .. }, None) if placed.is_none() => None,
+            (&Part::Role { role, rules, .. }, Some(disk)) if placed == Some(role) => {
+                Some(Box::new(StorageNode::recover(&mut env, program, rules, disk, &mut rollback_detector)))
+            }
+            _ => panic!("a node's program, its disk and its place in the layout must be for one role"),
+        };
+        let gateway = (storage_node.is_none() || env.config.front).then(|| Gateway::new(&env, program));
+        Node {
+            caller: Caller::new(&mut env),
+            assembly: Assembly::new(&env),
+            rollback_detector,
+            env,
+            gateway,
+            storage_node,
+            isolation: Isolation::default(),
+            disk_failed: false,
+            is_draining: false,
+            statuses: Cell::new(0),
+        }
+    }
+
+    /// Advances the clock, and after a long pause renews the node's randomness, RPC ids and boot id. The node may have
+    /// been restored from a VM image, and be about to use numbers that the original has used for other things. Only the
+    /// time tells the two apart.
+    fn set_time(&mut self, now: Time) {
+        if now > std::mem::replace(&mut self.env.now, now) + PAUSE_THRESHOLD {
+            self.env.reseed();
+            self.caller.renumber(&mut self.env);
+            if let Some(storage_node) = &mut self.storage_node {
+                storage_node.wake_from_absence(&mut self.env);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        self.set_time(now);
+        match input {
+            Input::Request { id, request, waited } => {
+                self.isolation.asked(&self.env);
+                let is_out_of_service = self.disk_failed || self.is_waiting();
+                let gateway = self.gateway.as_mut().expect("only a gateway or a front is given requests");
+                gateway.take_back_id(&mut self.env, &mut self.caller, id);
+                match is_out_of_service {
+                    true => gateway.refuse(&mut self.env, id, &request),
+                    false => gateway.request(&mut self.env, &mut self.caller, id, &request, waited),
+                }
+            }
+            Input::Drain => {
+                self.is_draining = true;
+                self.storage_node.iter_mut().for_each(|storage_node| storage_node.drain(&self.env));
+            }
+            _ if self.disk_failed => {}
+            Input::Packet { from, bytes } => self.handle_packet(from, bytes, true),
+            Input::Fetched { from, bytes } => self.handle_packet(from, bytes, false),
+            Input::HungUp { id } => {
+                self.gateway.iter_mut().for_each(|it| it.hang_up(&mut self.env, &mut self.caller, id))
+            }
+            Input::Disconnected { peer } => {
+                self.storage_node.iter_mut().for_each(|storage_node| storage_node.suspect(&mut self.env, peer));
+                self.caller.handle_disconnected(&mut self.env, peer);
+            }
+            Input::DiskFailed => {
+                self.env.notice("the disk has failed: this node acknowledges nothing until it is restarted");
+                self.gateway.iter_mut().for_each(|gateway| gateway.abandon(&mut self.env));
+                self.disk_failed = true;
+            }
+            input => self.handle_storage_input(input),
+        }
+        self.finish_rpcs();
+    }
+
+    fn handle_storage_input(&mut self, input: Input) {
+        let (env, caller, Some(node)) = (&mut self.env, &mut self.caller, &mut self.storage_node) else { return };
+        let group_of = |number: u64| WorkflowId(number).group();
+        match input {
+            Input::Synced(position) => node.disk.on_synced(env, position),
+            Input::Checkpointed => node.disk.on_checkpointed(),
+            Input::DiskSpace { low } => node.disk.is_low = low,
+            Input::DiskUnreadable(is_unreadable) => node.disk.is_unreadable = is_unreadable,
+            Input::Found { after_term, is_new } => node.intend_to_found(env, after_term, is_new),
+            Input::Called { id, response } => {
+                // These are a proxy's words for an attempt that has broken off behind it.
+                if let Some((502 | 504, _)) = response {
+                    env.services.note_broken(id, &env.clocks.sure);
+                }
+                if let Some(ticket) = env.services.end(env.now, id, response.is_some()) {
+                    node.lead(env, caller, ticket.workflow.group(), |leader, parts| {
+                        leader.called(parts, ticket, response)
+                    });
+                }
+            }
+            Input::CallBroken(id) => {
+                env.services.note_broken(id, &env.clocks.sure);
+                self.handle_storage_input(Input::Called { id, response: None });
+            }
+            Input::Resolve { workflow, idempotency_key: key, status, body } => {
+                let group = group_of(workflow);
+                node.lead(env, caller, group, |leader, parts| leader.resolve_call(parts, workflow, &key, status, body));
+            }
+            Input::Cancel { workflow } => {
+                node.lead(env, caller, group_of(workflow), |leader, parts| leader.cancel(parts, workflow));
+            }
+            _ => {}
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.storage_node.as_ref().is_some_and(|storage_node| storage_node.is_waiting())
+    }
+
+    fn finish_rpcs(&mut self) {
+        let (env, caller) = (&mut self.env, &mut self.caller);
+        while let Some((rpc, owner, outcome)) = caller.poll_done() {
+            match (owner, &mut self.gateway, &mut self.storage_node) {
+                (Owner::Request(id), Some(gateway), _) => gateway.finish_step(env, caller, id, rpc, outcome),
+                (Owner::Reopening, Some(gateway), _) => gateway.reopenings.finish(env, caller, rpc),
+                (_, _, Some(storage_node)) => storage_node.rpc_done(env, caller, owner, outcome),
+                _ => {}
+            }
+        }
+    }
+
+    /// Ends a batch of inputs: fires timers, and turns what has built up into packets and an `Append`. Call it after
+    /// one or more inputs, and at `next_timer`. The more inputs between calls, the cheaper each is.
+    pub fn flush(&mut self, now: Time) {
+        self.set_time(now);
+        if self.disk_failed {
+            return;
+        }
+        self.isolation.fire_timers(&mut self.env, &mut self.caller);
+        self.env.outbox.fire_timers(now);
+        loop {
+            self.caller.fire_timers(&mut self.env);
+            self.gateway.iter_mut().for_each(|gateway| gateway.flush(&mut self.env, &mut self.caller));
+            self.storage_node.iter_mut().for_each(|it| it.advance(&mut self.env, &mut self.caller));
+            self.finish_rpcs();
+            // What this node asks of itself goes into the same log batch as the rest.
+            while self.deliver_to_self() {}
+            self.storage_node
+                .iter_mut()
+                .for_each(|storage_node| storage_node.end_batch(&mut self.env, &mut self.rollback_detector));
+            if !self.deliver_to_self() {
+                break;
+            }
+        }
+        self.assembly.flush(&mut self.env);
+        self.send_packets();
+        self.env.outbox.settle_account(&mut self.env.memory);
+        self.env.clocks.end_iteration();
+        self.env.iteration += 1;
+    }
+
+    /// Sets the least time between two entries that a group's leader proposes. An entry costs every replica a packet and
+    /// a sync, whatever it carries, and only the host knows how busy the machine is. It is zero at first.
+    pub fn space_proposals(&mut self, interval: Micros) {
+        self.env.proposal_interval = interval;
+    }
+
+    /// Tells the node how long the host's last iteration took, which is how long an input waits before it is handled.
+    pub fn report_delay(&mut self, delay: Micros) {
+        self.env.host_delay = delay;
+        self.env.grant.report_delay(self.env.now + delay, delay);
+    }
+
+    /// The node's account of memory, to which the host adds what its clients' connections hold.
+    pub fn memory(&mut self) -> &mut Memory {
+        &mut self.env.memory
+    }
+
+    /// Whether this node leads its shard's only group.
+    pub fn leads_alone(&self) -> bool {
+        self.storage_node.as_ref().is_some_and(|it| matches!(&it.members[..], [member] if member.leader.is_some()))
+    }
+
+    /// Whether the node has had [`Input::Drain`], has answered every request, and is not needed as a leader.
+    pub fn is_drained(&self) -> bool {
+        self.is_draining
+            && self.gateway.as_ref().is_none_or(|gateway| gateway.requests() == 0)
+            && (self.disk_failed || self.storage_node.as_ref().is_none_or(|it| it.has_handed_over(self.env.now)))
+    }
+
+    /// An earlier incarnation of this replica's whose data the host may delete, if it has set that aside. Peers that are
+    /// a majority of the shard have, at this moment, all that it acknowledged.
+    pub fn dispensable_incarnation(&self, now: Time) -> Option<Incarnation> {
+        self.storage_node.as_ref()?.dispensable_incarnation(now)
+    }
+
+    /// The time by the clocks of this node's shard, which one wrong clock cannot set back.
+    pub fn shard_time(&self) -> Time {
+        self.env.clocks.reachable(self.env.now).median().expect("a node can read its own clock")
+    }
+
+    /// Whether the host should read more long responses to calls. If it reads on regardless, some may be dropped.
+    pub fn has_room_for_long_responses(&self) -> bool {
+        let waiting = self.storage_node.as_ref().map_or(0, |node| node.bytes_of_long_responses());
+        waiting <= self.env.config.tuning.max_calls * crate::BYTES_PER_PLACE / 4
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.env.effects.pop_front()
+    }
+
+    /// When [`Node::flush`] is next due. The time may be in the past, or `Time::MAX`.
+    pub fn next_timer(&self) -> Time {
+        if self.disk_failed {
+            return Time::MAX;
+        }
+        let storage = self.storage_node.as_ref().map(|storage_node| storage_node.next_timer(&self.env));
+        let own = self.caller.next_timer().min(self.isolation.next_timer());
+        let own = own.min(self.env.outbox.next_timer()).min(self.assembly.next_timer());
+        self.gateway.iter().map(Gateway::next_timer).chain(storage).fold(own, Time::min)
+    }
+}

@@ -1,0 +1,63 @@
+//! What a node tells operators: its status, its workflows, and what became of their decisions.
+
+use super::Node;
+use crate::flow_control::Holder;
+use crate::{Decision, ResolveRefusal, Shard, Status, Time, WorkflowPage};
+
+impl Node {
+    /// Up to `limit` workflows of the groups that this node leads, from 0 or from the `next` of the page before. `None`
+    /// unless it leads one.
+    pub fn workflows(&mut self, now: Time, from: u64, limit: usize) -> Option<WorkflowPage> {
+        self.set_time(now);
+        self.storage_node.as_mut()?.workflows(&mut self.env, &mut self.caller, from, limit)
+    }
+
+    /// Whether this node has carried out this very decision and committed it, in a term in which it still leads.
+    pub fn confirms(&self, workflow: u64, decision: &Decision) -> bool {
+        self.storage_node.as_ref().is_some_and(|node| node.confirms(workflow, decision))
+    }
+
+    /// Why the [`Input::Resolve`] that was just handled for this workflow was refused, if it was.
+    pub fn last_refusal(&self, workflow: u64) -> Option<ResolveRefusal> {
+        self.storage_node.as_ref()?.last_refusal(workflow)
+    }
+
+    /// Whether the node is ready, as [`Status::ready`] defines it. This is cheap enough for anyone to ask.
+    pub fn is_ready(&self, now: Time) -> bool {
+        !self.disk_failed
+            && !self.is_draining
+            && self.storage_node.as_ref().is_none_or(|storage_node| storage_node.is_ready())
+            && self.gateway.as_ref().is_none_or(|gateway| gateway.ready() && !self.isolation.is_cut_off(now))
+    }
+
+    /// Makes a replica find out anew which nodes it can reach. [`Status::unheard`] has those that have not answered yet.
+    pub fn call_the_roll(&mut self, now: Time) {
+        self.set_time(now);
+        self.storage_node.iter_mut().for_each(|storage_node| storage_node.call_the_roll(&self.env));
+    }
+
+    /// Describes the node for operators and metrics. This takes some hundred microseconds.
+    pub fn status(&self, now: Time) -> Status {
+        let mut status =
+            Status { counters: self.env.counts.named(), quiescent: self.caller.rpcs() == 0, ..Status::default() };
+        status.counters.push(("messages_sent".into(), self.env.outbox.messages_sent));
+        status.gauges.push(("rpcs_in_flight".into(), self.caller.rpcs() as u64));
+        status.gauges.push(("flow_bytes".into(), self.env.memory.total() as u64));
+        status.gauges.push(("buffered_bytes".into(), self.env.memory.held(Holder::Reads) as u64));
+        status.gauges.push(("credits_granted".into(), self.env.grant.credits.into()));
+        status.remembers = self.rollback_detector.remembered().collect();
+        status.counters.push(("statuses".into(), self.statuses.replace(self.statuses.get() + 1)));
+        status.ready = self.is_ready(now);
+        let is_out_of_reach = |&shard: &Shard| self.caller.peers.is_out_of_reach(&self.env, now, shard);
+        status.unreachable_shards = self.env.config.layout.shards().filter(is_out_of_reach).count() as u64;
+        self.storage_node.iter().for_each(|storage_node| storage_node.describe(now, &self.env, &mut status));
+        if let Some(gateway) = &self.gateway {
+            status.gauges.push(("requests_in_flight".into(), gateway.requests() as u64));
+            status.serves = Some(gateway.version);
+            status.quiescent &= gateway.requests() == 0;
+        }
+        status.disk_failed = self.disk_failed;
+        status.draining = self.is_draining;
+        status
+    }
+}

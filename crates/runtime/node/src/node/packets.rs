@@ -1,0 +1,176 @@
+//! Packets: which of those that arrive are believed and where their messages go, and how the node's own leave.
+
+use super::Node;
+use crate::bytes::encode;
+use crate::caller::{Answer, Responder};
+use crate::sim_hooks::covered;
+use crate::wire::{Decider, FromReplica, Header, Message, PeerMessage, Piece, ToReplica, close_packet, open_packet};
+use crate::{Effect, FactsRef, GroupId, NodeId};
+
+impl Node {
+    pub(super) fn handle_packet(&mut self, node: NodeId, packet: &[u8], may_fetch: bool) {
+        let known = (node as usize) < self.env.config.layout.nodes;
+        let Some((header, messages)) = open_packet(packet).filter(|_| known) else { return };
+        if header.layout_version != self.env.config.layout.version {
+            return;
+        }
+        if let Some(storage_node) = &mut self.storage_node
+            && !storage_node.handle_header(&mut self.env, &mut self.caller, node, &header)
+        {
+            return messages.filter(is_recall).for_each(|message| self.handle_message(node, &header, message));
+        }
+        if header.offer.is_none() && !self.check_last_seen(node, &header) {
+            // The reply's header shows the sender its last-seen position, from which it can tell if it was rolled back.
+            return self.env.outbox.send(node, &Message::Hello);
+        }
+        if self.is_waiting() || header.offer.is_some() {
+            let believed =
+                messages.filter(|it| is_recall(it) || matches!(it, Message::Peer(PeerMessage::Heartbeat(_))));
+            return believed.for_each(|message| self.handle_message(node, &header, message));
+        }
+        // A replica that asks what this node remembers says nothing by that of how it would serve it.
+        let mut messages = messages.peekable();
+        while let Some(message) = messages.next_if(is_recall) {
+            self.handle_message(node, &header, message);
+        }
+        if messages.peek().is_none() {
+            return;
+        }
+        if header.serving && node != self.env.config.node {
+            self.isolation.heard();
+        }
+        if header.last_resort {
+            self.caller.peers.lagged(&self.env, node);
+        }
+        self.caller.handle_header(&mut self.env, node, &header);
+        let mut some = Vec::with_capacity(32);
+        loop {
+            some.extend(messages.by_ref().take(32));
+            if some.is_empty() {
+                return;
+            }
+            self.storage_node.iter().for_each(|storage_node| storage_node.expect(&some));
+            for message in some.drain(..) {
+                match &self.storage_node {
+                    Some(storage_node) if may_fetch && let Some(keys) = storage_node.slow_keys(&message) => {
+                        let mut packet = encode(&message);
+                        close_packet(&mut packet, &header);
+                        self.env.counts.fetches += 1;
+                        self.env.effects.push_back(Effect::Fetch { keys, from: node, packet });
+                    }
+                    _ => self.handle_message(node, &header, message),
+                }
+            }
+        }
+    }
+
+    /// Whether to believe a packet, given all that this node has seen of its sender.
+    fn check_last_seen(&mut self, node: NodeId, header: &Header) -> bool {
+        let Some((shard, replica_index)) = self.env.shard_and_index(node) else { return true };
+        // An incarnation that its own shard has not recorded could be lost with a disk, and be followed by a lower one.
+        if header.serving || self.env.replicas(shard).contains(&self.env.config.node) {
+            for (&node, incarnation) in self.env.replicas(shard).iter().zip(header.incarnations) {
+                self.rollback_detector.learn(node, incarnation);
+                self.caller.peers.witness(node, incarnation);
+            }
+        }
+        self.rollback_detector.observe(node, header.incarnations[replica_index], &header.progress)
+    }
+
+    fn handle_message(&mut self, node: NodeId, header: &Header, message: Message) {
+        let (env, caller) = (&mut self.env, &mut self.caller);
+        let replica = env.shard_and_index(node).map(|(_, replica_index)| Responder { node, replica_index, header });
+        match (message, &replica, &mut self.storage_node) {
+            (Message::FromReplica(correlation_id, reply), Some(from), _) => {
+                caller.handle_answer(env, from, correlation_id, Answer::Replica(reply))
+            }
+            (Message::Outcome(correlation_id, outcome), Some(from), _) => {
+                caller.handle_answer(env, from, correlation_id, Answer::Outcome(outcome))
+            }
+            (Message::NotLeader(correlation_id), Some(from), _) => {
+                caller.handle_answer(env, from, correlation_id, Answer::NotLeader)
+            }
+            (Message::Receipt(correlation_id), Some(from), _) => caller.handle_receipt(env, from, correlation_id),
+            // Peers read the clock in a header, and the batch with which a replica starts must save that first.
+            (Message::Recall(nonce), _, Some(storage_node)) if storage_node.is_on_probation() => {
+                env.outbox.send_durably(node, &Message::Recalled(nonce))
+            }
+            (Message::Recall(nonce), ..) => env.outbox.send(node, &Message::Recalled(nonce)),
+            (Message::Recalled(nonce), _, Some(storage_node)) => storage_node.handle_recalled(env, node, nonce),
+            (Message::Reopen(correlation_id, key, phase, decider), _, Some(_)) if phase.is_open() => {
+                if self.has_outlived(&decider) {
+                    covered("reopening from an ended incarnation");
+                    return self.env.outbox.send(node, &Message::FromReplica(correlation_id, FromReplica::Outdated));
+                }
+                let reopen = ToReplica::SealDecision { phase, sealed_value: FactsRef::default(), payload: &[] };
+                self.handle_message(node, header, Message::ToReplica(correlation_id, key, reopen))
+            }
+            (Message::Cost(key, cost), ..) => caller.handle_cost(env, node, key, cost),
+            (Message::Pong, ..) => caller.peers.end_relays_to(node),
+            (Message::RelayedGrant(index, credits), Some(from), _) => {
+                let group = env.shard_and_index(node).map(|(shard, _)| GroupId { shard, index });
+                group.into_iter().for_each(|group| caller.handle_relayed_grant(from, group, credits))
+            }
+            (Message::Received { lane, id, end }, ..) => env.outbox.handle_received(env.now, node, lane, id, end),
+            // Its acknowledgement would show the clock too soon, and the whole would be ignored.
+            (Message::Piece(_), _, Some(storage_node)) if storage_node.is_on_probation() => {}
+            (Message::Piece(piece), ..) => self.handle_piece(node, header, piece),
+            (message, _, Some(storage_node)) => storage_node.handle_message(env, caller, node, header, message),
+            _ => {}
+        }
+        self.finish_rpcs();
+    }
+
+    fn handle_piece(&mut self, node: NodeId, header: &Header, piece: Piece) {
+        let Some(whole) = self.assembly.handle_piece(&mut self.env, node, piece) else { return };
+        if let Some(message) = postcard::from_bytes(&whole).ok().filter(|it| !matches!(it, Message::Piece(_))) {
+            self.handle_message(node, header, message);
+        }
+    }
+
+    /// Whether this node knows that one of the decider's incarnations has ended.
+    fn has_outlived(&self, &Decider { shard, incarnations }: &Decider) -> bool {
+        let has_ended = |(&node, named)| self.rollback_detector.last_seen(node).incarnation > named;
+        !self.env.config.layout.has(GroupId { shard, index: 0 })
+            || self.env.replicas(shard).iter().zip(incarnations).any(has_ended)
+    }
+
+    /// The header for the packets that this node sends now, or `None` if it may send none.
+    fn header(&self) -> Option<Header> {
+        let header = match &self.storage_node {
+            Some(storage_node) => storage_node.may_send().then(|| storage_node.header(&self.env))?,
+            None => Header::default(),
+        };
+        Some(Header { layout_version: self.env.config.layout.version, ..header })
+    }
+
+    /// Handles the packets that this node has addressed to itself. Returns whether there were any.
+    pub(super) fn deliver_to_self(&mut self) -> bool {
+        let own = self.env.config.node;
+        if !self.storage_node.as_ref().is_some_and(|storage_node| storage_node.may_send()) {
+            return false;
+        }
+        let packets = self.env.outbox.take_own();
+        let Some(header) = packets.first().and_then(|_| self.header()) else { return false };
+        for (_, mut packet) in packets {
+            close_packet(&mut packet, &header);
+            self.handle_packet(own, &packet, true);
+        }
+        true
+    }
+
+    pub(super) fn send_packets(&mut self) {
+        let Some(header) = self.header() else { return };
+        for (to, mut packet) in self.env.outbox.take_ready(self.env.now) {
+            close_packet(&mut packet, &Header { last_seen: self.rollback_detector.last_seen(to), ..header });
+            self.env.counts.packets_sent += 1;
+            self.env.counts.bytes_sent += packet.len() as u64;
+            self.env.effects.push_back(Effect::Send { to, packet });
+        }
+    }
+}
+
+/// Whether a message asks what a node remembers, or answers that. It is heard whatever state the two nodes are in.
+fn is_recall(message: &Message) -> bool {
+    matches!(message, Message::Recall(_) | Message::Recalled(_))
+}

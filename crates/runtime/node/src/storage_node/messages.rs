@@ -1,0 +1,245 @@
+//! Hands each message that a node with a disk receives to its lattices, or to one of its groups.
+
+use super::StorageNode;
+use crate::caller::{Caller, Owner, Responder, Work};
+use crate::clocks::Reading;
+use crate::env::Env;
+use crate::leader::keys_read_by;
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::wire::{
+    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, Message, PeerMessage, ToLeader, ToReplica,
+};
+use crate::{Bytes, GroupId, Incarnation, NodeId};
+
+impl StorageNode {
+    /// Learns what a packet's header says, and returns whether to read the packet's messages.
+    pub fn handle_header(&mut self, env: &mut Env, caller: &mut Caller, from: NodeId, header: &Header) -> bool {
+        let peer = env.shard_and_index(from).filter(|place| place.0 == self.lifecycle.shard).map(|place| place.1);
+        if self.lifecycle.check_for_rollback(env, &mut self.disk, header, peer.is_some()) {
+            covered("a peer remembered a later position");
+            env.notice(
+                "another node knows more of this node than its data does; it will catch up, if its peers have theirs",
+            );
+            self.fall_silent(env, caller);
+        }
+        if header.offer.is_some() {
+            return peer.is_some();
+        }
+        if let Some(replica_index) = peer {
+            self.lifecycle.learn(env, &mut self.disk, header);
+            let incarnation = header.incarnations[replica_index];
+            if incarnation != self.lifecycle.identity.incarnations[replica_index] || incarnation == Incarnation::NONE {
+                return false;
+            }
+            // A node sends packets to itself too.
+            if replica_index != self.lifecycle.replica_index || planted(Bug::CallStartNotedLate) {
+                env.clocks.handle_reading(
+                    env.now,
+                    replica_index,
+                    header.progress.boot_id,
+                    Reading::of(incarnation, header.clock),
+                );
+            }
+        }
+        let terms = header.leaders.iter().flatten().map(|&(term, _)| term);
+        self.lifecycle.handle_term(&mut self.disk, terms.max().unwrap_or_default());
+        !self.disk.has_input_backpressure()
+    }
+
+    /// Readies the cache for messages that are about to be handled.
+    pub fn expect(&self, messages: &[Message]) {
+        self.disk.cache.warm(messages.iter().filter_map(|message| match message {
+            Message::ToReplica(_, key, _) => Some(self.disk.keys.hash(key.key)),
+            _ => None,
+        }));
+    }
+
+    /// The keys that this message would have to wait for the disk to read, if any.
+    pub fn slow_keys(&self, message: &Message) -> Option<Vec<Bytes>> {
+        let keys = match message {
+            _ if !self.disk.cache.store().is_slow() => return None,
+            Message::ToReplica(_, key, request) => {
+                let key = self.disk.keys.lattice(key.table, key.key);
+                let needs_room = matches!(
+                    request,
+                    ToReplica::Merge { .. }
+                        | ToReplica::Reserve { .. }
+                        | ToReplica::Claim { .. }
+                        | ToReplica::HasReserved { .. }
+                );
+                self.replica.reservations.key_if_in_use(&key).filter(|_| needs_room).into_iter().chain([key]).collect()
+            }
+            Message::ToLeader(_, ToLeader { group, request }) if self.leads(*group) => {
+                keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
+            }
+            _ => return None,
+        };
+        let lacking: Vec<Bytes> =
+            keys.iter().filter(|key| !self.disk.cache.has(key)).map(|key| key[..].into()).collect();
+        (!lacking.is_empty()).then_some(lacking)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        env: &mut Env,
+        caller: &mut Caller,
+        node: NodeId,
+        header: &Header,
+        message: Message,
+    ) {
+        let sender = env.shard_and_index(node);
+        let peer = sender.filter(|&(shard, replica_index)| {
+            shard == self.lifecycle.shard && replica_index != self.lifecycle.replica_index
+        });
+        if let (Message::Peer(PeerMessage::Heartbeat(heartbeat)), Some((_, replica_index))) = (&message, peer) {
+            let own = self.lifecycle.replica_index;
+            let note = |by: &mut u8, named: u8| *by = *by & !(1 << replica_index) | (named >> own & 1) << replica_index;
+            note(&mut self.called_behind_by, header.replicas.behind());
+            note(&mut self.called_lagging_by, header.replicas.lagging());
+            return self.handle_heartbeat(env, caller, replica_index, header, heartbeat);
+        }
+        if !self.lifecycle.is_trusted() {
+            return;
+        }
+        match message {
+            Message::Ping => env.outbox.send_durably(node, &Message::Pong),
+            Message::ToReplica(correlation_id, _, request)
+                if request.is_outdated(&self.lifecycle.identity.incarnations) =>
+            {
+                covered("forced write from an ended incarnation");
+                env.outbox.send_durably(node, &Message::FromReplica(correlation_id, FromReplica::Outdated));
+            }
+            // Old facts and new ones together could be more than a key may hold.
+            Message::ToReplica(..) if self.lifecycle.identity.is_unvetted => {}
+            Message::ToReplica(correlation_id, key, request) => {
+                self.replica.follow_incarnations(&self.lifecycle.identity.incarnations);
+                self.replica.reservations.founding = self.lifecycle.identity.founding.nonce;
+                self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), (node, correlation_id), key, request);
+                self.replica.reservations.promote(env, caller);
+            }
+            Message::Forward(_, Forwarded::Quorum(_, request, _))
+                if request.is_outdated(&self.lifecycle.identity.incarnations) => {}
+            Message::Forward(correlation_id, Forwarded::Quorum(key, request, allowed)) => {
+                caller.coordinate(env, node, correlation_id, key, request, allowed)
+            }
+            Message::Forward(correlation_id, Forwarded::Leader(request)) if self.follows(request.group) => {
+                env.outbox.send(node, &Message::NotLeader(correlation_id));
+                let group = GroupId { shard: self.lifecycle.shard, index: request.group };
+                env.outbox.send(node, &Message::RelayedGrant(group.index, caller.grant_of(group)));
+                if let Ok(request) = postcard::from_bytes(request.request) {
+                    covered("follower forwarded a request");
+                    caller.begin(env, Owner::Coordinator(node, correlation_id), Work::forwarded(env, group, &request));
+                }
+            }
+            Message::ToLeader(correlation_id, request)
+            | Message::Forward(correlation_id, Forwarded::Leader(request)) => {
+                self.handle_leader_request(env, caller, node, correlation_id, request)
+            }
+            Message::StillFrozen(group, key) => {
+                _ = self.lead(env, caller, group, |leader, parts| leader.handle_still_frozen(parts, key))
+            }
+            Message::Wake(workflows) => {
+                for workflow in workflows {
+                    self.lead(env, caller, workflow.group(), |leader, parts| leader.wake(parts.env, workflow));
+                }
+            }
+            Message::Recovered(route, term) if let Some((shard, _)) = sender => {
+                let group = GroupId { shard, index: route.from };
+                self.lead(env, caller, route.to, |leader, parts| leader.handle_recovered(parts.env, group, term));
+            }
+            Message::GetWatermark(..)
+            | Message::Watermark(..)
+            | Message::GetWatermarkFor(..)
+            | Message::WatermarkFor(..) => self.handle_watermark_message(env, caller, node, message),
+            Message::Peer(message) => {
+                if let Some((_, replica_index)) = peer {
+                    self.handle_peer(env, &Responder { node, replica_index, header }, message);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_leader_request(
+        &mut self,
+        env: &mut Env,
+        caller: &mut Caller,
+        node: NodeId,
+        correlation_id: CorrelationId,
+        ToLeader { group, request }: ToLeader,
+    ) {
+        if !self.leads(group) {
+            env.outbox.send(node, &Message::NotLeader(correlation_id));
+        } else if let Ok(request) = postcard::from_bytes(request) {
+            self.lead(env, caller, group, |leader, parts| leader.handle_request(parts, node, correlation_id, request));
+            // The outcome waits for a commit. A caller that heard nothing until then would take this node for dead, and
+            // keep all but a few of its requests back.
+            if self.members[usize::from(group)].group.is_slow_to_commit() && !self.disk.is_stalled(env.now) {
+                env.outbox.send(node, &Message::Hello);
+            }
+        }
+    }
+
+    /// Whether this node knows of another that leads the group.
+    pub(super) fn follows(&self, group: u8) -> bool {
+        let leader = self.members.get(usize::from(group)).and_then(|member| member.group.leader());
+        leader.is_some_and(|(_, replica_index)| usize::from(replica_index) != self.lifecycle.replica_index)
+    }
+
+    fn handle_group_message(&mut self, env: &mut Env, from: &Responder, index: u8, message: GroupMessage) {
+        let Some(member) = self.members.get(usize::from(index)) else { return };
+        if !member.is_running(&self.lifecycle) {
+            // Every peer has begun a new incarnation since this group was delegated, so it speaks for the new group.
+            self.join_delegated_group(env, index);
+        }
+        self.members[usize::from(index)].handle_message(env, &mut self.disk, &self.lifecycle, from, message);
+    }
+
+    fn handle_peer(&mut self, env: &mut Env, from: &Responder, message: PeerMessage) {
+        let StorageNode { disk, lifecycle, replica, catch_up, .. } = self;
+        let their_incarnation = from.header.incarnations[from.replica_index];
+        match message {
+            PeerMessage::Pull { .. }
+            | PeerMessage::Compared { .. }
+            | PeerMessage::Group(_, GroupMessage::Fetch { .. })
+                if env.outbox.is_copying_to(from.node) => {}
+            // This answers an earlier incarnation, whose facts may not be spread before they are vetted.
+            PeerMessage::Compared { .. } if catch_up.is_some() => {}
+            PeerMessage::Pull { incarnation, number, first, digests } if incarnation == their_incarnation => {
+                let pulled = replica.pull(env, disk, lifecycle, first, &digests);
+                env.outbox.send_durably(from.node, &Message::Peer(PeerMessage::Pulled { number, pulled }));
+            }
+            PeerMessage::Pulled { number, pulled }
+                if let Some(it) = catch_up.as_mut().filter(|it| it.awaits(lifecycle, number)) =>
+            {
+                it.handle_pulled(env, disk, lifecycle, replica, &pulled);
+                self.finish_catching_up(env);
+            }
+            PeerMessage::Hand { receiver, number, entries, is_last } if receiver == lifecycle.own() => {
+                replica.take_handed(disk, &entries);
+                if is_last {
+                    lifecycle.note_stand_in(disk, their_incarnation);
+                }
+                env.outbox.send_durably(from.node, &Message::Peer(PeerMessage::Handed { number }));
+            }
+            PeerMessage::Handed { number }
+                if let Some(it) = catch_up.as_mut().filter(|it| it.awaits(lifecycle, number)) =>
+            {
+                it.handle_handed(env, disk, lifecycle);
+                self.finish_catching_up(env);
+            }
+            PeerMessage::Offer { number, digests } => replica.handle_offer(env, from.node, number, &digests),
+            PeerMessage::Differ { number, buckets } => {
+                replica.repair.handle_differences(env, from.replica_index, number, &buckets)
+            }
+            PeerMessage::Compare { number, buckets } => replica.handle_compare(env, disk, from.node, number, &buckets),
+            PeerMessage::Compared { number, fingerprints } => {
+                replica.handle_fingerprints(env, disk, from, number, &fingerprints)
+            }
+            PeerMessage::Repair { number, entries } => replica.handle_repair(env, disk, from.node, number, &entries),
+            PeerMessage::Repaired { number } => replica.repair.handle_receipt(env, from.replica_index, number),
+            PeerMessage::Group(index, message) => self.handle_group_message(env, from, index, message),
+            _ => {}
+        }
+    }
+}

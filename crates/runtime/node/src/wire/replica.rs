@@ -1,0 +1,200 @@
+//! What a caller asks of one replica of a key, and what that replica answers.
+
+use serde::{Deserialize, Serialize};
+
+use super::Incarnations;
+use crate::{Bytes, FactsRef, FencingToken, Incarnation, Shard, TableId, WorkflowId};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyRef<'a> {
+    pub table: TableId,
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+}
+
+/// Where a key stands in `open(0) < frozen(1) < open(1) < frozen(2) < … < sealed`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Phase(pub u64);
+
+impl Phase {
+    pub const SEALED: Phase = Phase(u64::MAX);
+
+    pub fn frozen(token: FencingToken) -> Phase {
+        Phase(2 * token.0 - 1)
+    }
+
+    /// The phase that ends the freeze under this fencing token without a seal.
+    pub fn reopened(token: FencingToken) -> Phase {
+        Phase(2 * token.0)
+    }
+
+    /// The token under which the key is frozen, if it is.
+    pub fn freezing_token(self) -> Option<FencingToken> {
+        (!self.is_open() && self != Phase::SEALED).then(|| FencingToken(self.0.div_ceil(2)))
+    }
+
+    pub fn is_open(self) -> bool {
+        self.0.is_multiple_of(2)
+    }
+}
+
+/// The payload of a seal, as replicas keep it: the hold and the decision that committed it, and then the program's note.
+pub struct SealPayload<'a> {
+    pub token: FencingToken,
+    /// The digest of that commit, with all of its holds and notes.
+    pub decision: u64,
+    pub note: &'a [u8],
+}
+
+impl SealPayload<'_> {
+    pub fn encode(&self) -> Bytes {
+        [&self.token.0.to_be_bytes(), &self.decision.to_be_bytes(), self.note].concat().into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> SealPayload<'_> {
+        let (token, rest) = bytes.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        let (decision, note) = rest.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        SealPayload { token: FencingToken(u64::from_be_bytes(*token)), decision: u64::from_be_bytes(*decision), note }
+    }
+}
+
+/// The shard that decided to give up a seal, and its incarnations when it said so. A forced recovery ends some of those,
+/// and may forget the decision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decider {
+    pub shard: Shard,
+    pub incarnations: Incarnations,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ToReplica<'a> {
+    Merge {
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+        /// The replicas that have these facts already, if any is known to. The merge is then *forced*, as in read
+        /// repair: it ignores the size limit.
+        suppliers: Option<Suppliers>,
+    },
+    /// Asks what a merge of these facts would be told, and stores nothing.
+    Check {
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+    },
+    Read,
+    /// Asks to be told when the key differs from what a read saw, which had this digest.
+    Watch {
+        digest: u64,
+    },
+    Fence {
+        token: FencingToken,
+        /// The shard's incarnations, as far as the sender had heard.
+        heard: Incarnations,
+    },
+    /// Writes back the value that the fence with this frozen phase has read.
+    WriteBack {
+        phase: Phase,
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+        suppliers: Suppliers,
+    },
+    /// Moves the key to this phase. It is then sealed with this value and payload, or open again, which takes neither.
+    /// A replica takes a seal in this way only while it is frozen under the token in the payload.
+    SealDecision {
+        phase: Phase,
+        #[serde(borrow)]
+        sealed_value: FactsRef<'a>,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Writes back a seal that another replica has shown.
+    WriteSealBack {
+        #[serde(borrow)]
+        sealed_value: FactsRef<'a>,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+        suppliers: Suppliers,
+    },
+    /// Like `Watch`, for a suspended workflow of the sender's shard. Its only answer is a `Wake`.
+    Subscribe {
+        digest: u64,
+        workflow: WorkflowId,
+    },
+    /// Asks for places under the size limit, for facts that are yet to come. It is forced as a merge is. A replica that
+    /// has the reservation says `Reserved`, as does one whose key is sealed.
+    Reserve {
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+        /// If it is forced, on whose word, and the nonce of the founding under which they gave it.
+        forced: Option<(Suppliers, u64)>,
+    },
+    /// A merge of facts whose places have been reserved. Unless it is forced, a replica that has no room for it, but has reserved its places, says `Room`.
+    Claim {
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+        /// The nonce of the founding under which the places were granted. After any other, the answer is `Outdated`.
+        founding: u64,
+        suppliers: Option<Suppliers>,
+    },
+    /// Asks whether these facts are reserved or stored, so that they may be promoted, and stores nothing. It is answered as a
+    /// `Reserve` is. A replica that lacks some says `Full` if its key is, and otherwise `Frozen`.
+    HasReserved {
+        #[serde(borrow)]
+        facts: FactsRef<'a>,
+    },
+}
+
+/// The incarnation of each replica from which the facts of a forced write come, and `NONE` for the others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Suppliers(pub Incarnations);
+
+impl ToReplica<'_> {
+    /// Whether this is a forced write from a replica that has since lost its data. Its successor may lack the facts, and
+    /// so may have said that the key is too full for them, or have given their place to others. A seal
+    /// may be from another history, and would erase what has been acknowledged since.
+    ///
+    /// Or whether it is a fence from before a majority of the incarnations ended, as they do in a forced recovery. That may
+    /// have forgotten the same fence, and its commit must not be let in now.
+    pub fn is_outdated(&self, known: &Incarnations) -> bool {
+        if let ToReplica::Fence { heard, .. } = self {
+            let ended = heard.iter().zip(known).filter(|(heard, known)| heard < known).count();
+            return ended > known.iter().filter(|&&it| it != Incarnation::NONE).count() / 2;
+        }
+        let (ToReplica::Merge { suppliers: Some(suppliers), .. }
+        | ToReplica::Reserve { forced: Some((suppliers, _)), .. }
+        | ToReplica::Claim { suppliers: Some(suppliers), .. }
+        | ToReplica::WriteBack { suppliers, .. }
+        | ToReplica::WriteSealBack { suppliers, .. }) = self
+        else {
+            return false;
+        };
+        suppliers.0.iter().zip(known).any(|(supplier, known)| *supplier != Incarnation::NONE && supplier < known)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FromReplica<'a> {
+    Stored(Phase),
+    /// The key has no room. Nor has it at the peers in this mask of replica indexes, for which the sender vouches.
+    Full(Phase, u8),
+    /// The answer to a check of facts that fit, or that the replica has already. Also the answer to a merge that has
+    /// only better values for a key that is past its limit: nothing is stored until they are forced.
+    Room(Phase),
+    /// The forced write, the fence, the claim or the reopening was refused, because incarnations or a founding that it names have ended.
+    Outdated,
+    /// The replica cannot take part until the key thaws, or its reservations have become facts, and will say `Changed` then.
+    Frozen(Phase),
+    /// The request has arrived, and need not be resent until its lease ends. A watch's replica will say `Changed`, and
+    /// a workflow's leader will give its outcome.
+    Waiting,
+    Changed,
+    Facts(Phase, #[serde(borrow)] FactsRef<'a>),
+    Final(#[serde(borrow)] FactsRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The facts have their places, under the shard's founding with this nonce.
+    Reserved {
+        phase: Phase,
+        is_full: bool,
+        /// Whether these may be copied on the sender's word. Otherwise the places are taken by other values.
+        has_values: bool,
+        founding: u64,
+    },
+}
