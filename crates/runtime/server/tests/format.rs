@@ -1,16 +1,16 @@
 //! Notices a change to what nodes store or send, which must come with a raise of `FORMAT`.
 //!
 //! It digests definitions and not samples, so that a new type, variant or field cannot be left out by mistake. Comments,
-//! visibility, layout and the file that something is in do not count.
+//! visibility and layout do not count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::{ImplItem, Item};
 
-/// `FORMAT`, and the digest that goes with it.
-const RECORDED: (u32, &str) = (18, "b99f03525d1f69ca");
+/// Has a digest for each source file that defines any of that.
+const RECORDED: &str = "tests/format.txt";
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
@@ -48,20 +48,22 @@ const BY_HAND: &[(&str, &[&str])] = &[
 ];
 
 #[test]
-fn the_format_has_its_number() {
-    let all = definitions();
-    let format: u32 =
-        named(&all, "server/src/setup.rs", "FORMAT")[0].words.iter().rev().nth(1).unwrap().parse().unwrap();
-    let digest = digest(&all);
+fn what_nodes_store_and_send_is_as_recorded() {
+    let digests = digests(&definitions());
+    // A blank line follows each file's, so that changes to different files merge without a conflict.
+    let found: String = digests.iter().map(|(file, digest)| format!("{file} {digest}\n\n")).collect();
+    if std::env::var_os("RECORD_FORMAT").is_some() {
+        std::fs::write(RECORDED, &found).unwrap();
+    }
+    let recorded = std::fs::read_to_string(RECORDED).unwrap();
+    let [found, recorded] = [&found, &recorded].map(|text| text.lines().collect::<BTreeSet<_>>());
+    let changed: BTreeSet<_> = found.symmetric_difference(&recorded).filter_map(|it| it.split(' ').next()).collect();
     assert!(
-        (format, digest.as_str()) == RECORDED,
-        "What nodes store or send is not as recorded for format {}.\n\
-         1. If any byte now differs in form or meaning, raise FORMAT in crates/runtime/server/src/setup.rs, so that\n   \
-            nodes refuse old data and old peers instead of misreading them. It is now {format}.\n   \
-            A mere renaming needs no raise.\n\
-         2. In {}, set RECORDED to (that number, \"{digest}\").",
-        RECORDED.0,
-        file!(),
+        changed.is_empty(),
+        "What nodes store or send has changed in {changed:#?}\n\
+         1. If any byte now differs in form or meaning, raise FORMAT in crates/runtime/server/src/setup.rs, once for each\n   \
+            release. A mere renaming or move needs no raise.\n\
+         2. Run this test with RECORD_FORMAT=1."
     );
 }
 
@@ -75,7 +77,7 @@ struct Definition {
     is_shorthand: bool,
 }
 
-fn digest(all: &[Definition]) -> String {
+fn digests(all: &[Definition]) -> BTreeMap<String, String> {
     let mut counted: BTreeSet<_> = all.iter().filter(|it| it.is_serialized && it.file != NOT_BETWEEN_NODES).collect();
     counted.extend(BY_HAND.iter().flat_map(|(file, names)| names.iter().flat_map(|name| named(all, file, name))));
     let is_used_by = |it: &Definition, user: &Definition| it.krate() == user.krate() && user.words.contains(&it.name);
@@ -85,8 +87,12 @@ fn digest(all: &[Definition]) -> String {
     {
         counted.insert(used);
     }
-    let text: Vec<_> = counted.iter().map(|it| it.words.join(" ")).collect();
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.join("\n").as_bytes()))
+    let mut texts = BTreeMap::<_, String>::new();
+    for definition in counted {
+        *texts.entry(definition.file.clone()).or_default() += &(definition.words.join(" ") + "\n");
+    }
+    let digest = |text: String| format!("{:016x}", xxhash_rust::xxh3::xxh3_64(text.as_bytes()));
+    texts.into_iter().map(|(file, text)| (file, digest(text))).collect()
 }
 
 fn named<'a>(all: &'a [Definition], file: &str, name: &str) -> Vec<&'a Definition> {
