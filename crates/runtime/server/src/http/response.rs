@@ -6,6 +6,9 @@ use http::StatusCode;
 
 use super::parse::ResponseMode;
 
+/// Without this a shared cache may keep a response (RFC 9111, 4.2.2), and then serve a read that lacks an acknowledged write.
+const CACHE_CONTROL: &str = "no-store";
+
 #[derive(Debug)]
 pub struct Response<'a> {
     pub status: u16,
@@ -85,8 +88,8 @@ impl<'a> Response<'a> {
             401 => Some(("www-authenticate", "Bearer")),
             _ => None,
         };
-        let status = [(":status", status.format(self.status_code().as_u16()))];
-        status.into_iter().chain(of_body.into_iter().filter(|_| self.has_body())).chain(advice)
+        let always = [(":status", status.format(self.status_code().as_u16())), ("cache-control", CACHE_CONTROL)];
+        always.into_iter().chain(of_body.into_iter().filter(|_| self.has_body())).chain(advice)
     }
 
     fn status_code(&self) -> StatusCode {
@@ -98,6 +101,7 @@ impl<'a> Response<'a> {
         let mut put = |parts: &[&str]| parts.iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
         let (status, has_body) = (self.status_code(), self.has_body());
         put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"]);
+        put(&["Cache-Control: ", CACHE_CONTROL, "\r\n"]);
         if has_body {
             put(&["Content-Type: ", self.content_type, "\r\n"]);
             put(&["Content-Length: ", itoa::Buffer::new().format(self.body.len()), "\r\n"]);

@@ -205,9 +205,10 @@ fn a_pipeline_is_answered_in_order() {
         rig.client("GET /later HTTP/1.1\r\n\r\nHEAD /b HTTP/1.1\r\nConnection: close\r\n\r\nGET /c HTTP/1.1\r\n\r\n");
     rig.run_until(|rig| !rig.later.is_empty());
     rig.server.respond(Time::MIN, rig.later[0], Response::json(503, &b"{}"[..]));
-    let expected = "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\
-        Content-Length: 2\r\nRetry-After: 1\r\n\r\n{}\
-        HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 8\r\nConnection: close\r\n\r\n";
+    let expected = "HTTP/1.1 503 Service Unavailable\r\nCache-Control: no-store\r\n\
+        Content-Type: application/problem+json\r\nContent-Length: 2\r\nRetry-After: 1\r\n\r\n{}\
+        HTTP/1.1 200 OK\r\nCache-Control: no-store\r\n\
+        Content-Type: application/json\r\nContent-Length: 8\r\nConnection: close\r\n\r\n";
     assert_eq!(rig.read(&client, CLOSED), expected);
 }
 

@@ -60,7 +60,8 @@ async fn respond(
             }
         }
     };
-    let response = Response::builder().status(answer.status);
+    // A shared cache would otherwise serve reads that lack acknowledged writes.
+    let response = Response::builder().status(answer.status).header("cache-control", "no-store");
     let response = answer.headers().iter().fold(response, |response, (name, value)| response.header(*name, *value));
     Ok(response.body(Full::from(answer.body.to_string())).expect("the status and headers are well formed"))
 }

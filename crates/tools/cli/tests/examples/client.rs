@@ -17,6 +17,10 @@ impl Client {
     /// One attempt at `METHOD TARGET [BODY]`. A dropped connection means the same as 504.
     pub fn attempt(&self, request: &str) -> (u16, Value) {
         let response = self.exchange(request).unwrap_or_default();
+        if let Some((head, _)) = response.split_once("\r\n\r\n") {
+            let forbids_caching = head.lines().any(|line| line.eq_ignore_ascii_case("cache-control: no-store"));
+            assert!(forbids_caching, "a cache may keep the answer to {request}: {head}");
+        }
         let parsed = response
             .split_once("\r\n\r\n")
             .and_then(|(head, body)| Some((head.split(' ').nth(1)?.parse().ok()?, serde_json::from_str(body).ok()?)));

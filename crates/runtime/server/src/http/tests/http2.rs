@@ -93,8 +93,8 @@ fn odd_requests_are_treated_as_over_http1() {
 
     let mut digits = [itoa::Buffer::new(); 2];
     let refusal = BTreeMap::from_iter(Response::readiness(false).fields(&mut digits));
-    let fields = [":status", "content-type", "retry-after"].map(|name| refusal[name]);
-    assert_eq!(fields, ["503", "application/problem+json", "1"]);
+    let fields = [":status", "content-type", "retry-after", "cache-control"].map(|name| refusal[name]);
+    assert_eq!(fields, ["503", "application/problem+json", "1", "no-store"]);
 }
 
 #[test]
