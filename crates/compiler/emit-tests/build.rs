@@ -16,6 +16,9 @@ const PROGRAMS: [(&str, &str); 8] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
 ];
 
+/// The examples as they were at commit 6791b508. These copies never change.
+const FROZEN: [&str; 7] = ["auction", "chat", "ledger", "poll", "quillmart", "reach", "seats"];
+
 /// A state and a request that the module `extended` has in front of all of Quillmart's.
 const REFUNDS: &str = r#"
 state refunds at Cart: Set<Id>
@@ -33,6 +36,10 @@ fn main() {
             code += &module("extended", &format!("{REFUNDS}{text}"));
             code += &module("five_replicas", &text.replace("replicas 3", "replicas 5"));
         }
+    }
+    for name in FROZEN {
+        let text = fs::read_to_string(format!("tests/frozen/6791b508/{name}.calm")).expect("the program can be read");
+        code += &module(&format!("frozen_{name}"), &text);
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");

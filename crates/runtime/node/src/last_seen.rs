@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::stored::LastSeen;
 use crate::{Incarnation, NodeId, Position};
 
 /// How far a replica's log is durable.
@@ -24,15 +25,6 @@ pub struct LogProgress {
     /// The position that the log had reached when this boot id was taken.
     pub start: Position,
     pub position: Position,
-}
-
-/// The furthest that an incarnation has been seen to get.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LastSeen {
-    pub incarnation: Incarnation,
-    #[serde(with = "postcard::fixint::le")]
-    boot_id: u32,
-    position: Position,
 }
 
 pub struct RollbackDetector {

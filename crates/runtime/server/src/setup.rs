@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, GATEWAY, Secrets};
-use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning};
+use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning, WIRE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,9 +16,6 @@ use crate::{calls, net, os};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
-/// The version of the format of the log, the store and the frames between peers. `tests/format.rs` says when it must be
-/// raised.
-const FORMAT: u32 = 18;
 
 pub struct NodeSetup {
     pub program: &'static Program,
@@ -37,6 +34,7 @@ pub struct NodeSetup {
 /// What a node must have in common with its peers, and with whoever wrote its data folder.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterIdentity {
+    /// The wire format; but in a data folder, the disk format.
     pub format: u32,
     pub cluster: String,
     /// A digest of `declarations`.
@@ -74,7 +72,7 @@ impl NodeSetup {
         let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
         let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
         let cluster_identity = ClusterIdentity {
-            format: FORMAT,
+            format: WIRE,
             cluster: cluster.name.clone(),
             layout_version: layout.version,
             groups: layout.shards().map(|shard| layout.groups(shard).count()).max().unwrap_or(1),
@@ -178,7 +176,7 @@ impl ClusterIdentity {
         Some(if other.cluster != self.cluster {
             format!("belongs to the cluster `{}`, not `{}`", other.cluster, self.cluster)
         } else if other.format != self.format {
-            format!("uses format {} of Becalm's runtime, not {}", other.format, self.format)
+            format!("runs a release of Becalm with wire format {}, not {}", other.format, self.format)
         } else if other.fingerprint != self.fingerprint {
             let changes = match other.declarations.is_empty() {
                 true => "its code, or a setting that a rule reads, differs in a way that no edit may".into(),

@@ -1,4 +1,4 @@
-//! Notices a change to what nodes store or send, which must come with a raise of `FORMAT`.
+//! Notices a change to what nodes store or send, which must come with a raise of `DISK` or `WIRE`.
 //!
 //! It digests definitions and not samples, so that a new type, variant or field cannot be left out by mistake. Comments,
 //! visibility and layout do not count.
@@ -16,6 +16,9 @@ const RECORDED: &str = "tests/format.txt";
 const CRATES: [&str; 3] = ["data", "node", "server"];
 const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
 
+/// The folders and files whose definitions are only sent. All others are stored, and may be sent too.
+const ONLY_SENT: [&str; 3] = ["node/src/wire/", "node/src/last_seen.rs", "server/src/peers/"];
+
 /// What is encoded by hand: a file, and names in it.
 const BY_HAND: &[(&str, &[&str])] = &[
     ("data/src/collections.rs", &["encode"]),
@@ -23,23 +26,21 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
     ("data/src/macros.rs", &["record", "variants"]),
     ("data/src/text.rs", &["encode_text"]),
-    ("node/src/api/layout.rs", &["new", "group_of", "hash_key", "partition_of_hash"]),
+    ("node/src/api/layout.rs", &["new", "group_of", "partition_of_hash"]),
     ("node/src/bytes.rs", &["put_varint"]),
-    (
-        "node/src/storage/key.rs",
-        &["Space", "new", "lattice", "of_group", "assemble", "hash", "digester", "under_table"],
-    ),
-    ("node/src/storage/mod.rs", &["Meta", "key"]),
-    ("node/src/storage/parts.rs", &["MARK", "encode", "range_of", "key_of_part"]),
+    ("node/src/stored/key.rs", &["Space", "new", "lattice", "of_group", "assemble", "hash", "digester", "under_table"]),
+    ("node/src/stored/checkpoint.rs", &["Meta", "key"]),
+    ("node/src/stored/parts.rs", &["MARK", "encode", "range_of", "key_of_part"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/wire/raft.rs", &["KINDS"]),
-    ("node/src/leader/workflow/call.rs", &["idempotency_key"]),
-    ("node/src/crdt/stored_value.rs", &["split"]),
+    ("node/src/stored/frozen.rs", &["hash_key", "idempotency_key", "decision_digest", "secret_digest"]),
+    ("node/src/stored/value.rs", &["split"]),
     ("node/src/crdt/reservations.rs", &["key_of"]),
     ("node/src/wire/header.rs", &["close_packet"]),
-    ("node/src/wire/replica.rs", &["frozen", "reopened", "SealPayload", "encode", "decode"]),
+    ("node/src/stored/phase.rs", &["frozen", "reopened", "SealPayload", "encode", "decode"]),
     ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
     ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
+    ("server/src/disk/identity.rs", &["first_owner", "with_checksum"]),
     ("server/src/disk/segment.rs", &["path", "record", "checksum"]),
     ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
     ("server/src/peers/frame.rs", &["put"]),
@@ -58,12 +59,16 @@ fn what_nodes_store_and_send_is_as_recorded() {
     let recorded = std::fs::read_to_string(RECORDED).unwrap();
     let [found, recorded] = [&found, &recorded].map(|text| text.lines().collect::<BTreeSet<_>>());
     let changed: BTreeSet<_> = found.symmetric_difference(&recorded).filter_map(|it| it.split(' ').next()).collect();
+    let (sent, stored): (Vec<&str>, Vec<_>) =
+        changed.iter().partition(|file| ONLY_SENT.iter().any(|it| file.starts_with(it)));
     assert!(
         changed.is_empty(),
-        "What nodes store or send has changed in {changed:#?}\n\
-         1. If any byte now differs in form or meaning, raise FORMAT in crates/runtime/server/src/setup.rs, once for each\n   \
-            release. A mere renaming or move needs no raise.\n\
-         2. Run this test with RECORD_FORMAT=1."
+        "What nodes store has changed in {stored:#?}, and what they only send in {sent:#?}\n\
+         1. If a stored byte now differs in form or meaning, raise both DISK, in node/src/stored/mod.rs, and WIRE, in\n   \
+            node/src/wire/mod.rs. Old data must still open: see `Changing what nodes store` in CONTRIBUTING.md.\n\
+         2. If only a byte that is sent differs, raise WIRE.\n\
+         3. Raise each once for a release, and neither for a mere renaming or move.\n\
+         4. Run this test with RECORD_FORMAT=1."
     );
 }
 

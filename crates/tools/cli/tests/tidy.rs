@@ -72,7 +72,7 @@ fn the_examples_are_formatted() {
 }
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
-const LAYERS: &str = "bytes sim_hooks facts api last_seen clocks flow_control calls wire outbox env assembly \
+const LAYERS: &str = "bytes sim_hooks facts stored api last_seen clocks flow_control calls wire outbox env assembly \
     storage incarnation caller crdt consensus leader gateway storage_node node";
 
 #[test]
@@ -83,6 +83,31 @@ fn imports_in_the_runtime_point_down() {
         let module = name["crates/runtime/node/src/".len()..].split(['/', '.']).next().unwrap();
         let imported = text.lines().filter_map(|line| height(line.strip_prefix("use crate::")?.split("::").next()?));
         module != "lib" && height(module).is_none_or(|own| imported.max() > Some(own))
+    });
+}
+
+/// An edit to a message must never change what is on a disk.
+#[test]
+fn what_is_stored_names_nothing_above_it() {
+    let above: Vec<_> = LAYERS.split(' ').skip_while(|&layer| layer != "stored").skip(1).collect();
+    assert_no_file(&["crates/runtime/node/src/stored/**/*.rs"], "names a module above `stored`", |_, text| {
+        let mut code = text.lines().filter(|line| !line.trim_start().starts_with("//"));
+        code.any(|line| {
+            line.contains("wire::") || above.iter().any(|layer| line.contains(&format!("crate::{layer}::")))
+        })
+    });
+}
+
+/// Besides `stored` and `wire`, these have the plain values that both are made of, and what is never stored.
+const OTHER_ENCODED: [&str; 6] =
+    ["bytes.rs", "facts.rs", "api/numbers.rs", "api/layout.rs", "api/status.rs", "last_seen.rs"];
+
+#[test]
+fn every_type_that_a_node_encodes_is_in_stored_or_wire() {
+    assert_no_file(&["crates/runtime/node/src/**/*.rs"], "derives `Serialize` elsewhere", |name, text| {
+        let name = &name["crates/runtime/node/src/".len()..];
+        let is_allowed = name.starts_with("stored/") || name.starts_with("wire/") || OTHER_ENCODED.contains(&name);
+        !is_allowed && text.lines().any(|line| line.contains("#[derive(") && line.contains("Serialize"))
     });
 }
 

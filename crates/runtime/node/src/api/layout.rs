@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::RoleId;
+use crate::stored::frozen::hash_key;
 
 pub type NodeId = u32;
 
@@ -113,10 +114,6 @@ impl Layout {
 
 /// The bits of a key's hash that follow its partition.
 pub(crate) const BITS_IN_PARTITION: u32 = 32 - PARTITIONS.ilog2();
-
-pub(crate) fn hash_key(seed: u64, key: &[u8]) -> u32 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(key, seed) as u32
-}
 
 pub(crate) fn partition_of_hash(hash: u32) -> Partition {
     (hash >> BITS_IN_PARTITION) as Partition

@@ -1,19 +1,19 @@
 //! What the runtime shows to emitted code on one side, and to the server and the simulator on the other.
 
+mod coroutine;
 mod host;
 mod last_read;
 mod layout;
 mod numbers;
-mod op;
 mod program;
 mod status;
 mod work;
 
+pub use coroutine::*;
 pub use host::*;
 pub(crate) use last_read::{LastRead, Seen};
 pub use layout::*;
 pub use numbers::*;
-pub use op::*;
 pub use program::*;
 pub use status::*;
 pub use work::*;

@@ -2,10 +2,8 @@
 
 use std::pin::Pin;
 
-use serde::{Deserialize, Serialize};
-
 use crate::sim_hooks::{Bug, planted};
-use crate::{Bytes, Cx, Facts};
+use crate::{Bytes, Cx, Facts, Reply};
 
 /// Indexes [`Schema::roles`].
 pub type RoleId = u16;
@@ -243,13 +241,6 @@ pub struct Request<'a> {
 }
 
 pub const MAX_BODY: usize = 64 * 1024;
-
-/// An HTTP answer. The body is JSON if the status is 2xx, and otherwise a problem document.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reply {
-    pub status: u16,
-    pub body: Bytes,
-}
 
 impl Reply {
     /// The 503 answer, which promises that this attempt stored nothing, and never will.

@@ -4,13 +4,9 @@
 //! rotated and is never logged. If both have changed since, the call would give one provider the other's secret. So it
 //! is made only if the two are known to belong together: this node has that address, or the gateway had that secret.
 
-use sha2::{Digest, Sha256};
-
-use crate::bytes::encode;
+use crate::stored::frozen::secret_digest;
+pub use crate::stored::journal::SecretDigest;
 use crate::{BaseAddress, Call, Config, Program};
-
-/// Stands for one service's secret. It is keyed, so it says nothing of the secret to anyone outside the cluster.
-pub type SecretDigest = [u8; 8];
 
 /// The secrets of the version that this node's cluster file serves. Another version's addresses may be older or newer
 /// than they are.
@@ -51,7 +47,6 @@ impl Credentials {
     }
 
     fn digest(&self, service: &str, secret: &str) -> SecretDigest {
-        let hash = Sha256::digest(encode(&(self.seed, service, secret)));
-        *hash.first_chunk().expect("a hash is longer than a digest")
+        secret_digest(self.seed, service, secret)
     }
 }

@@ -13,8 +13,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::{Change, DedupRecord, Group, Resident};
 use crate::api::BITS_IN_PARTITION;
 use crate::bytes::{decode, decode_each, encode};
@@ -22,18 +20,10 @@ use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Hashes, Space, hash_of, hashes, in_space};
 use crate::storage::{Cache, Disk, FetchedChunk, UndoState};
+use crate::stored::raft::UndoRecord;
 use crate::{Bytes, MILLISECOND, Micros, Time};
 
 const BETWEEN_STEPS: Micros = 2 * MILLISECOND;
-
-#[derive(Serialize, Deserialize)]
-struct UndoRecord<'a> {
-    /// The record is void unless this is [`UndoState::generation`].
-    generation: u64,
-    /// The key's own value, which is empty if it had none.
-    #[serde(with = "serde_bytes")]
-    value: &'a [u8],
-}
 
 /// A walk through the undo records, which puts back those that count and deletes them all. It is not logged, since it
 /// changes no key's own value, and so may begin again after a restart.
@@ -62,7 +52,7 @@ impl UndoState {
                 (*resident, self.cleared_below) = (Resident::default(), chunk.group_start);
             }
             self.whole_below = start_of_partition(chunk.hashes.end);
-            resident.apply(cache, &chunk.dedup_changes);
+            resident.apply(|key, value| cache.put(key, value), &chunk.dedup_changes);
         }
         let undone_from = if is_kept { self.whole_below } else { 0 };
         for (key, value) in &chunk.writes {

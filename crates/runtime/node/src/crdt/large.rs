@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use super::stored_value::StoredValue;
+use super::StoredValue;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Cache;

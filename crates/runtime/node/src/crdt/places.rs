@@ -36,8 +36,8 @@ impl Places {
 
 #[cfg(test)]
 mod tests {
+    use super::super::StoredValue;
     use super::super::large::is_large;
-    use super::super::stored_value::StoredValue;
     use super::*;
     use crate::Store;
     use crate::storage::key::{Key, Keys};

@@ -8,8 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use super::Context;
 use super::calendar::Calendar;
 use super::workflow::{Lock, LockKey};
@@ -19,6 +17,8 @@ use crate::consensus::journal::{Intent, JournalEntry};
 use crate::consensus::{Change, Name, Resident};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
+use crate::stored::suspended::DirectoryEntry;
+pub use crate::stored::suspended::{Notes, Reminder};
 use crate::{Bytes, GroupId, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowSummary};
 
 /// A status names at most this many workflows.
@@ -49,44 +49,12 @@ pub struct SuspendedSet {
     pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
 }
 
-/// An entry of the calendar, which says that it is time to look at a suspended workflow again.
-#[derive(Serialize, Deserialize)]
-pub struct Reminder {
-    pub workflow: WorkflowId,
-    /// A journal grows between one suspension and the next, so its size tells a stale reminder.
-    pub journal_bytes: usize,
-    /// An estimate of the work that a look takes.
-    pub work: usize,
-    pub is_calling: bool,
-    /// The seconds for which the workflow has made no progress.
-    pub waited: u64,
-}
-
 /// What others must know of a suspended workflow without looking at it.
 pub struct Claims {
     /// Were one of these missing, its key would be thawed, and could be paid for again.
     pub locks: Vec<(LockKey, Lock)>,
     /// The group at which it awaits a fold, and which must remember whether it has made that.
     pub fold_at: Option<GroupId>,
-}
-
-/// What a suspended workflow knew that its journal does not say.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Notes {
-    /// Whether any of its settlements had yet to be acknowledged.
-    pub owes: bool,
-    /// Whether it had found a hold lost in a forced recovery, and so waits for an operator.
-    pub has_lost_a_hold: bool,
-    /// Whether its key was released in what a forced recovery forgot, so that its call waits for an operator.
-    pub was_released: bool,
-}
-
-/// A workflow's entry in the directory.
-#[derive(Serialize, Deserialize)]
-struct Entry {
-    partition: Partition,
-    work: usize,
-    notes: Notes,
 }
 
 pub struct StoredJournal {
@@ -109,7 +77,7 @@ impl SuspendedSet {
     /// Suspends a workflow: moves its journal from the group's memory to the store.
     pub fn put(&mut self, cx: &mut Context, reminder: Reminder, name: &Key, journal: StoredJournal, claims: Claims) {
         let (id, partition) = (reminder.workflow, partition_of(name));
-        let entry = Entry { partition, work: reminder.work, notes: journal.notes };
+        let entry = DirectoryEntry { partition, work: reminder.work, notes: journal.notes };
         cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
         cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &journal.bytes);
         for ((table, key), lock) in claims.locks {
@@ -226,7 +194,7 @@ impl SuspendedSet {
     }
 
     pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<StoredJournal> {
-        let Entry { partition, notes, .. } = self.locate(cx, id)?;
+        let DirectoryEntry { partition, notes, .. } = self.locate(cx, id)?;
         Some(StoredJournal { bytes: self.read(cx, Name::Journal(partition, id), 0)?, notes })
     }
 
@@ -235,7 +203,7 @@ impl SuspendedSet {
         self.locate(cx, id).is_some_and(|entry| entry.work > WORK_OF_A_LOOK)
     }
 
-    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<Entry> {
+    fn locate(&self, cx: &Context, id: WorkflowId) -> Option<DirectoryEntry> {
         self.read(cx, Name::Suspended(self.home, id), 0)
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnations, LogEnd, MAX_REPLICAS, PerGroup};
+use super::{Founding, Incarnations, LogEnd, PerGroup};
 use crate::clocks::ClockReadings;
 use crate::{Incarnation, Micros, Term};
 
@@ -37,25 +37,6 @@ pub struct Heartbeat {
     pub low_on_space: bool,
     /// Whether a part of the sender's store cannot be read.
     pub is_unreadable: bool,
-}
-
-/// The last founding in the past of a replica's data. Replicas that share one share a *history*.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Founding {
-    /// When it was, by the founder's clock. With the nonce, this tells it from every other.
-    pub seconds: u64,
-    pub nonce: u64,
-    /// A digest of the data that each peer had stopped with, by replica index. A position in its log would not do, since
-    /// a rollback uses those again.
-    pub present: [Option<u64>; MAX_REPLICAS],
-    /// Whether some replica was caught up until then, and so had whatever every replica had acknowledged.
-    pub has_intact_data: bool,
-}
-
-impl Founding {
-    pub fn is(&self, other: &Founding) -> bool {
-        (self.seconds, self.nonce) == (other.seconds, other.nonce)
-    }
 }
 
 /// How good a leader a replica would make, from worst to best.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Chunk, Copied, Heartbeat, Incarnations, RaftMessage};
-use crate::{Bytes, Incarnation, Term};
+use super::{Chunk, Copied, Entries, Heartbeat, Incarnations, RaftMessage};
+use crate::{Incarnation, Term};
 
 /// A message between the replicas of one shard.
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,9 +92,6 @@ pub enum GroupMessage<'a> {
 
 /// The fingerprints of a bucket's stored values, one for each, in ascending order.
 pub type Fingerprints = Vec<[u8; 3]>;
-
-/// Keys and values as they are in the store.
-pub type Entries = Vec<(Bytes, Bytes)>;
 
 /// The answer to a pull, for the buckets before `end`. In those of which it says nothing, the two replicas agree.
 #[derive(Debug, Default, Serialize, Deserialize)]

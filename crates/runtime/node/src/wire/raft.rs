@@ -3,7 +3,7 @@
 use ::raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::Entries;
+use super::{Entries, RaftEntry, SnapshotMeta};
 use crate::Bytes;
 
 /// The kinds that cross the network.
@@ -35,33 +35,6 @@ pub struct RaftMessage<'a> {
     is_handover: bool,
     #[serde(borrow)]
     pub entries: Vec<RaftEntry<'a>>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RaftEntry<'a> {
-    pub index: u64,
-    pub term: u64,
-    /// Whether `data` is a change of members.
-    pub membership: bool,
-    #[serde(with = "serde_bytes")]
-    pub data: &'a [u8],
-}
-
-/// The group's state at one index, but for its stored keys.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SnapshotMeta {
-    pub index: u64,
-    pub term: u64,
-    pub voters: Vec<u64>,
-    /// An encoded `Resident`.
-    pub resident: Bytes,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct RaftHardState {
-    pub term: u64,
-    pub vote: u64,
-    pub commit: u64,
 }
 
 /// How far a snapshot has been copied: the first `end` of the group's hashes are as the log had them at `index`.

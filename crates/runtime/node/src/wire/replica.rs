@@ -2,60 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Incarnations;
-use crate::{Bytes, FactsRef, FencingToken, Incarnation, Shard, TableId, WorkflowId};
+use super::{Incarnations, Phase};
+use crate::{FactsRef, FencingToken, Incarnation, Shard, TableId, WorkflowId};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyRef<'a> {
     pub table: TableId,
     #[serde(with = "serde_bytes")]
     pub key: &'a [u8],
-}
-
-/// Where a key stands in `open(0) < frozen(1) < open(1) < frozen(2) < … < sealed`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Phase(pub u64);
-
-impl Phase {
-    pub const SEALED: Phase = Phase(u64::MAX);
-
-    pub fn frozen(token: FencingToken) -> Phase {
-        Phase(2 * token.0 - 1)
-    }
-
-    /// The phase that ends the freeze under this fencing token without a seal.
-    pub fn reopened(token: FencingToken) -> Phase {
-        Phase(2 * token.0)
-    }
-
-    /// The token under which the key is frozen, if it is.
-    pub fn freezing_token(self) -> Option<FencingToken> {
-        (!self.is_open() && self != Phase::SEALED).then(|| FencingToken(self.0.div_ceil(2)))
-    }
-
-    pub fn is_open(self) -> bool {
-        self.0.is_multiple_of(2)
-    }
-}
-
-/// The payload of a seal, as replicas keep it: the hold and the decision that committed it, and then the program's note.
-pub struct SealPayload<'a> {
-    pub token: FencingToken,
-    /// The digest of that commit, with all of its holds and notes.
-    pub decision: u64,
-    pub note: &'a [u8],
-}
-
-impl SealPayload<'_> {
-    pub fn encode(&self) -> Bytes {
-        [&self.token.0.to_be_bytes(), &self.decision.to_be_bytes(), self.note].concat().into()
-    }
-
-    pub fn decode(bytes: &[u8]) -> SealPayload<'_> {
-        let (token, rest) = bytes.split_first_chunk().unwrap_or((&[0; 8], &[]));
-        let (decision, note) = rest.split_first_chunk().unwrap_or((&[0; 8], &[]));
-        SealPayload { token: FencingToken(u64::from_be_bytes(*token)), decision: u64::from_be_bytes(*decision), note }
-    }
 }
 
 /// The shard that decided to give up a seal, and its incarnations when it said so. A forced recovery ends some of those,

@@ -26,7 +26,7 @@ pub struct Mark {
 }
 
 impl Mark {
-    /// Where a log begins. `owner` is the digest of the node's identity, so that another node's log does not follow it.
+    /// Where a log begins. `owner` is the folder's, so that another node's log does not follow it.
     pub const fn origin(owner: u64) -> Mark {
         Mark { position: Position(0), segment: Segment { first: Position(0), salt: owner, previous: 0 } }
     }

@@ -3,23 +3,25 @@
 use std::fs;
 use std::path::Path;
 
+use becalm_node::{DISK, WIRE};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::errors::damage;
-use super::folder::{Folder, Identity};
+use super::folder::Folder;
+use super::identity::Identity;
 use super::tests::{options, scratch, snapshot};
 use super::{Log, Mark, Options, Tree};
 use crate::setup::ClusterIdentity;
 
-/// Releases up to format 12 take an identity with any other fields for damage, so this text must never change.
+/// An identity as format 18 wrote it.
 const IDENTITY: &str = concat!(
-    r#"{"charter":{"format":12,"cluster":"c","fingerprint":1,"declarations":[["d",2]],"layout_version":3,"#,
+    r#"{"charter":{"format":18,"cluster":"c","fingerprint":1,"declarations":[["d",2]],"layout_version":3,"#,
     r#""groups":4,"shards":5,"seed":"s"},"node":"a","id":6}"#
 );
 
 fn identity() -> Identity {
     let cluster_identity = ClusterIdentity {
-        format: 12,
+        format: WIRE,
         cluster: "c".into(),
         fingerprint: 1,
         declarations: vec![("d".into(), 2)],
@@ -29,6 +31,16 @@ fn identity() -> Identity {
         seed: "s".into(),
     };
     Identity { cluster_identity, node: "a".into(), id: 6 }
+}
+
+/// The same identity in this release's format.
+fn upgraded(owner: u64) -> String {
+    IDENTITY.replace(":18,", &format!(":{DISK},")).replace(":6}", &format!(r#":6,"owner":{owner}}}"#))
+}
+
+/// What format 18 computed at each start: a digest of the whole file.
+fn first_owner() -> u64 {
+    xxh3_64(with_checksum(IDENTITY).as_bytes())
 }
 
 fn with_checksum(json: &str) -> String {
@@ -49,16 +61,37 @@ fn write_data(folder: &Path, contents: &str) {
 fn the_identity_is_written_as_every_release_expects() {
     let folder = scratch();
     start(folder.path()).unwrap();
-    assert_eq!(fs::read_to_string(folder.path().join("identity")).unwrap(), with_checksum(IDENTITY));
+    assert_eq!(fs::read_to_string(folder.path().join("identity")).unwrap(), with_checksum(&upgraded(first_owner())));
+}
+
+#[test]
+fn a_folder_of_format_18_keeps_its_data_and_its_owner() {
+    let folder = scratch();
+    write_data(folder.path(), "precious");
+    fs::write(folder.path().join("identity"), with_checksum(IDENTITY)).unwrap();
+    start(folder.path()).unwrap();
+    assert_eq!(fs::read_to_string(folder.path().join("identity")).unwrap(), with_checksum(&upgraded(first_owner())));
+    assert_eq!(fs::read_to_string(folder.path().join("log/file")).unwrap(), "precious");
+}
+
+#[test]
+fn a_stored_owner_is_never_computed_again() {
+    let folder = scratch();
+    fs::write(folder.path().join("identity"), with_checksum(&upgraded(7))).unwrap();
+    assert_eq!(Folder::open(folder.path(), &identity()).unwrap().owner(), 7);
 }
 
 #[test]
 fn data_of_another_format_is_refused_and_left_untouched() {
     let edits = [
-        (IDENTITY.replace(":12,", ":9,").replace(r#""groups":4,"#, ""), "uses format 9"),
-        (IDENTITY.replace(":12,", r#":99,"a_later_field":1,"#), "uses format 99"),
-        (IDENTITY.replace(":12,", ":99,").replace(r#""shards":5"#, r#""shards":[5]"#), "uses format 99"),
-        (IDENTITY.replace(":12,", r#":12,"a_later_field":1,"#), "another release"),
+        (IDENTITY.replace(":18,", ":9,").replace(r#""groups":4,"#, ""), "has disk format 9"),
+        (IDENTITY.replace(":18,", ":17,"), "has disk format 17"),
+        (upgraded(1).replace(&format!(":{DISK},"), ":99,"), "has disk format 99"),
+        (IDENTITY.replace(":18,", r#":99,"a_later_field":1,"#), "has disk format 99"),
+        (IDENTITY.replace(":18,", ":99,").replace(r#""shards":5"#, r#""shards":[5]"#), "has disk format 99"),
+        (IDENTITY.replace(":18,", r#":18,"a_later_field":1,"#), "another release"),
+        (IDENTITY.replace(":18,", &format!(":{DISK},")), "another release"),
+        (IDENTITY.replace(r#""fingerprint":1"#, r#""fingerprint":2"#), "incompatible program"),
         ("not even JSON".into(), "another release"),
     ];
     for (json, words) in edits {
@@ -107,7 +140,7 @@ fn a_folder_is_nobodys_until_something_is_written_to_it() {
         Folder::open(data, &stranger).unwrap().recover(None, open).unwrap();
         let Some(file) = written.map(|it| data.join(it)) else {
             Folder::open(data, &identity()).unwrap().recover(None, open).unwrap();
-            assert_eq!(fs::read_to_string(data.join("identity")).unwrap(), with_checksum(IDENTITY));
+            assert_eq!(fs::read_to_string(data.join("identity")).unwrap(), with_checksum(&upgraded(first_owner())));
             assert!(!data.join("damaged").exists());
             continue;
         };

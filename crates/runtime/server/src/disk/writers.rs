@@ -84,7 +84,7 @@ impl DiskState {
             while self.tree.compaction_is_behind() {
                 std::thread::sleep(Duration::from_millis(20));
             }
-            let encoded = mark.encode(self.options.identity.digest());
+            let encoded = mark.encode(self.folder.owner());
             let entries = || checkpoint.entries().chain([(MARK_KEY, &encoded[..])]);
             self.retry_while_full(|| self.tree.put(mark.position, entries(), rate))?;
             self.metrics.checkpoints.fetch_add(1, Relaxed);

@@ -6,9 +6,7 @@
 //!
 //! This state is checkpointed with the backlog, and is not logged. A crash can only make a sweep go back.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 use super::spilled::next_look;
 use crate::env::Env;
@@ -16,6 +14,7 @@ use crate::last_seen::RollbackDetector;
 use crate::sim_hooks::covered;
 use crate::storage::Disk;
 use crate::storage::key::Space;
+pub use crate::stored::SavedSweep;
 use crate::wire::Message;
 use crate::{Bytes, Incarnation, Micros, NodeId, Rule, SECOND, Shard, Time};
 
@@ -28,14 +27,6 @@ pub struct Sweep {
     /// The replicas of those shards, but for this node's own, in the order in which they are pinged.
     strangers: Vec<NodeId>,
     ping_at: Time,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct SavedSweep {
-    /// The incarnation that each replica of a target was known to have, when its shard last made a sweep begin.
-    baseline: BTreeMap<NodeId, Incarnation>,
-    /// Where the sweep goes on, if one is under way.
-    next_hash: Option<u64>,
 }
 
 impl Sweep {

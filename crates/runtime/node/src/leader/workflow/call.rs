@@ -7,7 +7,6 @@
 //! An attempt also needs a place in its service's window. It waits for that first, and asks the clocks only once it has
 //! one, so nothing comes between their readings and the sending.
 
-use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{SchedulerState, State, Workflow};
@@ -15,11 +14,13 @@ use crate::bytes::encode;
 use crate::caller::{RpcId, WAIT_LEASE};
 use crate::calls::services::{Ticket, Urgency};
 use crate::clocks::{ClockReadings, SureDeadline, slack};
+use crate::consensus::Name;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::proposer::Then;
 use crate::leader::{Context, Numbers};
 use crate::sim_hooks::{Bug, covered, planted};
+pub use crate::stored::frozen::{hex, idempotency_key};
 use crate::{
     ATTEMPT_LIMIT, Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
 };
@@ -95,7 +96,8 @@ impl Workflow {
     pub(super) fn calling(&self, env: &Env, shared: &SchedulerState, op: Op, attempt: Attempt) -> Option<Calling> {
         let Some((step, Intent::Call { since })) = self.obligations.pending else { return None };
         let Op::Call { call, retry_seconds, resolves } = op else { return None };
-        let key_of = |step| idempotency_key(&env.config.cluster, &self.name, step);
+        let request = Name::request_of(&self.name);
+        let key_of = |step| idempotency_key(&env.config.cluster, env.config.layout.seed, request, step);
         let is_withheld = !env.credentials.may_send(&call, &self.secrets);
         let may_have_been_decided = self.may_have_forgotten_decisions(shared);
         Some(Calling {
@@ -381,17 +383,4 @@ impl SchedulerState {
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
         xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0)
     }
-}
-
-/// Derives a call's idempotency key from the cluster, the event's identity and the step alone, so that every leader
-/// gets the same one. Clients choose identities, so the hash must be one that they cannot make collide.
-pub fn idempotency_key(cluster: &str, name: &[u8], step: StepId) -> String {
-    let hash =
-        Sha256::new().chain_update(cluster).chain_update([0]).chain_update(step.to_le_bytes()).chain_update(name);
-    hex(&hash.finalize()[..16])
-}
-
-pub fn hex(bytes: &[u8]) -> String {
-    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    digits.map(|digit| char::from(b"0123456789abcdef"[digit as usize])).collect()
 }

@@ -5,19 +5,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use serde::{Deserialize, Serialize};
-
 use crate::env::{Env, HashMap};
+pub use crate::stored::suspended::Lock;
 use crate::{Bytes, StepId, TableId, WorkflowId};
 
 pub type LockKey = (TableId, Bytes);
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lock {
-    Held,
-    /// The lock's owner is about to hold the key, or to let go of it.
-    Changing,
-}
 
 /// What has become of the lock that a workflow waits for.
 #[derive(Clone, Copy)]

@@ -290,7 +290,9 @@ impl Workflow {
                 .obligations
                 .calls
                 .iter()
-                .map(|&step| idempotency_key(&env.config.cluster, &self.name, step))
+                .map(|&step| {
+                    idempotency_key(&env.config.cluster, env.config.layout.seed, Name::request_of(&self.name), step)
+                })
                 .collect(),
             suspended: self.journal.suspended,
             may_be_cancelled,

@@ -9,8 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::{decode_all, put};
-use crate::storage::Cache;
-use crate::wire::{OperationId, Watermark};
 use crate::{Bytes, GroupId, OperationNumber, Term, WorkflowId};
 
 #[derive(Serialize, Deserialize)]
@@ -89,10 +87,11 @@ struct Sender {
 }
 
 impl Resident {
-    pub fn apply(&mut self, cache: &mut Cache, entry: &[u8]) {
+    /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
+    pub fn apply(&mut self, mut write: impl FnMut(&[u8], &[u8]), entry: &[u8]) {
         for change in decode_all(entry) {
             match change {
-                Change::Put(key, value) => cache.put(key, value),
+                Change::Put(key, value) => write(key, value),
                 Change::Journal(workflow, entries) => {
                     self.journals.entry(workflow).or_default().extend_from_slice(entries)
                 }
@@ -189,6 +188,26 @@ impl DedupTable {
     pub fn count(&self) -> usize {
         self.senders.values().map(|sender| sender.dedup_records.len()).sum()
     }
+}
+
+/// One step of one workflow: what makes a take or a fold happen once, however often it is asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OperationId {
+    pub sender: GroupId,
+    pub number: OperationNumber,
+}
+
+/// A low watermark. Each operation id of the sender's with a number `below` it, except those in `live`, has had its
+/// outcome, and has been settled if its take failed. So nothing that bears it need be done now, unless it settles a
+/// hold, or its workflow is suspended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Watermark {
+    pub below: OperationNumber,
+    /// The numbers that are still in use, in ascending order.
+    pub live: Vec<OperationNumber>,
+    /// Whether some suspended workflow awaits a fold at the receiver. The records of folds that this watermark passes
+    /// must then be moved to the store, and not dropped.
+    pub keeps_folds: bool,
 }
 
 impl Watermark {

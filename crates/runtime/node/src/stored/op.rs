@@ -1,15 +1,8 @@
-//! What a flow can ask of the runtime.
-
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+//! What a flow can ask of the runtime, and the outcomes. Journals have both.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Bytes, Facts, FencingToken, Flow, LastRead, Reply, RoleId, Seen, Settings, Shard, StepId, TableId, Version,
-};
+use crate::{Bytes, Facts, FencingToken, RoleId, Shard, StepId, TableId, Version};
 
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
 /// The variants from `Seal` on are for workflows only.
@@ -21,7 +14,7 @@ pub enum Op {
     Merge { table: TableId, writes: Vec<(Bytes, Facts)> },
     /// Reads a lattice. Gives `Facts`; `Final` if a key is sealed; or `Unavailable` if it `may_give_up`.
     /// Like `LeaderRead`, it gives `RuntimeError` if it has several keys, and they hold too much.
-    /// With a [`Reducer`], that depends on their values alone, and it gives `Reduced` if their facts are too large.
+    /// With a [`Reducer`](crate::Reducer), that depends on their values alone, and it gives `Reduced` if their facts are too large.
     Read { table: TableId, keys: Vec<Bytes>, may_give_up: bool },
     /// Forgets the `Read` just made, and waits until one of its keys may have changed, before the flow makes it again.
     /// Gives `Done`.
@@ -88,27 +81,6 @@ impl Op {
     }
 }
 
-/// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are
-/// written and awaited, and never what they say. The default waits for everything.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Schedule {
-    /// A `Seal` sends its fence without waiting for its intent to be committed. The table must have a `sealed_at`.
-    pub fence_at_once: bool,
-    /// Only pure steps follow this `Settle`, so the answer is stored in the same entry as the decision.
-    pub answer_with_decision: bool,
-    /// The flow goes on from this `Settle` without waiting for counters to hear of its commits.
-    pub skip_commit_wait: bool,
-}
-
-/// The steps of the calls that a workflow may have made in place of one of its calls, in what a forced recovery forgot.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct OtherCalls {
-    /// Those on the other branches of forks that timing can decide.
-    pub rivals: &'static [StepId],
-    /// Those that may follow, and so depend on how it was answered.
-    pub later: &'static [StepId],
-}
-
 /// An addition to a bounded counter. Increments with the same key, identity and amount are duplicates, and count once.
 /// One operation may have several increments for a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,10 +98,6 @@ pub enum Verdict {
     },
     Release,
 }
-
-/// Stands for the body of a response of which only the head came, with nothing to say whether more was to follow. It is
-/// not JSON, so it fits only an answer that the status alone decides.
-pub const UNKNOWN_BODY: &[u8] = b"\0";
 
 /// A request to an external service.
 #[derive(Clone, PartialEq, Eq, Serialize)]
@@ -230,13 +198,7 @@ pub struct HeldUnits {
     pub amounts: Vec<(Bytes, u64)>,
 }
 
-/// Turns a key's facts into the encoding of its value.
-pub type Reducer = Rc<dyn Fn(&Facts) -> Bytes>;
-
-/// Given a response's status and body, gives a shorter body that means the same to the flow, if it finds one.
-pub type Abridger = fn(u16, &[u8]) -> Option<Vec<u8>>;
-
-/// What is kept of one key's facts: what a [`Reducer`] made of them, and a digest by which to watch for a change.
+/// What is kept of one key's facts: what a [`Reducer`](crate::Reducer) made of them, and a digest by which to watch for a change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reduced {
     pub value: Bytes,
@@ -282,146 +244,9 @@ impl Outcome {
     }
 }
 
-/// The handle through which a flow reads its settings and asks the runtime to perform operations.
-#[derive(Clone)]
-pub struct Cx(Rc<Mailbox>);
-
-struct Mailbox {
-    settings: Rc<Settings>,
-    op: Cell<Option<(StepId, Op)>>,
-    outcome: Cell<Option<Outcome>>,
-    schedule: Cell<Schedule>,
-    other_calls: Cell<OtherCalls>,
-    reducer: RefCell<Option<Reducer>>,
-    abridger: Cell<Option<Abridger>>,
-    /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
-    /// go.
-    given: Cell<usize>,
-    gained: Cell<usize>,
-}
-
-impl Cx {
-    pub fn new(settings: Rc<Settings>) -> Cx {
-        let (op, outcome, schedule, other_calls, reducer, abridger, given, gained) = Default::default();
-        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, other_calls, reducer, abridger, given, gained }))
-    }
-
-    pub fn starts_with(&self, bytes: usize) {
-        self.0.given.update(|given| given + bytes);
-    }
-
-    pub fn may_hold(&self, bytes: usize) {
-        self.0.gained.update(|gained| gained.max(bytes));
-    }
-
-    pub fn settings(&self) -> &Settings {
-        &self.0.settings
-    }
-
-    /// Sets the schedule of the next operation, and of no other.
-    pub fn schedule(&self, schedule: Schedule) {
-        self.0.schedule.set(schedule);
-    }
-
-    /// Says this of the next operation, which is a call, and of no other.
-    pub fn has_other_calls(&self, other_calls: OtherCalls) {
-        self.0.other_calls.set(other_calls);
-    }
-
-    /// Sets the reducer of the next operation, which reads several keys, and of no other.
-    pub fn reduce_with(&self, reducer: Reducer) {
-        self.0.reducer.replace(Some(reducer));
-    }
-
-    /// Sets the abridger of the next operation, which is a call, and of no other.
-    pub fn abridge_with(&self, abridger: Abridger) {
-        self.0.abridger.set(Some(abridger));
-    }
-
-    pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
-        self.0.op.set(Some((step, op)));
-        poll_fn(|_| self.0.outcome.take().map_or(Poll::Pending, Poll::Ready))
-    }
-}
-
-/// Roughly how many times more memory stored data takes once it is decoded.
-const DECODED: usize = 2;
-
-/// A flow as a coroutine. There is no executor: whoever has an outcome for it resumes it.
-pub struct Coroutine {
-    cx: Cx,
-    flow: Flow,
-    /// The last `Read`, until the flow has gone on to something else.
-    last_read: LastRead,
-}
-
-#[derive(Debug)]
-pub enum Next {
-    Perform(StepId, Op),
-    Reply(Reply),
-    /// The flow met a runtime error, which this answer describes.
-    RuntimeError(Reply),
-}
-
-impl Coroutine {
-    /// Wraps a flow, which must have been made with a clone of `cx`.
-    pub fn new(cx: Cx, flow: Flow) -> Coroutine {
-        Coroutine { cx, flow, last_read: Default::default() }
-    }
-
-    /// An estimate of the memory that the flow holds, in bytes.
-    pub fn memory_estimate(&self) -> usize {
-        self.cx.0.given.get() + self.cx.0.gained.get()
-    }
-
-    /// The schedule of the operation that the flow is waiting for.
-    pub fn schedule(&self) -> Schedule {
-        self.cx.0.schedule.get()
-    }
-
-    /// What the flow has said of the call that it is waiting for.
-    pub fn other_calls(&self) -> OtherCalls {
-        self.cx.0.other_calls.get()
-    }
-
-    /// The reducer of the operation that the flow is waiting for.
-    pub fn reducer(&self) -> Option<Reducer> {
-        self.cx.0.reducer.borrow().clone()
-    }
-
-    /// The abridger of the call that the flow is waiting for.
-    pub fn abridger(&self) -> Option<Abridger> {
-        self.cx.0.abridger.get()
-    }
-
-    /// What the `Read` before an [`Op::Poll`] saw.
-    pub(crate) fn last_read(&self) -> &LastRead {
-        &self.last_read
-    }
-
-    /// Runs to the next operation or the end. There is no outcome the first time.
-    pub fn resume(&mut self, outcome: Option<Outcome>) -> Next {
-        let decoded = DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read);
-        self.cx.may_hold(decoded);
-        crate::count_work(decoded);
-        match &outcome {
-            Some(Outcome::Facts(values)) => self.last_read.saw(values.iter().map(|it| Seen::digest(it.view(), false))),
-            Some(Outcome::Final { facts, .. }) => self.last_read.saw([Seen::digest(facts.view(), true)]),
-            Some(Outcome::Reduced(keys)) => self.last_read.saw(keys.iter().map(|key| key.digest)),
-            _ => {}
-        }
-        self.cx.0.outcome.set(outcome);
-        self.cx.0.schedule.take();
-        self.cx.0.other_calls.take();
-        self.cx.0.reducer.take();
-        self.cx.0.abridger.take();
-        match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
-            Poll::Pending => {
-                let (step, op) = self.cx.0.op.take().expect("a flow waits only for an operation");
-                self.last_read.go_on_to(&op);
-                Next::Perform(step, op)
-            }
-        }
-    }
+/// An HTTP answer. The body is JSON if the status is 2xx, and otherwise a problem document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub status: u16,
+    pub body: Bytes,
 }

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::OperationId;
+use super::frozen::RequestName;
+use super::key::{Key, Keys, Space, split};
 use crate::bytes::{decode, encode};
-use crate::storage::Disk;
-use crate::storage::key::{Key, Space, split};
-use crate::wire::OperationId;
 use crate::{Bytes, Fence, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
@@ -64,14 +64,15 @@ impl Name<'_> {
     pub const SUSPENDED: u8 = 6;
     pub const STORED_HOLD: u8 = 13;
 
-    pub fn key(&self, disk: &Disk, table: TableId) -> Key {
+    pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
+        let keys = keys.as_ref();
         let partition = match *self {
             Name::Value(key)
             | Name::Increment(Increment { key, .. })
             | Name::Answer { key, .. }
             | Name::Hold(_, key)
             | Name::Folded(_, key)
-            | Name::LargeOutcome(_, key) => disk.keys.partition(key),
+            | Name::LargeOutcome(_, key) => keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
             | Name::Sealed(partition, _)
@@ -81,14 +82,20 @@ impl Name<'_> {
             | Name::DueCount(partition, _)
             | Name::SuspendedFolds(partition, _) => partition,
         };
-        disk.keys.of_group(partition, table, &encode(self))
+        keys.of_group(partition, table, &encode(self))
     }
 
     /// The key and the identity in the stored key of an answer.
     pub fn of_answer(stored: &Key) -> (&[u8], &[u8]) {
-        let (_, name) = split(Space::Group, stored).expect("it is one of the group's keys");
-        let (_, _, key, identity): (u8, StepId, _, _) = decode(name);
+        let RequestName { key, identity, .. } = Name::request_of(stored);
         (key, identity)
+    }
+
+    /// The request whose answer has this stored key.
+    pub fn request_of(stored: &Key) -> RequestName<'_> {
+        let (_, name) = split(Space::Group, stored).expect("it is one of the group's keys");
+        let (_, once, key, identity): (u8, _, _, _) = decode(name);
+        RequestName { once, key, identity }
     }
 
     /// The workflow that a stored key is for, if it is a key of [`Name::Suspended`].

@@ -1,14 +1,14 @@
 //! What a replica stores under one key.
 
+use super::Phase;
 use crate::FactsRef;
 use crate::bytes::{put_varint, take_varint};
-use crate::wire::Phase;
 
 /// One key's phase and facts. Replicas that agree have the same bytes. A key that was never written has none.
 #[derive(Clone, Copy, Default)]
 pub struct StoredValue<'a> {
     pub phase: Phase,
-    /// The seal's [payload](crate::wire::SealPayload), which is empty unless the key is sealed.
+    /// The seal's [payload](super::SealPayload), which is empty unless the key is sealed.
     pub payload: &'a [u8],
     pub facts: FactsRef<'a>,
 }

@@ -6,12 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Change;
-use crate::bytes::decode_each;
-use crate::clocks::ClockReadings;
-use crate::env::Env;
-use crate::wire::Admission;
-use crate::{Bytes, Op, Outcome, Run, StepId, Trace, WorkflowId};
+use super::ClockReadings;
+use crate::{Bytes, Op, Outcome, StepId, Version};
 
 #[derive(Serialize, Deserialize)]
 pub enum JournalEntry {
@@ -51,30 +47,18 @@ pub enum Intent {
     Call { since: ClockReadings },
 }
 
-/// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
-pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
-    let Some((shard, _)) = env.shard_and_index(env.config.node).filter(|_| env.config.trace) else { return };
-    for change in decode_each(raft_entry) {
-        let Change::Journal(WorkflowId(number), entries) = change else { continue };
-        let run = Run::Workflow { shard, number };
-        for entry in decode_each(entries) {
-            match entry {
-                JournalEntry::Admitted(Admission { step, version, key, identity, event, .. }) => {
-                    env.trace(|| Trace::Admitted { run, step, version, key, identity, event });
-                }
-                JournalEntry::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
-                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run, is_in_doubt: false }),
-                JournalEntry::Abandoned => env.trace(|| Trace::Cancelled { run, is_in_doubt: true }),
-                JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
-                    env.trace(|| Trace::MergeIntended { run, step })
-                }
-                JournalEntry::Began(..)
-                | JournalEntry::TimerRestarted(_)
-                | JournalEntry::Halted
-                | JournalEntry::FoundDoubt
-                | JournalEntry::Reserved { .. }
-                | JournalEntry::Readmitted => {}
-            }
-        }
-    }
+/// An event at a `once`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub step: StepId,
+    /// The version of the workflow that `event` was built for. It is no part of the event's identity.
+    pub version: Version,
+    pub key: Bytes,
+    pub identity: Bytes,
+    pub event: Bytes,
+    /// The secrets that the gateway had, which go with the addresses in `event`. See [`crate::calls::credentials`].
+    pub secrets: Vec<SecretDigest>,
 }
+
+/// Stands for one service's secret. It is keyed, so it says nothing of the secret to anyone outside the cluster.
+pub type SecretDigest = [u8; 8];

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::key::Hashes;
-use crate::clocks::{ClockReadings, ClockState};
-use crate::wire::{Entries, Founding, Incarnations, LogEnd, PerGroup, Phase, RaftEntry, RaftHardState, SnapshotMeta};
+use super::raft::{LogEnd, RaftEntry, RaftHardState, SnapshotMeta};
+use super::{ClockReadings, ClockState, Entries, Founding, Incarnations, PerGroup, Phase};
 use crate::{Bytes, FactsRef, Incarnation, NodeId, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.

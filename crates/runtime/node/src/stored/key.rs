@@ -8,8 +8,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::api::{BITS_IN_PARTITION, hash_key, partition_of_hash};
-use crate::{Config, Partition, Shard, TableId};
+use super::frozen::hash_key;
+use crate::{BITS_IN_PARTITION, Config, Partition, Shard, TableId, partition_of_hash};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Space {

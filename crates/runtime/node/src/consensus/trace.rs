@@ -1,0 +1,35 @@
+//! Shows the simulator's oracle what a group has committed to its workflows' journals.
+
+use crate::bytes::decode_each;
+use crate::env::Env;
+use crate::stored::Change;
+use crate::stored::journal::{Admission, Intent, JournalEntry};
+use crate::{Op, Run, Trace, WorkflowId};
+
+/// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
+pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
+    let Some((shard, _)) = env.shard_and_index(env.config.node).filter(|_| env.config.trace) else { return };
+    for change in decode_each(raft_entry) {
+        let Change::Journal(WorkflowId(number), entries) = change else { continue };
+        let run = Run::Workflow { shard, number };
+        for entry in decode_each(entries) {
+            match entry {
+                JournalEntry::Admitted(Admission { step, version, key, identity, event, .. }) => {
+                    env.trace(|| Trace::Admitted { run, step, version, key, identity, event });
+                }
+                JournalEntry::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
+                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run, is_in_doubt: false }),
+                JournalEntry::Abandoned => env.trace(|| Trace::Cancelled { run, is_in_doubt: true }),
+                JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
+                    env.trace(|| Trace::MergeIntended { run, step })
+                }
+                JournalEntry::Began(..)
+                | JournalEntry::TimerRestarted(_)
+                | JournalEntry::Halted
+                | JournalEntry::FoundDoubt
+                | JournalEntry::Reserved { .. }
+                | JournalEntry::Readmitted => {}
+            }
+        }
+    }
+}
