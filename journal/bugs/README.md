@@ -187,3 +187,4 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 295 | [`resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow](295-broken-attempt-counts-as-over.md) | Fixed |
 | 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | **Open** |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
+| 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |

@@ -101,6 +101,15 @@ impl Key {
     pub fn has_signed(&self, parts: &[&[u8]], signature: &[u8]) -> bool {
         self.sign(parts).as_bytes().ct_eq(signature).into()
     }
+
+    /// The bearer token for `/metrics`. It signs one part, and so is the signature of no request or answer.
+    pub fn metrics_token(&self) -> String {
+        self.sign(&[b"metrics"])
+    }
+
+    pub fn is_metrics_token(&self, token: &[u8]) -> bool {
+        self.has_signed(&[b"metrics"], token)
+    }
 }
 
 impl AdminRequest<'_> {

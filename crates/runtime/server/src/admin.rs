@@ -1,13 +1,15 @@
 //! The admin port: what a node says of itself, and the operator's word on a workflow or a stalled shard.
 //!
-//! Probes and Prometheus need no credential, so what they are shown is numbers only: no key and no name.
+//! `access` says what is open, and what needs TLS. The metrics are numbers only: no key and no name.
 
+mod access;
 mod guard;
 
 use std::cell::OnceCell;
 use std::fmt::Write;
 use std::time::SystemTime;
 
+use becalm_cluster::Https;
 use becalm_node::{Decision, Input, MAX_GROUPS, Node, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
@@ -18,15 +20,17 @@ use crate::net::Source;
 use crate::os;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
+use access::Access;
 use guard::Guard;
 
 /// The node does nothing else while it makes a page, and may read each workflow from its store.
 const WORKFLOWS_PER_PAGE: usize = 256;
-/// Anyone may ask for the metrics, so this port gets only a small part of each iteration.
+/// Anyone may send requests, so this port gets only a small part of each iteration.
 const REQUESTS_PER_ITERATION: usize = 16;
 
 pub struct Admin {
     pub server: Server,
+    access: Access,
     guard: Guard,
     /// The digests of the cluster's identity and of its replicas' addresses, for each status.
     digests: (u64, u64),
@@ -68,13 +72,18 @@ impl Admin {
         let limits = Limits {
             connections: Admin::most_connections(),
             buffered_bytes: 4 << 20,
-            session_bytes: 0,
+            session_bytes: 2 << 20,
             work_per_iteration: REQUESTS_PER_ITERATION,
         };
         let server = Server::listen(setup.address(setup.node().admin_port), limits, registry, Source::Admin)?;
-        let server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
+        let mut server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
+        if let Some(folder) = &setup.cluster.tls {
+            let file = |extension| folder.join(format!("{}.{extension}", setup.node().name));
+            server = server.with_optional_tls(&Https { certificate: file("pem"), key: file("key") })?;
+        }
+        let access = Access::new(setup.secrets.admin_key.clone());
         let guard = Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone());
-        Ok(Admin { server, guard, digests: (setup.cluster_identity.digest(), setup.digest_of_addresses()) })
+        Ok(Admin { server, access, guard, digests: (setup.cluster_identity.digest(), setup.digest_of_addresses()) })
     }
 
     /// A hub has no node, and is ready as soon as it listens.
@@ -103,8 +112,9 @@ impl Admin {
         };
         // Anyone may ask for this, on many connections at once, and must not have it made for each.
         let page = OnceCell::new();
-        self.server.receive(now, registry, &mut |_, request| {
+        self.server.receive(now, registry, &mut |caller, request| {
             Some(match (request.method, request.target) {
+                _ if let Some(refusal) = self.access.refusal(caller.privacy, &request) => refusal,
                 ("GET", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
                 ("GET", "/metrics") => Response::text(page.get_or_init(|| metrics(&status(node.as_deref()))).clone()),
                 ("GET", "/challenge") => Response::text(self.guard.challenge(now).into()),

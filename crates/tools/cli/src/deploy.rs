@@ -1,10 +1,13 @@
-//! `becalm deploy`: writes what systemd or Kubernetes needs to run a cluster. It runs nothing itself.
+//! `becalm deploy`: writes what systemd or Kubernetes needs to run a cluster, or Prometheus to scrape it. It runs nothing itself.
 
 use crate::cluster::Existing;
 use crate::load::load;
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
-use becalm_operate::deploy::{kubernetes, systemd};
+use becalm_operate::deploy::{kubernetes, prometheus, systemd};
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -37,6 +40,14 @@ enum Target {
         #[arg(long, value_name = "SIZE", default_value = "20GiB")]
         disk: Size,
     },
+    /// The jobs that scrape each node's metrics, with the token and the certificate that they need
+    Prometheus {
+        #[command(flatten)]
+        cluster: Existing,
+        /// The nodes are the pods that `deploy kubernetes` describes, and Prometheus is in their namespace
+        #[arg(long)]
+        kubernetes: bool,
+    },
 }
 
 pub fn run(Args { target, out }: Args) -> Result<()> {
@@ -45,10 +56,20 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
         Target::Kubernetes { cluster, program, image, disk } => {
             kubernetes::files(&cluster.load()?, &load(&program)?.program, &kubernetes::Options { image, disk })?
         }
+        Target::Prometheus { cluster, kubernetes: true } => {
+            prometheus::files(&cluster.load()?, kubernetes::admin_endpoint)?
+        }
+        Target::Prometheus { cluster, kubernetes: false } => {
+            let cluster = cluster.load()?;
+            prometheus::files(&cluster, |node| cluster.machine_of(node).endpoint(node.admin_port))?
+        }
     };
     for (name, text) in &files {
         let path = out.join(name);
-        let written = std::fs::create_dir_all(path.parent().unwrap_or(&out)).and_then(|()| std::fs::write(&path, text));
+        let mode = if name == prometheus::TOKEN_FILE { 0o600 } else { 0o666 };
+        let written = std::fs::create_dir_all(path.parent().unwrap_or(&out))
+            .and_then(|()| File::options().write(true).create(true).truncate(true).mode(mode).open(&path))
+            .and_then(|mut file| file.write_all(text.as_bytes()));
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     println!("Wrote {} files in {}. docs/operations/deploy.md says what to do with them.", files.len(), out.display());

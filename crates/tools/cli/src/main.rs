@@ -56,7 +56,7 @@ enum Command {
     Cluster(cluster::Args),
     /// Make the certificates that a cluster lacks
     Certs(certs::Args),
-    /// Write systemd units, or Kubernetes manifests and a Containerfile
+    /// Write systemd units, Kubernetes manifests and a Containerfile, or jobs for Prometheus
     Deploy(deploy::Args),
     /// Make blank data folders and anchors, on a new machine or a replaced disk
     Prepare(prepare::Args),

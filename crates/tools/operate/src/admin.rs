@@ -9,6 +9,8 @@ use becalm_cluster::{AdminAnswer, AdminRequest, Cluster, Key, Node, nonce};
 use becalm_node::{ResolveRefusal, Status};
 use serde::de::DeserializeOwned;
 
+use crate::admin_ports::AdminPorts;
+
 /// Each takes a thread and a socket, and many systems allow a process only 1,024 open files.
 const MOST_AT_ONCE: usize = 400;
 
@@ -29,14 +31,12 @@ pub type Answer = Result<Status, String>;
 pub struct Admin<'a> {
     pub(crate) cluster: &'a Cluster,
     key: Key,
-    agent: ureq::Agent,
+    ports: AdminPorts<'a>,
 }
 
 impl<'a> Admin<'a> {
     pub fn new(cluster: &'a Cluster, timeout: Duration) -> Result<Admin<'a>> {
-        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_idle_connections(0);
-        let agent = config.max_redirects(0).timeout_global(Some(timeout)).build().new_agent();
-        Ok(Admin { cluster, key: cluster.load_secrets()?.admin_key, agent })
+        Ok(Admin { cluster, key: cluster.load_secrets()?.admin_key, ports: AdminPorts::new(cluster, timeout)? })
     }
 
     /// Asks every node for its status, and returns the answers in the order of the cluster's nodes.
@@ -92,20 +92,20 @@ impl<'a> Admin<'a> {
 
     /// Signs the request, and gives the body of a successful response that the node has signed.
     fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
-        let base = format!("http://{}", self.cluster.machine_of(node).endpoint(node.admin_port));
         let (deadline, mut refused) = (Instant::now() + CONTENTION_LIMIT, None);
         let mut repeats = 0;
         loop {
-            let challenge = &self.agent.get(format!("{base}/challenge")).call()?.body_mut().read_to_string()?;
+            let mut response = self.ports.send(node, "GET", "/challenge", None, b"")?;
+            let challenge = &response.body_mut().read_to_string()?;
+            ensure!(response.status() != 400, "it takes only HTTPS from here, so the cluster file must have `tls`");
             ensure!(
                 refused.as_ref() != Some(challenge),
                 "it has another name, or another `admin_key` than {}",
                 self.cluster.secrets_file().display()
             );
             let signature = self.key.sign(&AdminRequest { node: &node.name, challenge, method, target, body }.parts());
-            let request = ureq::http::Request::builder().method(method).uri(format!("{base}{target}"));
             let authorization = format!("Bearer {signature}.{}.{challenge}", nonce());
-            let response = self.agent.run(request.header("Authorization", &authorization).body(body)?)?;
+            let response = self.ports.send(node, method, target, Some(&authorization), body)?;
             let (status, answer) = (response.status().as_u16(), self.verify(&authorization, response));
             if status != 401 {
                 let answer = answer?;

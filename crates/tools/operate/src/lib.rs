@@ -4,6 +4,7 @@
 //! on their admin ports.
 
 pub mod admin;
+mod admin_ports;
 pub mod deploy;
 pub mod founding;
 pub mod key;

@@ -1,6 +1,6 @@
 //! Checks that a request comes from an operator, and shows the operator that the answer comes from this node.
 //!
-//! The port is plain HTTP, and anyone can listen at its address while the node is down, so the operator's tools never
+//! A cluster may have no TLS, and anyone can listen at its address while the node is down, so the operator's tools never
 //! send the key. They ask for a challenge, and send the request's signature as its bearer token. The answer is signed
 //! too, because the operator chooses the next command by it.
 
@@ -57,7 +57,7 @@ impl Guard {
     /// The response to a request that was not admitted. It is signed only if the request never was admitted, and never
     /// can be, because its challenge has ended otherwise. The operator then knows that it is safe to send it again.
     pub fn refuse(&self, request: &Request) -> Response<'static> {
-        let refusal = Response::problem(401, "unauthorized", "Only /metrics and /ready are open. Use `becalm status`.");
+        let refusal = Response::problem(401, "unauthorized", "This needs a signature. Use `becalm status`.");
         let named = token_parts(request).nth(2);
         let ended = named.and_then(|named| self.ended.iter().find(|(challenge, _)| challenge.as_bytes() == named));
         let came_too_late = ended.is_some_and(|(challenge, used_by)| {

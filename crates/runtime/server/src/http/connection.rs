@@ -109,10 +109,10 @@ pub struct Connection {
 impl Connection {
     pub fn new(now: Time, socket: Transport, key: ConnectionKey, over_limit: bool, parser: Parser) -> Connection {
         Connection {
+            caller: Caller { id: 0, late: over_limit, waited: 0, privacy: socket.privacy },
             socket,
             http2: None,
             key,
-            caller: Caller { id: 0, late: over_limit, waited: 0 },
             queued: false,
             over_limit,
             is_closing: false,
@@ -136,7 +136,7 @@ impl Connection {
     pub fn begin_turn(&mut self, id: RequestId, waited: Micros, expired: bool) {
         let was_late = self.caller.late && self.state == State::Receiving;
         if !matches!(self.state, State::Handling(_)) {
-            self.caller = Caller { id, late: expired || was_late || self.over_limit, waited };
+            self.caller = Caller { id, late: expired || was_late || self.over_limit, waited, ..self.caller };
         }
         self.queued = false;
     }
@@ -333,7 +333,8 @@ impl Connection {
             return Ok(());
         }
         self.pipelined_for = if pipelined { self.pipelined_for } else { 0 };
-        let caller = Caller { waited: self.caller.waited + self.pipelined_for, ..self.caller };
+        let caller =
+            Caller { waited: self.caller.waited + self.pipelined_for, privacy: self.socket.privacy, ..self.caller };
         let mut kept = std::mem::take(&mut self.input);
         let mut rest = if kept.is_empty() {
             fresh

@@ -105,10 +105,12 @@ impl Server {
         handler: &mut Handler,
     ) -> usize {
         let Some(connection_id) = self.connection_of(batch.connection) else { return 0 };
-        let Connection { http2: Some(http2), over_limit, .. } = &mut self.connections[connection_id] else { return 0 };
-        let (late, waited) = (expired || *over_limit, now.since(since));
+        let Connection { http2: Some(http2), over_limit, socket, .. } = &mut self.connections[connection_id] else {
+            return 0;
+        };
+        let (late, waited, privacy) = (expired || *over_limit, now.since(since), socket.privacy);
         let mut serve = |stream: StreamId| {
-            let caller = Caller { id: self.requests.new_id(), late, waited };
+            let caller = Caller { id: self.requests.new_id(), late, waited, privacy };
             http2.streams_mut().serve(now, stream, caller, &mut |caller, request| {
                 let response = handler(caller, request);
                 if response.is_none() {

@@ -24,10 +24,29 @@ const RECORDS_PER_KEY_CHANGE: usize = 8;
 /// Decrypting this much padding costs as much as a record.
 const PADDING_PER_RECORD: usize = 64;
 
+/// What a server that has a certificate offers its clients.
+#[derive(Clone)]
+pub struct Offer {
+    pub config: Arc<ServerConfig>,
+    /// Whether a client on another machine is refused if it does not use TLS. Otherwise the handler decides.
+    pub is_required: bool,
+}
+
+/// Who else can read a connection.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Privacy {
+    /// The server has no certificate, or the client is on its machine and has not asked for TLS.
+    NotNeeded,
+    Encrypted,
+    /// A client on another machine has declined TLS, so anyone on the path can.
+    Exposed,
+}
+
 pub struct Transport {
     socket: Socket,
     /// The certificate on offer, until the client's first byte shows whether it wants TLS.
-    offer: Option<Arc<ServerConfig>>,
+    offer: Option<Offer>,
+    pub privacy: Privacy,
     /// `None` in clear text.
     tls: Option<Box<Tls>>,
 }
@@ -53,8 +72,8 @@ struct Record {
 /// A reader that has nothing yet.
 struct Nothing;
 
-/// Reads the certificate and its key, and prepares to offer both versions of HTTP.
-pub fn configure(https: &Https) -> anyhow::Result<Arc<ServerConfig>> {
+/// Reads the certificate and its key, and prepares to offer these versions of HTTP.
+pub fn configure(https: &Https, protocols: &[&str]) -> anyhow::Result<Arc<ServerConfig>> {
     // The default's first choice, P-384, is many times slower, and it is the node's own thread that shakes hands.
     let mut provider = net::cryptography();
     let groups = [rustls::crypto::ring::kx_group::X25519, rustls::crypto::ring::kx_group::SECP256R1];
@@ -64,13 +83,13 @@ pub fn configure(https: &Https) -> anyhow::Result<Arc<ServerConfig>> {
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(key));
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    config.alpn_protocols = protocols.iter().map(|name| name.as_bytes().into()).collect();
     Ok(Arc::new(config))
 }
 
 impl Transport {
-    pub fn new(socket: Socket, offer: Option<Arc<ServerConfig>>) -> Transport {
-        Transport { socket, offer, tls: None }
+    pub fn new(socket: Socket, offer: Option<Offer>) -> Transport {
+        Transport { socket, offer, privacy: Privacy::NotNeeded, tls: None }
     }
 
     /// Reads once, and returns what that gave, which may be nothing. The end of the stream is an error.
@@ -78,8 +97,10 @@ impl Transport {
         let has_unread = self.tls.as_ref().is_some_and(|tls| !tls.unread.is_empty());
         let length = if has_unread { 0 } else { self.socket.read(buffer)?.len() };
         match self.offer.take_if(|_| length > 0) {
-            Some(config) if buffer[0] == HANDSHAKE_RECORD => self.tls = Some(Box::new(Tls::new(config)?)),
-            Some(_) => self.allow_clear_text()?,
+            Some(offer) if buffer[0] == HANDSHAKE_RECORD => {
+                (self.tls, self.privacy) = (Some(Box::new(Tls::new(offer.config)?)), Privacy::Encrypted)
+            }
+            Some(offer) => self.allow_clear_text(&offer)?,
             None => {}
         }
         let Some(tls) = &mut self.tls else { return Ok(&buffer[..length]) };
@@ -177,9 +198,13 @@ impl Transport {
     }
 
     /// Serves a client on this machine without TLS, since nobody is on the path, and the certificate is unlikely to
-    /// name the address that such a client uses. Any other client is told what it did wrong.
-    fn allow_clear_text(&mut self) -> io::Result<()> {
+    /// name the address that such a client uses. If TLS is required, any other client is told what it did wrong.
+    fn allow_clear_text(&mut self, offer: &Offer) -> io::Result<()> {
         if is_on_this_machine(self.stream().peer_addr()?.ip(), self.stream().local_addr()?.ip()) {
+            return Ok(());
+        }
+        self.privacy = Privacy::Exposed;
+        if !offer.is_required {
             return Ok(());
         }
         let mut refusal = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 
 use rustls::pki_types::CertificateDer;
@@ -22,6 +22,11 @@ fn options(fleet: &Fleet, certificate: &str, key: &str) -> [String; 2] {
 }
 
 fn health_over_tls(fleet: &Fleet, cluster: &Cluster) -> String {
+    ask_over_tls(fleet, SITE, cluster.address, "GET /healthz HTTP/1.1")
+}
+
+/// Sends a request that has only this `head` to a port that has the certificate of `node`, and gives the whole response.
+pub fn ask_over_tls(fleet: &Fleet, node: &str, address: SocketAddr, head: &str) -> String {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(&fs::read(fleet.path("certificates/ca.pem")).unwrap()).unwrap()).unwrap();
     #[allow(deprecated, reason = "the server has no post-quantum key exchange either")]
@@ -29,10 +34,9 @@ fn health_over_tls(fleet: &Fleet, cluster: &Cluster) -> String {
     let config = Arc::new(
         config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth(),
     );
-    let session = ClientConnection::new(config, becalm_cluster::certificate_name(SITE).try_into().unwrap()).unwrap();
-    let (mut stream, mut answer) =
-        (StreamOwned::new(session, TcpStream::connect(cluster.address).unwrap()), String::new());
-    stream.write_all(b"GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+    let session = ClientConnection::new(config, becalm_cluster::certificate_name(node).try_into().unwrap()).unwrap();
+    let (mut stream, mut answer) = (StreamOwned::new(session, TcpStream::connect(address).unwrap()), String::new());
+    write!(stream, "{head}\r\nConnection: close\r\n\r\n").unwrap();
     stream.read_to_string(&mut answer).unwrap();
     answer
 }

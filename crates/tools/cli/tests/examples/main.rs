@@ -1,6 +1,8 @@
 //! The examples, end to end. Each scenario knows only an address, so that one text judges every way to run a program.
 
 mod accepted_edits;
+#[cfg(target_os = "linux")]
+mod admin_tls;
 mod chat;
 mod client;
 mod cluster;

@@ -14,9 +14,9 @@ use crate::intruders::exchange;
 use crate::operations::{send, wait_for};
 
 /// Writes `diverted.toml`, by which commands reach each `desk-N` through a proxy. `tamper` is given a request's method
-/// and target, and the node's whole response.
+/// and target, and the node's whole response. The file has no `tls`, so that only the signatures protect them.
 fn divert(fleet: &Fleet, tamper: impl FnMut(&str, String) -> String + Clone + Send + 'static) {
-    let mut file = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    let mut file = fs::read_to_string(fleet.path("cluster.toml")).unwrap().replace("tls = \"certificates\"\n", "");
     for machine in MACHINES {
         let (node, mut tamper) = (fleet.admin(machine).parse::<SocketAddr>().unwrap(), tamper.clone());
         let proxy = TcpListener::bind((node.ip(), 0)).unwrap();

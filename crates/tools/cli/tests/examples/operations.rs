@@ -182,7 +182,9 @@ fn strangers_are_refused_with_a_reason() {
     fleet.ok("certs forged.toml");
     fleet.start_from("forged.toml", 3);
     logged(1, "refused a peer that failed at TLS");
-    wait_for(|| (fleet.status()["nodes"][2]["state"] == "catching_up").then_some(()));
+    let forgers_view = || serde_json::from_slice::<Value>(&fleet.becalm("status forged.toml --json").stdout).unwrap();
+    wait_for(|| (forgers_view()["nodes"][2]["state"] == "catching_up").then_some(()));
+    assert!(fleet.status()["nodes"][2]["error"].as_str().unwrap().contains("invalid peer certificate"));
 }
 
 #[test]

@@ -60,6 +60,15 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
     ])
 }
 
+/// Where another pod of the namespace reaches a node's admin port.
+pub fn admin_endpoint(node: &Node) -> String {
+    format!("{}:{ADMIN_PORT}", host_name(node))
+}
+
+fn host_name(node: &Node) -> String {
+    format!("{}-0.nodes", label(&node.name))
+}
+
 /// The cluster file as the pods see it, with certificates and secrets beside it.
 fn in_pods(given: &Cluster, program: &Program) -> Result<Cluster> {
     let mut cluster =
@@ -67,7 +76,7 @@ fn in_pods(given: &Cluster, program: &Program) -> Result<Cluster> {
     cluster.https = cluster.https.map(|_| Https { certificate: "site.https.pem".into(), key: "site.https.key".into() });
     for node in &mut cluster.nodes {
         let (name, zone) = (label(&node.name), given.machine_of(node).zone.clone());
-        cluster.machines.push(Machine { address: format!("{name}-0.nodes"), name: name.clone(), zone });
+        cluster.machines.push(Machine { address: host_name(node), name: name.clone(), zone });
         (node.machine, node.peer_port, node.admin_port) = (name, PEER_PORT, ADMIN_PORT);
         node.http = node.http.map(|_| ([0, 0, 0, 0], HTTP_PORT).into());
     }

@@ -2,6 +2,7 @@
 //! what is filled in. No secret is ever copied into it.
 
 pub mod kubernetes;
+pub mod prometheus;
 pub mod systemd;
 
 /// A path under the output folder, and its text.

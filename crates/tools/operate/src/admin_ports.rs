@@ -1,0 +1,83 @@
+//! Carries requests to the admin ports: over TLS if the cluster has certificates, and otherwise in the clear.
+//!
+//! A node's certificate names the node and not its machine. So that name is in the URL, and is resolved by the cluster file.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use becalm_cluster::{Cluster, Node, certificate_name};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use ureq::config::Config;
+use ureq::http::{Request, Response, Uri};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
+use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
+use ureq::{Agent, Body};
+
+pub struct AdminPorts<'a> {
+    cluster: &'a Cluster,
+    agent: Agent,
+}
+
+/// The address and port of each admin port, by the name in its node's certificate.
+#[derive(Debug)]
+struct Endpoints(HashMap<String, String>);
+
+impl<'a> AdminPorts<'a> {
+    pub fn new(cluster: &'a Cluster, timeout: Duration) -> Result<AdminPorts<'a>> {
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_idle_connections(0);
+        let mut config = config.max_redirects(0).timeout_global(Some(timeout));
+        if let Some(folder) = &cluster.tls {
+            config = config.tls_config(trusting(&folder.join("ca.pem"))?);
+        }
+        let endpoints = cluster.nodes.iter().map(|node| (certificate_name(&node.name), endpoint(cluster, node)));
+        let agent = Agent::with_parts(config.build(), DefaultConnector::new(), Endpoints(endpoints.collect()));
+        Ok(AdminPorts { cluster, agent })
+    }
+
+    pub fn send(
+        &self,
+        node: &Node,
+        method: &str,
+        target: &str,
+        authorization: Option<&str>,
+        body: &[u8],
+    ) -> Result<Response<Body>> {
+        let scheme = if self.cluster.tls.is_some() { "https" } else { "http" };
+        let uri = format!("{scheme}://{}{target}", certificate_name(&node.name));
+        let request = Request::builder().method(method).uri(uri).header("Host", endpoint(self.cluster, node));
+        let request = authorization.into_iter().fold(request, |request, value| request.header("Authorization", value));
+        Ok(self.agent.run(request.body(body)?)?)
+    }
+}
+
+impl Resolver for Endpoints {
+    fn resolve(&self, uri: &Uri, config: &Config, timeout: NextTimeout) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        let endpoint = uri.host().and_then(|name| self.0.get(name)).ok_or(ureq::Error::HostNotFound)?;
+        let uri = format!("http://{endpoint}").parse().map_err(|_| ureq::Error::BadUri(endpoint.clone()))?;
+        DefaultResolver::default().resolve(&uri, config, timeout)
+    }
+}
+
+fn endpoint(cluster: &Cluster, node: &Node) -> String {
+    cluster.machine_of(node).endpoint(node.admin_port)
+}
+
+/// Trusts only the cluster's own authority, whose certificate is in this file.
+fn trusting(authority: &Path) -> Result<TlsConfig> {
+    let read = CertificateDer::pem_file_iter(authority).and_then(|all| all.collect::<Result<Vec<_>, _>>());
+    let roots = read.ok().filter(|roots| !roots.is_empty()).with_context(|| {
+        format!("cannot read a certificate from {}: copy it from where `becalm certs` was run", authority.display())
+    })?;
+    let roots = Vec::from_iter(roots.iter().map(|root| Certificate::from_der(root).to_owned()));
+    // Any other first choice would cost each connection a second round trip.
+    #[allow(deprecated, reason = "the nodes have no post-quantum key exchange either")]
+    let provider = CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() };
+    let config = TlsConfig::builder().unversioned_rustls_crypto_provider(Arc::new(provider));
+    Ok(config.root_certs(RootCerts::new_with_certs(&roots)).build())
+}

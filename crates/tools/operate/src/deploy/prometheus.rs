@@ -1,0 +1,35 @@
+//! The jobs with which Prometheus scrapes a cluster, and the files that they name.
+//!
+//! Each node has a job of its own, since Prometheus checks all the certificates of one job against one name.
+
+use anyhow::{Context, Result};
+use becalm_cluster::{Cluster, Node, certificate_name};
+use serde_json::json;
+
+use super::File;
+
+/// This is a secret.
+pub const TOKEN_FILE: &str = "becalm/token";
+
+/// `endpoint` gives the address and port at which Prometheus reaches a node's admin port.
+pub fn files(cluster: &Cluster, endpoint: impl Fn(&Node) -> String) -> Result<Vec<File>> {
+    let mut jobs = "scrape_configs:\n".to_owned();
+    for node in &cluster.nodes {
+        let labels = json!({"job": "becalm", "cluster": cluster.name, "node": node.name, "role": node.role});
+        jobs += &format!("  - job_name: {}\n", json!(format!("{}-{}", cluster.name, node.name)));
+        jobs += &format!("    static_configs: {}\n", json!([{"targets": [endpoint(node)], "labels": labels}]));
+        if cluster.tls.is_some() {
+            let tls = json!({"ca_file": "/etc/prometheus/becalm/ca.pem", "server_name": certificate_name(&node.name)});
+            jobs += &format!("    scheme: https\n    tls_config: {tls}\n");
+            jobs += &format!("    authorization: {}\n", json!({"credentials_file": "/etc/prometheus/becalm/token"}));
+        }
+    }
+    let mut files = vec![("becalm/jobs.yml".into(), jobs)];
+    if let Some(authority) = cluster.tls.as_ref().map(|folder| folder.join("ca.pem")) {
+        let text =
+            std::fs::read_to_string(&authority).with_context(|| format!("cannot read {}", authority.display()))?;
+        files.push(("becalm/ca.pem".into(), text));
+        files.push((TOKEN_FILE.into(), cluster.load_secrets()?.admin_key.metrics_token()));
+    }
+    Ok(files)
+}
