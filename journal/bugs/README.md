@@ -188,3 +188,6 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | **Open** |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
+| 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
+| 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
+| 342 | [`cancel` abandoned a workflow that had paid since it was listed](342-cancel-ends-what-was-not-listed.md) | Fixed |

@@ -124,7 +124,7 @@ class Commands(Recoveries):
                 if row["stuck_call"] and row["stuck_call"]["expired"]:
                     self.resolve(row)
                 if row["waits_for"] == "operator":
-                    c.command("cancel", row["node"], row["workflow"])
+                    c.end(row)
             return not rows
 
         self.soon(none_is_left, "the operator can end every workflow after a forgotten command", 120)

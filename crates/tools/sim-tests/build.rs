@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 16] = [
+const PROGRAMS: [(&str, &str); 17] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -20,6 +20,7 @@ const PROGRAMS: [(&str, &str); 16] = [
     ("corners", "corners.calm"),
     ("closes", "closes.calm"),
     ("late_faults", "late_faults.calm"),
+    ("half_done", "half_done.calm"),
     ("several_keys", "several_keys.calm"),
     ("rules", "rules.calm"),
     ("limits", "limits.calm"),

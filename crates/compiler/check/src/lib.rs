@@ -18,6 +18,7 @@ mod rules;
 mod size;
 mod stream;
 mod values;
+mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use growth::{Loss, Monotonicity, Shape};
 pub use stream::{Bound, Duplication, Location, Order, StreamKey, StreamType};
+pub use warnings::warnings;
 
 /// What was inferred about a program that passed.
 #[derive(Clone, Debug)]

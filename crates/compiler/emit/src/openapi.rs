@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{End, Program, Request, Segment, TextRule, Type, VarId};
+use becalm_ir::{End, Op, Program, Request, Segment, TextRule, Type, VarId};
 use serde_json::{Map, Value, json};
 
 use crate::Source;
@@ -79,10 +79,14 @@ fn responses(program: &Program, request: &Request) -> Value {
     ];
     let mut codes: BTreeMap<u16, Vec<&str>> = always.into_iter().map(|(status, code)| (status, vec![code])).collect();
     codes.extend(request.bearer.map(|_| (401, vec!["unauthorized"])));
-    let has_once = request.flow.all_steps().iter().any(|step| matches!(step.op, becalm_ir::Op::Once { .. }));
-    codes.extend(has_once.then(|| (409, vec!["cancelled"])));
-    let has_call = request.flow.all_steps().iter().any(|step| matches!(step.op, becalm_ir::Op::Call { .. }));
-    codes.extend(has_call.then(|| (500, vec!["abandoned"])));
+    let has = |is_it: fn(&Op) -> bool| request.flow.all_steps().iter().any(|step| is_it(&step.op));
+    // Any workflow may have to be abandoned after a forced recovery.
+    if has(|op| matches!(op, Op::Once { .. })) {
+        codes.extend([(409, vec!["cancelled"]), (500, vec!["abandoned"])]);
+    }
+    if has(|op| matches!(op, Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. })) {
+        codes.entry(500).or_default().push("partly_done");
+    }
     let mut bodies: BTreeMap<u16, Vec<Value>> = BTreeMap::new();
     for end in ends(&request.flow) {
         match end {

@@ -8,7 +8,7 @@ use crate::{Answer, ExternalCall, Facts, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Outcomes: `Done`, `Sealed`, `Full`. There may be no key at all.
+    /// Outcomes: `Done`, `Sealed`, `Full`, `AllFull`. There may be no key at all.
     Merge { state: StateId, facts: BTreeMap<Value, Facts> },
     /// For `read` and `close`. Outcomes: `Values`, `Final`, `Unavailable`.
     Read { state: StateId, keys: BTreeSet<Value> },
@@ -24,7 +24,7 @@ pub enum Action {
     Call(ExternalCall),
     /// A seal comes with its note. Outcome: `Done`.
     Commit(Vec<(Held, Option<Value>)>),
-    /// Also asked for by a step that faults while its event holds something and has made no call. Outcome: `Done`.
+    /// Also asked for by a step that faults while its event holds something and has no lasting effect. Outcome: `Done`.
     Release(Vec<Held>),
 }
 
@@ -48,6 +48,8 @@ pub enum Outcome {
     },
     Sealed,
     Full,
+    /// Like `Full`, for a workflow's merge that found no room in any of its keys. Before a `once` that is not known.
+    AllFull,
     Busy,
     Short(BTreeSet<Value>),
     Unavailable,

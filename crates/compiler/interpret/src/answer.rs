@@ -21,6 +21,22 @@ impl Answer {
         Answer::problem(504, "unknown", "The request could not be settled in time. Send it again to learn the outcome.")
     }
 
+    /// The answer for an event that stopped short after it had stored something, where a refusal would be untrue.
+    pub fn partly_done() -> Answer {
+        let detail = "Some of this request may have taken effect, and the rest could not be done.";
+        Answer::problem(500, "partly_done", detail)
+    }
+
+    /// The answer for a workflow with no lasting effect that an operator has ended.
+    pub fn cancelled() -> Answer {
+        Answer::problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
+    }
+
+    /// Whether this is how a workflow ends that has done nothing: at a runtime error, or by a cancellation.
+    pub(crate) fn denies_effects(&self) -> bool {
+        (self.status, self.code()) == (422, Some("out_of_range")) || *self == Answer::cancelled()
+    }
+
     /// The `code` of a problem document.
     pub fn code(&self) -> Option<&str> {
         self.body["code"].as_str().filter(|_| self.status >= 300)

@@ -30,6 +30,12 @@ pub struct Event<'p> {
     /// Set while the holds of an event that errored are being released.
     fault: Option<Fault>,
     has_called: bool,
+    /// Whether the event may have changed some state since its `once`, or since it began if it has passed none.
+    has_changed: bool,
+    /// Whether it may have before its `once`. A workflow knows nothing of that, so only its client is told.
+    changed_before_once: bool,
+    /// The answer that the event came to, whatever its client is told.
+    own_answer: Option<Answer>,
     /// The id of the second read of the `close` that the event is at, once the first has met the manifest.
     second_read: Option<StepId>,
     /// Set at a `once` if what follows it uses more than the budget can hand over.
@@ -44,7 +50,8 @@ pub enum Next {
         action: Action,
     },
     Answer(Answer),
-    /// The event errored after a call. It keeps its holds and gets no answer, since an error would pass for a refusal.
+    /// The event errored after a call, or with a hold after a change. It keeps its holds and gets no answer, since an
+    /// error would pass for a refusal.
     Errored(Fault),
 }
 
@@ -90,6 +97,9 @@ impl<'p> Event<'p> {
             holds: BTreeMap::new(),
             fault: None,
             has_called: false,
+            has_changed: false,
+            changed_before_once: false,
+            own_answer: None,
             second_read: None,
             too_large: None,
             next,
@@ -113,9 +123,20 @@ impl<'p> Event<'p> {
         self.end
     }
 
-    /// Whether the event has asked for an external call, which may have taken effect whatever its response was.
-    pub fn has_called(&self) -> bool {
-        self.has_called
+    /// Whether the workflow has done something, or may have, that ending it would not undo. A call counts whatever its
+    /// response was.
+    pub fn has_effects(&self) -> bool {
+        self.has_called || self.has_changed
+    }
+
+    /// The answer that its `once` keeps, which repeats are given.
+    pub fn own_answer(&self) -> Option<&Answer> {
+        self.own_answer.as_ref()
+    }
+
+    /// Ends the event as a runtime error in its present step does.
+    pub fn fail(&mut self, fault: Fault) {
+        self.next = self.follow(Err(fault));
     }
 
     /// The values that the event has bound so far.
@@ -143,6 +164,7 @@ impl<'p> Event<'p> {
     pub fn resume(&mut self, outcome: Outcome) -> Resumed {
         let Next::Action { action, .. } = self.next.clone() else { return Resumed::Impossible };
         self.scope.budget = self.budget;
+        let is_a_change = may_have_changed(&action, &outcome);
         let turn = match (self.fault, outcome) {
             (None, outcome) => self.finish_step(action, outcome),
             (Some(fault), Outcome::Done) => Ok(Turn::Answer(fault.into())),
@@ -151,8 +173,9 @@ impl<'p> Event<'p> {
         match &turn {
             Ok(Turn::Stay(why)) => return *why,
             Ok(Turn::Arm(outcome, _)) if self.steps[0].arm(outcome).is_none() => return Resumed::Impossible,
-            _ => self.next = self.follow(turn),
+            _ => self.has_changed |= is_a_change && turn.is_ok(),
         }
+        self.next = self.follow(turn);
         Resumed::Moved
     }
 
@@ -172,10 +195,12 @@ impl<'p> Event<'p> {
                 Ok(Turn::Ask(action)) => {
                     return Next::Action { step: self.second_read.unwrap_or(self.steps[0].id), action };
                 }
-                Ok(Turn::Answer(answer)) => return Next::Answer(answer),
+                Ok(Turn::Answer(answer)) => return self.tell(answer),
                 Ok(Turn::Stay(_)) => unreachable!("only an outcome can leave an event where it is"),
                 Err(fault) if self.has_called => return Next::Errored(fault),
-                Err(fault) if self.holds.is_empty() => return Next::Answer(fault.into()),
+                Err(_) if self.has_changed && self.holds.is_empty() => return self.tell(Answer::partly_done()),
+                Err(fault) if self.has_changed => return Next::Errored(fault),
+                Err(fault) if self.holds.is_empty() => return self.tell(fault.into()),
                 Err(fault) => {
                     self.fault = Some(fault);
                     let holds = std::mem::take(&mut self.holds).into_values().collect();
@@ -184,6 +209,11 @@ impl<'p> Event<'p> {
             }
             turn = self.begin_step();
         }
+    }
+
+    fn tell(&mut self, answer: Answer) -> Next {
+        self.own_answer = Some(answer.clone());
+        Next::Answer(if self.changed_before_once && answer.denies_effects() { Answer::partly_done() } else { answer })
     }
 
     /// Evaluates the next step as far as that can be done without the world.
@@ -217,6 +247,7 @@ impl<'p> Event<'p> {
                 let identity = identity.iter().map(|part| scope.send(part)).collect::<Result<_, _>>()?;
                 let key = scope.send(&key.value)?;
                 self.too_large = scope.send_values_for(&ir::expressions(&self.steps[1..], self.end)).err();
+                self.changed_before_once = std::mem::take(&mut self.has_changed);
                 Action::Once { identity, role: *role, key }
             }
             Op::Seal { state, key, .. } => Action::Seal { state: *state, key: scope.send(&key.value)? },
@@ -285,7 +316,7 @@ impl<'p> Event<'p> {
             }
             (Op::Merge(_) | Op::Seal { .. }, _, Outcome::Sealed) => return Ok(Turn::Arm(ir::Outcome::Sealed, None)),
             (_, _, Outcome::Short(keys)) => return Ok(Turn::Arm(ir::Outcome::Short, Some(Value::Set(keys)))),
-            (_, _, Outcome::Full) => return Ok(Turn::Arm(ir::Outcome::Full, None)),
+            (_, _, Outcome::Full | Outcome::AllFull) => return Ok(Turn::Arm(ir::Outcome::Full, None)),
             (_, _, Outcome::Busy) => return Ok(Turn::Arm(ir::Outcome::Busy, None)),
             (_, _, Outcome::Unavailable) => return Ok(Turn::Arm(ir::Outcome::Unavailable, None)),
             _ => return Ok(Turn::Stay(Resumed::Impossible)),
@@ -348,6 +379,18 @@ impl<'p> Event<'p> {
             }
             End::Error { status, code, detail, .. } => Answer::problem(*status, code, self.scope.send(detail)?.text()),
         })
+    }
+}
+
+/// Whether a step that has had this outcome without a fault may have changed some state for good.
+fn may_have_changed(action: &Action, outcome: &Outcome) -> bool {
+    let is_empty = |held: &Held| matches!(held, Held::Units { amounts, .. } if amounts.is_empty());
+    match (action, outcome) {
+        (Action::Merge { facts, .. }, Outcome::Done) => !facts.is_empty(),
+        (Action::Merge { facts, .. }, Outcome::Sealed | Outcome::Full) => facts.len() > 1,
+        (Action::Fold { .. }, _) => true,
+        (Action::Commit(holds), _) => !holds.iter().all(|(held, _)| is_empty(held)),
+        _ => false,
     }
 }
 

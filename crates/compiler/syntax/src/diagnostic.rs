@@ -66,6 +66,15 @@ impl Diagnostic {
 
 /// Shows each error beside the lines of `source` that it is about. `path` is only printed.
 pub fn render(diagnostics: &[Diagnostic], path: &str, source: &str, style: Style) -> String {
+    render_as(Level::ERROR, diagnostics, path, source, style)
+}
+
+/// Like [`render`], for what does not stop a program from being built.
+pub fn render_warnings(diagnostics: &[Diagnostic], path: &str, source: &str, style: Style) -> String {
+    render_as(Level::WARNING, diagnostics, path, source, style)
+}
+
+fn render_as(level: Level, diagnostics: &[Diagnostic], path: &str, source: &str, style: Style) -> String {
     let renderer = match style {
         Style::Plain => Renderer::plain(),
         Style::Coloured => Renderer::styled(),
@@ -76,7 +85,8 @@ pub fn render(diagnostics: &[Diagnostic], path: &str, source: &str, style: Style
         let annotations = std::iter::once(primary).chain(secondary).map(|(kind, label)| {
             kind.span(label.span.start..label.span.end).label(Some(label.text.as_str()).filter(|text| !text.is_empty()))
         });
-        let group = Level::ERROR
+        let group = level
+            .clone()
             .primary_title(&diagnostic.title)
             .element(Snippet::source(source).path(path).annotations(annotations))
             .elements(diagnostic.explanation.iter().map(|text| Level::NOTE.message(text)))

@@ -8,6 +8,6 @@ mod format;
 mod lexer;
 mod parser;
 
-pub use diagnostic::{Diagnostic, Label, MAX_DIAGNOSTICS, Style, render};
+pub use diagnostic::{Diagnostic, Label, MAX_DIAGNOSTICS, Style, render, render_warnings};
 pub use format::format;
 pub use parser::parse;

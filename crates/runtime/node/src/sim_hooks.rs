@@ -42,6 +42,8 @@ bugs! {
     AnswerForgotten,
     ErrorAnsweredAfterCall,
     ErrorReleasesAfterCall,
+    ErrorRefusesAfterChange,
+    CancelIgnoresChanges,
     AnswerBeforeRelease,
     TrustOldDisk,
     NoWaitForData,

@@ -10,7 +10,7 @@ use std::fmt::Write;
 use std::time::SystemTime;
 
 use becalm_cluster::Https;
-use becalm_node::{Decision, Input, MAX_GROUPS, Node, Request, Status, Term, Time};
+use becalm_node::{Abandonment, Decision, Input, MAX_GROUPS, Node, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -50,6 +50,8 @@ struct Resolve {
 #[derive(Deserialize)]
 struct Cancel {
     workflow: u64,
+    /// Needed for a workflow that has lasting effects.
+    abandonment: Option<Abandonment>,
 }
 
 /// The body of `POST /found`.
@@ -161,12 +163,13 @@ fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static
 }
 
 fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Cancel { workflow }) = serde_json::from_slice(body) else {
+    let Ok(Cancel { workflow, abandonment }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow as a number.");
     };
     let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
-    tracing::warn!(workflow, "an operator asked to cancel a workflow");
-    node.handle(now, Input::Cancel { workflow });
+    tracing::warn!(workflow, ?abandonment, "an operator asked to cancel a workflow");
+    let abandon = |abandonment| Input::Abandon { workflow, abandonment };
+    node.handle(now, abandonment.map_or(Input::Cancel { workflow }, abandon));
     Response::json(200, &b"{}"[..])
 }
 
@@ -187,7 +190,9 @@ fn confirm(node: Option<&Node>, body: &[u8]) -> Response<'static> {
         (Ok(Resolve { workflow, idempotency_key: key, status, body }), _) => {
             (workflow, Decision::Resolve { key, status, body: body.into_bytes() })
         }
-        (_, Ok(Cancel { workflow })) => (workflow, Decision::Cancel),
+        (_, Ok(Cancel { workflow, abandonment })) => {
+            (workflow, abandonment.map_or(Decision::Cancel, Decision::Abandon))
+        }
         _ => return Response::problem(400, "invalid", "Send the body of a /resolve or a /cancel."),
     };
     Response::json(200, node.is_some_and(|node| node.confirms(workflow, &decision)).to_string().into_bytes())

@@ -1,15 +1,18 @@
-//! `becalm cancel`: ends workflows that are waiting and have made no external call, or that have errored after one.
+//! `becalm cancel`: ends workflows that are waiting. One that has changed something ends only if its effects are named.
 
 use crate::cluster::Existing;
+use anyhow::bail;
 use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::cancel::Verdicts;
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Its holds are released, and what it has already stored stays. Its request is answered with 409 \
-                        `cancelled`, now and at every retry. A workflow that has errored after an external call, or \
-                        that may have made one in what a forced recovery forgot, is answered with 500 `abandoned`: \
-                        first undo or accept that call with its service. A cancellation \
-                        cannot be undone."
+    after_help = "A workflow that has changed nothing has its holds released, and its request is answered with 409 \
+                        `cancelled`, now and at every retry. One that has merged, folded, committed or called, or may \
+                        have, is refused, and its effects are listed. Undo or accept those, and then name them with \
+                        --abandon. They stay, its seals are released, and its request is answered with 500 `abandoned`. \
+                        Neither can be undone."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -19,12 +22,31 @@ pub struct Args {
     /// The numbers that it shows
     #[arg(required = true)]
     workflows: Vec<u64>,
+    /// End one workflow that has changed something, if its effects are still the ones listed under this digest
+    #[arg(long, value_name = "DIGEST")]
+    abandon: Option<String>,
+    /// Take the units of the take with this number for good
+    #[arg(long, value_name = "TAKE", requires = "abandon", value_delimiter = ',')]
+    commit: Vec<usize>,
+    /// Give the units of the take with this number back
+    #[arg(long, value_name = "TAKE", requires = "abandon", value_delimiter = ',')]
+    release: Vec<usize>,
+    /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = args.cluster.load()?;
-    let node = &cluster.nodes[cluster.node_id(&args.node)? as usize];
-    Admin::new(&cluster, TIMEOUT)?.cancel(node, &args.workflows)?;
+    let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
+    let (admin, node) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[cluster.node_id(&args.node)? as usize]);
+    match (&args.abandon, &args.workflows[..]) {
+        (None, workflows) => admin.cancel(node, workflows, program.as_ref())?,
+        (Some(effects_digest), &[workflow]) => {
+            let verdicts = Verdicts { effects_digest, commit: &args.commit, release: &args.release };
+            admin.abandon(node, workflow, &verdicts, program.as_ref())?
+        }
+        (Some(_), _) => bail!("a digest names the effects of one workflow, so abandon them one at a time"),
+    }
     println!("All have ended.");
     Ok(())
 }

@@ -11,6 +11,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
+    loaded.source.warn(&becalm_check::warnings(&loaded.program));
     let (requests, roles) = (loaded.program.requests.len(), loaded.program.roles.len());
     println!("{}: ok (requests: {requests}, roles: {roles})", loaded.source.path.display());
     Ok(())

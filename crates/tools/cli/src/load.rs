@@ -5,7 +5,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use becalm_emit::Passes;
 use becalm_interpret::{Fault, Scope};
 use becalm_ir::{Program, StateKind};
-use becalm_syntax::{Diagnostic, Style, render};
+use becalm_syntax::{Diagnostic, Style, render, render_warnings};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
@@ -76,13 +76,23 @@ impl Source {
     }
 
     pub fn reject(&self, errors: &[Diagnostic]) -> anyhow::Error {
+        self.print(errors, render);
+        anyhow!("{} has {} error{}", self.path.display(), errors.len(), if errors.len() == 1 { "" } else { "s" })
+    }
+
+    pub fn warn(&self, warnings: &[Diagnostic]) {
+        if !warnings.is_empty() {
+            self.print(warnings, render_warnings);
+        }
+    }
+
+    fn print(&self, diagnostics: &[Diagnostic], render: fn(&[Diagnostic], &str, &str, Style) -> String) {
         let coloured = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
         let path = self.path.display().to_string();
-        let rendered = render(errors, &path, &self.text, if coloured { Style::Coloured } else { Style::Plain });
+        let rendered = render(diagnostics, &path, &self.text, if coloured { Style::Coloured } else { Style::Plain });
         // The renderer replaces the source's own C0 characters, but not C1. The escapes that are left are its colours.
         let between_colours = rendered.split(|character| coloured && character == '\u{1b}').map(printable);
         eprintln!("{}", Vec::from_iter(between_colours).join("\u{1b}"));
-        anyhow!("{path} has {} error{}", errors.len(), if errors.len() == 1 { "" } else { "s" })
     }
 }
 

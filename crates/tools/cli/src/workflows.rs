@@ -4,14 +4,25 @@ use crate::cluster::Existing;
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::key;
+use becalm_operate::{effects, key};
 use serde_json::{Value, json};
 use std::io::Write;
 use std::path::PathBuf;
 
-/// The table's columns, which both people and `awk` read. The key is last, since it can have spaces.
-const COLUMNS: [&str; 9] =
-    ["node", "workflow", "waits_for", "holds", "calls", "may_be_cancelled", "stuck_call", "identity", "key"];
+/// The table's columns, which both people and `awk` read. Only `key` and `in_words` can have spaces.
+const COLUMNS: [&str; 11] = [
+    "node",
+    "workflow",
+    "waits_for",
+    "holds",
+    "calls",
+    "may_be_cancelled",
+    "stuck_call",
+    "identity",
+    "key",
+    "effects_digest",
+    "in_words",
+];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,6 +49,7 @@ pub fn run(args: Args) -> Result<()> {
             row["node"] = json!(leader.name);
             row["version"] = json!(format!("{:016x}", summary.version));
             row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
+            row["in_words"] = json!(effects::describe(&summary, program.as_ref()));
             if !summary.units.is_empty() {
                 let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });
                 row["key"] = summary.units.iter().map(shown).collect();
@@ -53,7 +65,9 @@ pub fn run(args: Args) -> Result<()> {
 fn line(row: &Value) -> String {
     let cell = |column| match (column, &row[column]) {
         ("stuck_call", call) => call["idempotency_key"].as_str().unwrap_or("-").to_owned(),
-        ("calls", Value::Array(keys)) if keys.is_empty() => "-".to_owned(),
+        ("effects_digest", Value::Null) => "-".to_owned(),
+        ("calls" | "in_words", Value::Array(items)) if items.is_empty() => "-".to_owned(),
+        ("in_words", Value::Array(lines)) => lines.iter().filter_map(Value::as_str).collect::<Vec<_>>().join("; "),
         ("calls", Value::Array(keys)) => keys.iter().filter_map(Value::as_str).collect::<Vec<_>>().join(","),
         // A client chose the key, so it stays JSON, which has no tabs and no line breaks.
         (column, Value::String(text)) if column != "key" => text.clone(),

@@ -16,6 +16,7 @@ pub struct Document {
     analysis: Analysis,
     /// Empty while there are errors.
     plan: Explanation,
+    warnings: Vec<becalm_syntax::Diagnostic>,
 }
 
 impl Document {
@@ -28,11 +29,13 @@ impl Document {
                 Err(errors) => analysis.diagnostics = errors,
             }
         }
-        Document { lines: Lines::new(text), analysis, plan }
+        let warnings =
+            if analysis.diagnostics.is_empty() { becalm_check::warnings(&analysis.program) } else { Vec::new() };
+        Document { lines: Lines::new(text), analysis, plan, warnings }
     }
 
     pub fn diagnostics(&self, uri: &Uri) -> Vec<Diagnostic> {
-        let convert = |error: &becalm_syntax::Diagnostic| {
+        let convert = |error: &becalm_syntax::Diagnostic, severity| {
             let label = Some(error.primary.text.clone()).filter(|label| !label.is_empty());
             let hint = error.hint.as_ref().map(|hint| format!("help: {hint}"));
             let parts = [Some(error.title.clone()), label, error.explanation.clone(), hint];
@@ -42,14 +45,15 @@ impl Document {
             });
             Diagnostic {
                 range: self.lines.range(error.primary.span),
-                severity: Some(DiagnosticSeverity::ERROR),
+                severity: Some(severity),
                 source: Some("becalm".to_owned()),
                 message: parts.into_iter().flatten().collect::<Vec<_>>().join("\n"),
                 related_information: Some(related.collect()),
                 ..Diagnostic::default()
             }
         };
-        self.analysis.diagnostics.iter().map(convert).collect()
+        let errors = self.analysis.diagnostics.iter().map(|it| convert(it, DiagnosticSeverity::ERROR));
+        errors.chain(self.warnings.iter().map(|it| convert(it, DiagnosticSeverity::WARNING))).collect()
     }
 
     pub fn definition(&self, position: Position) -> Option<Range> {

@@ -5,7 +5,9 @@
 
 pub mod admin;
 mod admin_ports;
+pub mod cancel;
 pub mod deploy;
+pub mod effects;
 pub mod founding;
 pub mod key;
 pub mod machine;

@@ -1,19 +1,19 @@
-//! The workflows that are in flight at groups' leaders, and the two ways in which an operator can end a wait.
+//! The workflows that are in flight at groups' leaders, and an operator's answer to a stuck call.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{MAX_GROUPS, REMEMBERED_DECISIONS, ResolveRefusal, Status, WaitsFor, WorkflowPage, WorkflowSummary};
+use becalm_node::{MAX_GROUPS, ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
 
 /// How long to wait for a decision to reach every replica, and for a cancelled workflow to release its holds.
-const ENDING_LIMIT: Duration = Duration::from_secs(10);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-const IF_INTERRUPTED: &str = "your decision may not have taken effect. When `becalm status --ready` passes, repeat it for \
+pub(crate) const ENDING_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+pub(crate) const IF_INTERRUPTED: &str = "your decision may not have taken effect. When `becalm status --ready` passes, repeat it for \
                               whatever `becalm workflows` still lists, but ask the service again before a `resolve`. \
                               This command was interrupted";
 
@@ -95,51 +95,10 @@ impl<'a> Admin<'a> {
         bail!("no node that answers has a stuck call with the key {key}. It may have ended, or not be stuck yet")
     }
 
-    /// Cancels these workflows of the shard that `replica` is in, and waits for them to end. None is cancelled unless
-    /// all may be.
-    pub fn cancel(&self, replica: &Node, numbers: &[u64]) -> Result<()> {
-        let listed = self.workflows_among(replica, numbers)?;
-        for number in numbers {
-            let (_, summary) = listed
-                .get(number)
-                .with_context(|| format!("the shard of `{}` has no workflow {number}", replica.name))?;
-            ensure!(
-                summary.may_be_cancelled,
-                "workflow {number} has made an external call and may yet finish, or is not waiting"
-            );
-        }
-        let command = |number: u64| json!({ "workflow": number }).to_string();
-        let mut unconfirmed = Vec::new();
-        for some in Vec::from_iter(listed.keys().copied()).chunks(REMEMBERED_DECISIONS) {
-            for &number in some {
-                self.tell(listed[&number].0, "/cancel", &command(number)).context(IF_INTERRUPTED)?;
-            }
-            self.wait_for_end(replica, some)?;
-            for &number in some.iter().filter(|it| is_a_workflow(&listed[it].1)) {
-                if !self.confirms(listed[&number].0, &command(number)).context(IF_INTERRUPTED)? {
-                    unconfirmed.push(number);
-                }
-            }
-        }
-        ensure!(
-            unconfirmed.is_empty(),
-            "all have ended, but no leader confirms that these were cancelled: {unconfirmed:?}. Each may have gone on by \
-             itself just before, and have made its calls"
-        );
-        Ok(())
-    }
-
-    fn wait_for_end(&self, replica: &Node, numbers: &[u64]) -> Result<()> {
-        let deadline = Instant::now() + ENDING_LIMIT;
-        loop {
-            let first = || Ok(self.workflows_among(replica, numbers)?.into_values().next());
-            let Some((_, listed)) = look_twice(first).context(IF_INTERRUPTED)? else { return Ok(()) };
-            ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
-            std::thread::sleep(BETWEEN_LOOKS);
-        }
-    }
-
-    fn why_it_has_not_ended(&self, WorkflowSummary { workflow, decision_waits_for, .. }: &WorkflowSummary) -> String {
+    pub(crate) fn why_it_has_not_ended(
+        &self,
+        WorkflowSummary { workflow, decision_waits_for, .. }: &WorkflowSummary,
+    ) -> String {
         let name = |&node| format!("`{}`", self.cluster.nodes[node as usize].name);
         let awaited = Vec::from_iter(decision_waits_for.iter().flatten().map(name)).join(" and ");
         if awaited.is_empty() {
@@ -149,24 +108,6 @@ impl<'a> Admin<'a> {
             "workflow {workflow} is halted, and your decision takes effect once every replica has logged that. It waits \
              for {awaited}. When `becalm status --ready` passes, repeat this command if the workflow is still listed"
         )
-    }
-
-    /// Those of these workflows that are in flight in the shard that `replica` is in, each with its group's leader.
-    fn workflows_among(&self, replica: &Node, numbers: &[u64]) -> Result<BTreeMap<u64, (&'a Node, WorkflowSummary)>> {
-        let id = self.cluster.node_id(&replica.name)?;
-        let (mut found, mut unseen) = (BTreeMap::new(), BTreeSet::from_iter(numbers.iter().map(|&it| group_of(it))));
-        for (node, answer) in self.cluster.nodes.iter().zip(self.ask_all()) {
-            let Some(status) = answer.ok().filter(|it| it.leader && it.shard.contains(&id)) else { continue };
-            let mut listed = self.workflows(node, &status.leads)?;
-            found.extend(numbers.iter().filter_map(|number| Some((*number, (node, listed.remove(number)?)))));
-            unseen.retain(|group| *group < status.groups && !status.leads.contains(group));
-        }
-        ensure!(
-            unseen.is_empty(),
-            "`{}` is in no shard whose leader answers for each of these workflows",
-            replica.name
-        );
-        Ok(found)
     }
 }
 
@@ -183,17 +124,12 @@ fn explain(refusal: ResolveRefusal) -> &'static str {
     }
 }
 
-/// The list also has keys in doubt and forgotten takes, which make no calls and have no answers.
-fn is_a_workflow(listed: &WorkflowSummary) -> bool {
-    listed.waits_for != WaitsFor::Operator || !listed.identity.is_empty()
-}
-
 /// A list misses a workflow that is suspended between two of its pages, so one look cannot show that it has gone.
-fn look_twice<T>(look: impl Fn() -> Result<Option<T>>) -> Result<Option<T>> {
+pub(crate) fn look_twice<T>(look: impl Fn() -> Result<Option<T>>) -> Result<Option<T>> {
     look()?.map_or_else(look, |found| Ok(Some(found)))
 }
 
 /// The index of a workflow's group is in the low bits of its number.
-fn group_of(workflow: u64) -> u8 {
+pub(crate) fn group_of(workflow: u64) -> u8 {
     (workflow % MAX_GROUPS as u64) as u8
 }

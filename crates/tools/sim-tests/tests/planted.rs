@@ -37,7 +37,7 @@ fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u6
 fn every_bug_planted_in_the_runtime_is_caught() {
     let (quillmart, reach, ledger) = (programs::quillmart(), programs::pinned_reach(), programs::ledger());
     let (several_keys, shop) = (programs::several_keys(), programs::shop());
-    let late_faults = programs::late_faults();
+    let (late_faults, half_done) = (programs::late_faults(), programs::half_done());
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
@@ -58,6 +58,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
             Bug::ErrorAnsweredAfterCall | Bug::ErrorReleasesAfterCall => &late_faults,
+            Bug::ErrorRefusesAfterChange | Bug::CancelIgnoresChanges => &half_done,
             // Too few seeds show these, so the runtime's own tests script them.
             Bug::StaleSnapshotChunk | Bug::JoinedFactsNotSaved => continue,
             Bug::CallStartNotedLate | Bug::LowestAgeBelieved => continue,

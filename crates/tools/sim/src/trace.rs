@@ -53,8 +53,10 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                     (run, format!("line {}: -> {outcome:?}", under_test.line_of(*step)))
                 }
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
-                Trace::Errored { run } => (run, "has errored after a call".to_owned()),
+                Trace::Errored { run } => (run, "has errored after a lasting effect".to_owned()),
                 Trace::MergeIntended { run, step } => (run, format!("has logged its merge at step {step}")),
+                Trace::MergeGranted { run, step } => (run, format!("had room for its merge at step {step}")),
+                Trace::CommittedByOperator { run, take } => (run, format!("has its take of step {take} committed")),
                 Trace::Cancelled { run, .. } => (run, "is cancelled".to_owned()),
                 Trace::Finished { run } => (run, "is over".to_owned()),
                 Trace::Logged { run, step: CLEANUP_STEP, .. } => (run, "has released its holds".to_owned()),

@@ -6,6 +6,7 @@ mod rejected_coordination;
 mod rejected_disguises;
 mod rejected_growth;
 mod stream_types;
+mod warnings;
 
 use becalm_check::Checked;
 use becalm_ir::Program;

@@ -203,8 +203,12 @@ impl Reference {
                 spent.push(event.spent());
             }
             let outcome = match event.next() {
+                // To say that an event is partly done is for the runtime, which the emitted code does not have here.
+                reference::Next::Answer(answer) if *answer == Answer::partly_done() => {
+                    return Passage::new(spent, 422, Answer::from(reference::Fault::Overflow).body);
+                }
                 reference::Next::Answer(answer) => return Passage::new(spent, answer.status, answer.body.clone()),
-                // To withhold the answer is for the runtime, which the emitted code does not have here.
+                // So is to withhold the answer.
                 reference::Next::Errored(fault) => return Passage::new(spent, 422, Answer::from(*fault).body),
                 reference::Next::Action { action, .. } => self.perform(action),
             };

@@ -54,7 +54,7 @@ impl<'p> World<'p> {
     /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under
     /// way.
     ///
-    /// Says whether it could use the turn. It cannot if its answer can be given, if it has errored after a call, if it
+    /// Says whether it could use the turn. It cannot if its answer can be given, if an error has stopped it, if it
     /// is at a call, which the caller must make, or if it must wait: for a threshold, a manifest, a held key, or the
     /// answer of the event that it repeats.
     pub fn advance(&mut self, id: u64, event: &mut Event<'p>, schedule: &mut dyn Schedule) -> bool {
@@ -62,9 +62,9 @@ impl<'p> World<'p> {
             Next::Action { step, action } => (*step, action),
             Next::Errored(_) => return self.give_back(id, schedule),
             Next::Answer(_) if self.give_back(id, schedule) => return true,
-            Next::Answer(answer) => {
+            Next::Answer(_) => {
                 if let Some(once_key) = self.running.remove(&id) {
-                    self.answers.insert(once_key, Some(answer.clone()));
+                    self.answers.insert(once_key, event.own_answer().cloned());
                 }
                 return false;
             }
@@ -127,6 +127,9 @@ impl<'p> World<'p> {
         if !step.parts.is_empty() {
             self.in_flight.insert(id, step);
             return !ready.is_empty();
+        }
+        if step.outcome == Outcome::Full && !step.has_merged && self.running.contains_key(&id) {
+            step.outcome = Outcome::AllFull;
         }
         if resume(event, step.outcome) == Resumed::NotYet {
             self.waiting.insert(id, step.since);

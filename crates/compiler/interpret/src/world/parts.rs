@@ -16,6 +16,8 @@ pub struct InFlight {
     pub parts: Vec<Part>,
     /// The combined outcome of the parts that are done.
     pub outcome: Outcome,
+    /// Whether some key of a `merge` has taken its facts.
+    pub has_merged: bool,
     /// What a `take` has reserved, for as long as no key has refused it.
     reserved: Vec<Units>,
     /// The world's count of changes when the step began.
@@ -52,7 +54,7 @@ impl World<'_> {
             Action::Release(holds) => holds.iter().flat_map(|hold| self.settle(id, hold, false, &None)).collect(),
             _ => unreachable!("{action:?} has no parts"),
         };
-        InFlight { parts, outcome, reserved: Vec::new(), since: self.changes }
+        InFlight { parts, outcome, has_merged: false, reserved: Vec::new(), since: self.changes }
     }
 
     /// The facts for one key of a lattice arrive together. Each increment to a bounded counter arrives by itself.
@@ -92,7 +94,10 @@ impl World<'_> {
             Part::Merge(address, facts) => {
                 match self.stored_value(&address).refusal(&facts, self.limit(address.0), schedule) {
                     Some(refusal) => step.learn(refusal),
-                    None => self.grow(address, &facts, schedule),
+                    None => {
+                        step.has_merged = true;
+                        self.grow(address, &facts, schedule)
+                    }
                 }
             }
             Part::BeginRead(address) => {

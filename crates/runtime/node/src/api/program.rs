@@ -258,11 +258,27 @@ impl Reply {
         Reply::plain_problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
     }
 
-    /// The answer of a workflow that may have made an external call, once an operator has ended it.
+    /// The answer of a workflow that may have lasting effects, once an operator has ended it.
     pub fn abandoned() -> Reply {
-        let detail =
-            "This request may have made a call that took effect. It could not finish, and an operator has ended it.";
+        let detail = "Some of this request may have taken effect. It could not finish, and an operator has ended it.";
         Reply::plain_problem(500, "abandoned", detail)
+    }
+
+    /// The answer of a request that stopped short after it had stored something, where a refusal would be untrue.
+    pub fn partly_done() -> Reply {
+        let detail = "Some of this request may have taken effect, and the rest could not be done.";
+        Reply::plain_problem(500, "partly_done", detail)
+    }
+
+    /// The answer of an event that went over its budget before it had stored anything.
+    pub fn over_budget() -> Reply {
+        Reply::plain_problem(422, "out_of_range", "This request needs more work or memory than one request may use.")
+    }
+
+    /// Whether this is how the runtime ends a workflow that has done nothing: at a runtime error, or by a cancellation.
+    pub(crate) fn denies_effects(&self) -> bool {
+        self.status == 422 && self.body.starts_with(br#"{"status":422,"code":"out_of_range","#)
+            || self.status == 409 && *self == Reply::cancelled()
     }
 
     /// Builds a problem document. `detail` is inserted as it is, so it must need no JSON escaping.

@@ -74,7 +74,7 @@ pub struct Status {
     pub stuck_calls: Vec<StuckCall>,
     /// Workflows whose version this leader lacks.
     pub awaiting_version: Vec<u64>,
-    /// Workflows that met a runtime error after an external call. Only an operator can end them.
+    /// Workflows that met a runtime error after a lasting effect. Only an operator can end them.
     pub errored: Vec<u64>,
     /// Whether this node has taken over workflows that it has yet to examine, so that the lists here may lack some.
     pub workflows_unexamined: bool,
@@ -165,6 +165,7 @@ pub enum Decision {
         body: Vec<u8>,
     },
     Cancel,
+    Abandon(Abandonment),
 }
 
 /// A part of the list of a leader's workflows. One that moves meanwhile may be missed, or be listed twice.
@@ -192,8 +193,17 @@ pub struct WorkflowSummary {
     pub suspended: bool,
     /// The idempotency keys of the external calls that the workflow has begun.
     pub calls: Vec<String>,
-    /// Whether an operator may cancel the workflow: it is waiting, and either has made no external call or has errored.
+    /// What the workflow has done that ending it would not undo.
+    pub effects: Vec<LastingEffect>,
+    /// The holds that it has, in the order in which it took them.
+    pub takes: Vec<ListedKeys>,
+    pub seals: Vec<ListedKeys>,
+    /// Names those effects and holds, if it has any such effects.
+    pub effects_digest: Option<String>,
+    /// Whether an operator may cancel the workflow: it is waiting, and has no lasting effects.
     pub may_be_cancelled: bool,
+    /// Whether an operator may abandon it: it is waiting, has lasting effects, and either has made no call or has errored.
+    pub may_be_abandoned: bool,
     pub stuck_call: Option<StuckCall>,
     /// The replicas that are known to hold up an operator's decision, if there is one that has yet to be carried out.
     pub decision_waits_for: Option<Vec<NodeId>>,
@@ -209,6 +219,57 @@ pub enum WaitsFor {
     Shard,
     /// The version of the program that admitted the workflow, which this leader lacks.
     Program,
-    /// An operator, because the workflow met a runtime error after an external call, or is being cancelled.
+    /// An operator, because the workflow met a runtime error after a lasting effect, or is being cancelled.
     Operator,
+}
+
+/// Something that a workflow has done, or may have, and that ending the workflow does not undo.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum LastingEffect {
+    Merge(ListedKeys),
+    /// A merge into several keys, of which some were full or sealed.
+    PartialMerge(ListedKeys),
+    Increment(ListedKeys),
+    Fold(ListedKeys),
+    CommittedTake(ListedKeys),
+    CommittedSeal(ListedKeys),
+    Call {
+        idempotency_key: String,
+    },
+    /// Whatever its request did in what a forced recovery forgot.
+    Forgotten,
+}
+
+/// The keys of one step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedKeys {
+    pub state: String,
+    /// The first keys, encoded, as hex. A counter's key comes with its amount.
+    pub keys: Vec<(String, Option<u64>)>,
+    /// How many more there are.
+    pub more: usize,
+}
+
+/// An operator's order to end a workflow that has lasting effects. It counts only while they are the ones named.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct Abandonment {
+    /// The [`effects_digest`](WorkflowSummary::effects_digest) of the listing that the operator acted on.
+    pub effects_digest: String,
+    /// For each of that listing's [`takes`](WorkflowSummary::takes), whether to commit it. The others are released.
+    pub commits: Vec<bool>,
+}
+
+impl LastingEffect {
+    pub fn keys(&self) -> Option<&ListedKeys> {
+        match self {
+            LastingEffect::Merge(keys)
+            | LastingEffect::PartialMerge(keys)
+            | LastingEffect::Increment(keys)
+            | LastingEffect::Fold(keys)
+            | LastingEffect::CommittedTake(keys)
+            | LastingEffect::CommittedSeal(keys) => Some(keys),
+            LastingEffect::Call { .. } | LastingEffect::Forgotten => None,
+        }
+    }
 }

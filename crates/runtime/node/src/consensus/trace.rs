@@ -4,7 +4,7 @@ use crate::bytes::decode_each;
 use crate::env::Env;
 use crate::stored::Change;
 use crate::stored::journal::{Admission, Intent, JournalEntry};
-use crate::{Op, Run, Trace, WorkflowId};
+use crate::{CLEANUP_STEP, Op, Run, Trace, Verdict, WorkflowId};
 
 /// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
 pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
@@ -18,8 +18,13 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                     env.trace(|| Trace::Admitted { run, step, version, key, identity, event });
                 }
                 JournalEntry::Ended(step, outcome) => env.trace(|| Trace::Logged { run, step, outcome }),
-                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run, is_in_doubt: false }),
-                JournalEntry::Abandoned => env.trace(|| Trace::Cancelled { run, is_in_doubt: true }),
+                JournalEntry::Cancelled => env.trace(|| Trace::Cancelled { run, is_abandoned: false }),
+                JournalEntry::Abandoned => env.trace(|| Trace::Cancelled { run, is_abandoned: true }),
+                JournalEntry::Began(CLEANUP_STEP, Intent::Op { op: Op::Settle { holds }, .. }) => {
+                    for (take, _) in holds.into_iter().filter(|hold| hold.1 != Verdict::Release) {
+                        env.trace(|| Trace::CommittedByOperator { run, take });
+                    }
+                }
                 JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
                     env.trace(|| Trace::MergeIntended { run, step })
                 }

@@ -19,7 +19,7 @@ use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,
-    Run, SECOND, Settings, StepId, Time, Trace, Version,
+    Run, SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
 };
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
@@ -55,6 +55,9 @@ struct Task {
     account: Option<Account>,
     /// Whether an earlier step has sent a write.
     wrote: bool,
+    /// How many keys the step merges into, and whether an earlier step may have stored something.
+    keys_merged: usize,
+    has_stored: bool,
     /// Whether the flow has read, and found too little to go on. That is no refusal: the answer is not known yet.
     waited: bool,
     waits: TaskWait,
@@ -125,6 +128,8 @@ impl Gateway {
             memory: 0,
             account: None,
             wrote: false,
+            keys_merged: 0,
+            has_stored: false,
             waited: false,
             waits: TaskWait::Nothing,
         };
@@ -183,10 +188,15 @@ impl Gateway {
         mut task: Box<Task>,
         outcome: Option<Outcome>,
     ) {
-        let (step, op) = match task.flow.resume(outcome) {
+        task.has_stored |= outcome.as_ref().is_some_and(|outcome| may_have_stored(task.keys_merged, outcome));
+        // A workflow knows nothing of what its request merged before the `once`.
+        let is_denied = matches!(&outcome, Some(Outcome::Answer(reply)) if reply.denies_effects());
+        let next = task.flow.resume(outcome);
+        let is_partly_done = task.has_stored && (is_denied || matches!(next, Next::RuntimeError(_)));
+        let (step, op) = match next {
             Next::Reply(reply) | Next::RuntimeError(reply) => {
                 task.stop(env, caller);
-                return respond(env, id, reply);
+                return respond(env, id, if is_partly_done { Reply::partly_done() } else { reply });
             }
             Next::Perform(step, op) => (step, op),
         };
@@ -194,6 +204,11 @@ impl Gateway {
         env.memory.update(Holder::Requests, std::mem::replace(&mut task.memory, memory), memory);
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
+        task.keys_merged = match &op {
+            Op::Merge { writes, .. } => writes.len(),
+            Op::Increment { increments, .. } => increments.len(),
+            _ => 0,
+        };
         task.waited |= matches!(op, Op::Poll);
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
         let work = match op {

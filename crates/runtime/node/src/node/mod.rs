@@ -17,7 +17,7 @@ use crate::gateway::Isolation;
 use crate::incarnation::PAUSE_THRESHOLD;
 use crate::last_seen::RollbackDetector;
 use crate::storage_node::StorageNode;
-use crate::{Config, Effect, Incarnation, Input, Micros, Part, Program, Recovered, Time, WorkflowId};
+use crate::{Config, Decision, Effect, Incarnation, Input, Micros, Part, Program, Recovered, Time, WorkflowId};
 
 pub struct Node {
     env: Env,
@@ -143,7 +143,11 @@ impl Node {
                 node.lead(env, caller, group, |leader, parts| leader.resolve_call(parts, workflow, &key, status, body));
             }
             Input::Cancel { workflow } => {
-                node.lead(env, caller, group_of(workflow), |leader, parts| leader.cancel(parts, workflow));
+                node.lead(env, caller, group_of(workflow), |it, parts| it.end(parts, workflow, Decision::Cancel));
+            }
+            Input::Abandon { workflow, abandonment } => {
+                let decision = Decision::Abandon(abandonment);
+                node.lead(env, caller, group_of(workflow), |it, parts| it.end(parts, workflow, decision));
             }
             _ => {}
         }

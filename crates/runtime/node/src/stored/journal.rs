@@ -26,7 +26,7 @@ pub enum JournalEntry {
     Readmitted,
     /// The pending seal has found its key in doubt, and so never gives up.
     FoundDoubt,
-    /// Like `Cancelled`, but the request may have made calls or commits in what a forced recovery forgot.
+    /// Like `Cancelled`, but the request may have lasting effects. The settlement of its holds is in the same Raft entry.
     Abandoned,
     /// These further keys of the pending merge have reserved its places, each under a founding of its shard, and these
     /// are full. It is committed before any fact is sent to them.

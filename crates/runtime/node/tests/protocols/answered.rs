@@ -1,6 +1,6 @@
 //! Workflows that are suspended after their answer, while they owe a settlement.
 
-use becalm_node::{Input, NodeId, SECOND};
+use becalm_node::{NodeId, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, SETS, UNITS};
 use crate::edits::run;
@@ -58,11 +58,11 @@ fn neither_an_operator_nor_an_edit_changes_the_answer_or_the_commit() {
         for _ in 0..10 {
             let leader = cluster.leader(FLOWS);
             let listed = cluster.workflows(leader).remove(0);
-            cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+            cluster.end(leader, listed.workflow);
             cluster.resolve_by_hand(leader, listed.workflow, listed.calls[0].clone());
             assert_eq!(cluster.ask("buy k 1"), "sealed ");
             cluster.wait(SECOND * 3 / 4);
-            assert!(!listed.may_be_cancelled, "{listed:?}");
+            assert!(!listed.may_be_cancelled && !listed.may_be_abandoned, "{listed:?}");
         }
         run(&mut cluster, None);
         assert_commits_once(&mut cluster, calls);

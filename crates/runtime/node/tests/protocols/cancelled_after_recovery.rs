@@ -30,7 +30,7 @@ fn seal_and_wait(cx: Cx, event: &[u8]) -> Flow {
 fn cancel_all(cluster: &mut Cluster, is_chosen: fn(&WorkflowSummary) -> bool) {
     let leader = cluster.leader(FLOWS);
     for WorkflowSummary { workflow, .. } in cluster.workflows(leader).into_iter().filter(is_chosen) {
-        cluster.input(leader, Input::Cancel { workflow });
+        cluster.end(leader, workflow);
     }
     cluster.wait(5 * SECOND);
 }
@@ -95,7 +95,7 @@ fn nor_is_the_repeat_of_a_forgotten_request_that_has_found_its_key_in_doubt() {
 
 fn reopen_the_key_and_stop_after_the_seal(cluster: &mut Cluster) {
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     while !cluster.workflows(leader).iter().any(|it| it.waits_for == WaitsFor::Data && it.holds == 1) {
         let (packets, limit) = (cluster.history.len(), cluster.now + SECOND);
         cluster.run_until(|cluster| cluster.history.len() > packets || cluster.now >= limit);

@@ -304,12 +304,25 @@ impl Cluster {
         all
     }
 
+    /// Ends what is listed under this number as the manual says: it names the effects, if there are any, and releases all.
+    pub fn end(&mut self, node: NodeId, workflow: u64) {
+        let listed = self.workflows(node).into_iter().find(|it| it.workflow == workflow);
+        self.input(node, listed.as_ref().map_or(Input::Cancel { workflow }, order_to_end));
+    }
+
     pub fn last_refusal(&self, node: NodeId, workflow: u64) -> Option<ResolveRefusal> {
         self.nodes[&node].last_refusal(workflow)
     }
 
     pub fn confirms(&self, node: NodeId, workflow: u64, decision: &Decision) -> bool {
         self.nodes[&node].confirms(workflow, decision)
+    }
+
+    /// The first page, of as many workflows as a server asks for.
+    #[cfg(feature = "sim")]
+    pub fn whole_page_of_workflows(&mut self, node: NodeId) -> WorkflowPage {
+        let now = self.clock(node);
+        self.nodes.get_mut(&node).unwrap().workflows(now, 0, 256).unwrap()
     }
 
     pub fn page_of_workflows(&mut self, node: NodeId, from: u64) -> WorkflowPage {
@@ -539,4 +552,11 @@ impl Cluster {
     pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {
         self.input(node, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
     }
+}
+
+/// The command that ends a workflow as it is listed here, and releases all of its holds.
+pub fn order_to_end(listed: &WorkflowSummary) -> Input<'static> {
+    let (workflow, commits) = (listed.workflow, vec![false; listed.takes.len()]);
+    let abandon = |effects_digest| Input::Abandon { workflow, abandonment: Abandonment { effects_digest, commits } };
+    listed.effects_digest.clone().map_or(Input::Cancel { workflow }, abandon)
 }

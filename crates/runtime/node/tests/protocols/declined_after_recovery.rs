@@ -33,7 +33,7 @@ fn recover(cluster: &mut Cluster) {
 fn cancel_what_is_listed(cluster: &mut Cluster) {
     let leader = cluster.leader(FLOWS);
     let [workflow] = cluster.status(leader).errored[..] else { panic!("{:?}", cluster.workflows(leader)) };
-    cluster.input(leader, Input::Cancel { workflow });
+    cluster.end(leader, workflow);
     cluster.wait(5 * SECOND);
 }
 

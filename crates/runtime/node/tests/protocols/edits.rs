@@ -1,6 +1,6 @@
 //! A workflow finishes as it was admitted, or waits for the program that can finish it. It never takes another path.
 
-use becalm_node::{Input, Program, SECOND, WaitsFor};
+use becalm_node::{Program, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, UNITS};
 use crate::program::{GREEDY, GREEDY_GATEWAY, GREEDY_WITH_EARLIER, HASTY, LOUD_WITH_EARLIER};
@@ -83,7 +83,7 @@ fn a_workflow_can_be_cancelled_while_its_fold_awaits_a_missing_version() {
     run(&mut cluster, None);
     let leader = cluster.leader(FLOWS);
     let workflow = cluster.workflows(leader)[0].workflow;
-    cluster.input(leader, Input::Cancel { workflow });
+    cluster.end(leader, workflow);
     cluster.wait(30 * SECOND);
     assert!(cluster.workflows(leader).is_empty(), "the workflow is not cancelled");
 }
@@ -166,7 +166,7 @@ fn an_operator_cancels_a_workflow_awaiting_its_version_unless_it_has_called() {
             (WaitsFor::Program, 2, 1)
         );
         assert_eq!(awaiting_version.may_be_cancelled, after[0] == "409");
-        cluster.input(leader, Input::Cancel { workflow: awaiting_version.workflow });
+        cluster.end(leader, awaiting_version.workflow);
         // A new leader finishes the cancellation.
         cluster.cut_off.extend(UNITS);
         cluster.wait(SECOND / 2);

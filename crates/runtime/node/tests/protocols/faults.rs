@@ -1,6 +1,6 @@
 //! A workflow that faults after a call must not look refused, whoever leads its shard and wherever it is kept.
 
-use becalm_node::{Input, NodeId, SECOND, WaitsFor};
+use becalm_node::{NodeId, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, UNITS};
 use crate::edits::run;
@@ -10,7 +10,7 @@ use crate::stocked;
 #[track_caller]
 fn assert_awaits_an_operator(cluster: &mut Cluster, leader: NodeId) -> u64 {
     let [listed] = &cluster.workflows(leader)[..] else { panic!("there is one workflow") };
-    assert_eq!((listed.waits_for, listed.holds, listed.may_be_cancelled), (WaitsFor::Operator, 2, true));
+    assert_eq!((listed.waits_for, listed.holds, listed.may_be_abandoned), (WaitsFor::Operator, 2, true));
     assert_eq!(listed.calls, cluster.calls, "the call was made once, and is listed by its key");
     assert_eq!(cluster.status(leader).errored, [listed.workflow]);
     assert_eq!(["buy flawed 2", "count u"].map(|it| cluster.ask(it)), ["Busy", "Units([0])"]);
@@ -40,7 +40,7 @@ fn a_fault_after_a_call_keeps_its_holds_and_has_no_answer_until_an_operator_ends
         let leader = cluster.leader(FLOWS);
         let workflow = assert_awaits_an_operator(&mut cluster, leader);
 
-        cluster.input(leader, Input::Cancel { workflow });
+        cluster.end(leader, workflow);
         cluster.quiesce();
         assert!(cluster.status(leader).errored.is_empty());
         run(&mut cluster, None);
@@ -63,7 +63,7 @@ fn a_new_leader_answers_no_retry_of_it_and_a_client_that_is_waiting_hears_of_its
     let workflow = assert_awaits_an_operator(&mut cluster, leader);
     let retry = cluster.send("buy flawed 1");
     cluster.wait(SECOND);
-    cluster.input(leader, Input::Cancel { workflow });
+    cluster.end(leader, workflow);
     // A cancellation waits for every replica.
     cluster.start(former);
     assert_eq!(cluster.answer(retry), "500");

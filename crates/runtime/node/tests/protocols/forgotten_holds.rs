@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Input, NodeId, SECOND, WaitsFor};
+use becalm_node::{NodeId, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::stocked;
@@ -28,8 +28,10 @@ fn cancel_what_is_listed(cluster: &mut Cluster) {
     let leader = cluster.leader(FLOWS);
     let [workflow] = cluster.status(leader).errored[..] else { panic!("{:?}", cluster.workflows(leader)) };
     let listed = cluster.workflows(leader).into_iter().find(|it| it.workflow == workflow).unwrap();
-    assert!(listed.waits_for == WaitsFor::Operator && listed.may_be_cancelled && listed.key == "6b");
-    cluster.input(leader, Input::Cancel { workflow });
+    assert!(listed.waits_for == WaitsFor::Operator && listed.key == "6b");
+    // A key in doubt is cancelled, and a workflow from before the recovery is abandoned.
+    assert!(if listed.identity.is_empty() { listed.may_be_cancelled } else { listed.may_be_abandoned });
+    cluster.end(leader, workflow);
     cluster.wait(5 * SECOND);
 }
 
@@ -191,7 +193,7 @@ fn nor_is_it_answered_as_if_it_had_done_nothing_when_an_operator_ends_it() {
     recover(&mut cluster);
     cluster.wait(40 * SECOND);
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     assert_eq!(cluster.ask("buy k 1"), "500", "a request that has paid is told that it was cancelled");
 }
 

@@ -117,7 +117,7 @@ fn a_call_that_an_operator_has_declined_does_not_pay_for_a_key_that_is_open_agai
     let listed = cluster.workflows(leader).remove(0);
     match listed.stuck_call {
         Some(call) => decline_by_hand(&mut cluster, call),
-        None => cluster.input(leader, Input::Cancel { workflow: listed.workflow }),
+        None => cluster.end(leader, listed.workflow),
     }
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.ask("buy k 2"), "sealed a");

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Input, NodeId, SECOND};
+use becalm_node::{NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS};
 use crate::stocked;
@@ -122,7 +122,7 @@ fn a_request_that_was_answered_in_the_snapshot_leaves_no_workflow_that_cannot_en
         let leader = cluster.leader(FLOWS);
         for listed in cluster.workflows(leader) {
             listed.calls.into_iter().for_each(|key| cluster.resolve_by_hand(leader, listed.workflow, key));
-            cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+            cluster.end(leader, listed.workflow);
         }
         cluster.wait(5 * SECOND);
         let left = cluster.workflows(leader);

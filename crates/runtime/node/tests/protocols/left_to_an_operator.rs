@@ -1,7 +1,7 @@
 //! Where going on by itself might pay twice, a workflow waits, although the promises say that it goes on.
 //! Each test asks for the promise, and is expected to fail: see "Known issues" in the README.
 
-use becalm_node::{Input, Micros, SECOND};
+use becalm_node::{Micros, SECOND};
 
 use crate::cluster::{Cluster, FLOWS};
 use crate::declined_after_recovery::DECLINES;
@@ -98,7 +98,7 @@ fn a_workflow_can_be_cancelled_while_a_replica_of_its_shard_is_away() {
     cluster.wait(3 * SECOND);
     let leader = cluster.leader(FLOWS);
     let workflow = cluster.workflows(leader)[0].workflow;
-    cluster.input(leader, Input::Cancel { workflow });
+    cluster.end(leader, workflow);
     cluster.wait(30 * SECOND);
     assert_eq!(cluster.ask("order j 1"), "409", "the workflow is not cancelled");
 }

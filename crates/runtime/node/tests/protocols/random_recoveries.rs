@@ -140,7 +140,7 @@ impl Run {
                     if listed.identity.is_empty() && listed.units.is_empty() {
                         self.refunded.extend(self.charges(u8::from_str_radix(&listed.key, 16).unwrap()));
                     }
-                    self.cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+                    self.cluster.end(leader, listed.workflow);
                 } else if let Some(call) = listed.stuck_call.filter(|call| call.expired) {
                     self.cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
                 }

@@ -299,7 +299,7 @@ impl Run {
             self.cluster.wait(6 * SECOND);
             for leader in Vec::from_iter(FLOWS.into_iter().filter(|&node| self.cluster.status(node).leader)) {
                 let listed = self.cluster.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Operator);
-                listed.for_each(|it| self.cluster.input(leader, Input::Cancel { workflow: it.workflow }));
+                listed.for_each(|it| self.cluster.end(leader, it.workflow));
             }
         }
     }

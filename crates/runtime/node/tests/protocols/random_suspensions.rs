@@ -76,7 +76,7 @@ impl Run {
             }
             for listed in self.cluster.workflows(leader) {
                 match (self.below(3), listed.calls.last()) {
-                    (0, _) => self.cluster.input(leader, Input::Cancel { workflow: listed.workflow }),
+                    (0, _) => self.cluster.end(leader, listed.workflow),
                     (1, Some(key)) => self.cluster.resolve_by_hand(leader, listed.workflow, key.clone()),
                     _ => continue,
                 }
@@ -92,7 +92,7 @@ impl Run {
                 if let Some(call) = listed.stuck_call.filter(|call| call.expired) {
                     self.cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
                 } else if listed.waits_for == WaitsFor::Operator {
-                    self.cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+                    self.cluster.end(leader, listed.workflow);
                 }
             }
         }
@@ -192,8 +192,10 @@ impl Run {
             let [value, word] = ["read", "hear"].map(|it| cluster.ask(&format!("{it} {key}")));
             let context = format!("`{target}` was told `{answer}`; the key is `{value}` and the word `{word}`");
             assert!(word.matches(&mark).count() <= target.matches('f').count(), "{context}");
-            // An operator has cancelled it, at some step.
-            if answer == "409" {
+            // An operator has ended it. It is refused only if it has done nothing.
+            if answer == "409" || answer == "500" {
+                let has_changed = word.contains(&mark) || (added | (STOCK - free)) >> identity & 1 == 1;
+                assert!(answer == "500" || !has_changed, "{context}");
                 continue;
             }
             assert!(answer.starts_with(':'), "{context}");

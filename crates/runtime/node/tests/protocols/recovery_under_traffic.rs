@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Input, MILLISECOND, NodeId, RequestId, SECOND, WaitsFor};
+use becalm_node::{MILLISECOND, NodeId, RequestId, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 
@@ -130,9 +130,7 @@ impl Run {
                             }
                             self.cluster.resolve_by_hand(node, row.workflow, call.idempotency_key)
                         }
-                        _ if row.waits_for == WaitsFor::Operator => {
-                            self.cluster.input(node, Input::Cancel { workflow: row.workflow })
-                        }
+                        _ if row.waits_for == WaitsFor::Operator => self.cluster.end(node, row.workflow),
                         _ => {}
                     }
                 }

@@ -84,7 +84,7 @@ fn a_workflow_that_has_made_a_call_does_not_commit_over_later_adds() {
     recover(&mut cluster);
     assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
 }
 
@@ -114,7 +114,7 @@ fn a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for()
     assert_eq!(cluster.ask("add k b"), "504", "a key that has been paid for is open");
     cluster.cut_off.clear();
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["Unavailable", "Done"]);
     cluster.quiesce();
 }
@@ -137,10 +137,10 @@ fn a_workflow_that_has_made_a_call_and_lost_its_hold_can_be_cancelled_much_later
     cluster.wait(120 * SECOND);
     let leader = cluster.leader(FLOWS);
     let listed = cluster.workflows(leader).remove(0);
-    cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+    cluster.end(leader, listed.workflow);
     cluster.wait(5 * SECOND);
     assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
-    assert!(listed.waits_for == WaitsFor::Operator && listed.may_be_cancelled, "{listed:?}");
+    assert!(listed.waits_for == WaitsFor::Operator && listed.may_be_abandoned, "{listed:?}");
 }
 
 /// Seals the set, takes a unit and pays. It then commits the take, and releases the set.
@@ -210,7 +210,7 @@ fn a_paid_workflow_waits_for_a_replica_that_is_catching_up_and_is_not_cancelled_
     cluster.wait(60 * SECOND);
     let leader = cluster.leader(FLOWS);
     let workflow = cluster.workflows(leader)[0].workflow;
-    cluster.input(leader, Input::Cancel { workflow });
+    cluster.end(leader, workflow);
     cluster.restart_with(SETS[0], Data::default());
     cluster.cut_off.clear();
     cluster.wait(30 * SECOND);
@@ -240,7 +240,7 @@ fn a_forgotten_commit_is_not_taken_for_one_that_a_later_take_has_changed() {
     recover(&mut cluster);
     assert_eq!(cluster.ask("buy k 1"), "504", "the answer contradicts the seal");
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     assert_eq!(["buy k 1", "read k", "count u"].map(|it| cluster.ask(it)), ["500", "sealed a", "Units([2])"]);
     cluster.quiesce();
 }

@@ -1,6 +1,6 @@
 //! Workflows that wait leave memory, keep nobody out, and lose nothing by it.
 
-use becalm_node::{Input, MILLISECOND, SECOND, WaitsFor};
+use becalm_node::{MILLISECOND, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::edits::run;
@@ -177,7 +177,7 @@ fn an_operator_lists_them_and_cancels_those_that_have_not_called() {
     };
     assert_eq!([count(WaitsFor::Data, true), count(WaitsFor::Call, true), count(WaitsFor::Data, false)], [10, 1, 1]);
 
-    listed.iter().for_each(|it| cluster.input(leader, Input::Cancel { workflow: it.workflow }));
+    listed.iter().for_each(|it| cluster.end(leader, it.workflow));
     cluster.wait(SECOND);
     assert_eq!(["ship k3", "ship new", "buy stuck 1"].map(|it| cluster.ask(it)), ["409", "409", "504"]);
     let [left] = &cluster.workflows(leader)[..] else { panic!("one is left") };
@@ -204,13 +204,13 @@ fn a_workflow_that_has_called_is_not_cancelled_wherever_it_waits_afterwards() {
         let leader = cluster.leader(FLOWS);
         let waiting = cluster.workflows(leader).remove(0);
         assert!(cluster.calls.len() == 1 && waiting.waits_for != WaitsFor::Call);
-        cluster.input(leader, Input::Cancel { workflow: waiting.workflow });
+        cluster.end(leader, waiting.workflow);
         cluster.wait(SECOND);
 
         cluster.cut_off.clear();
         run(&mut cluster, None);
         assert_eq!([cluster.ask("pay k"), cluster.ask("order k")], ["Done", "open paid"]);
-        assert!(!waiting.may_be_cancelled);
+        assert!(!waiting.may_be_cancelled && !waiting.may_be_abandoned);
     }
 }
 
@@ -247,7 +247,7 @@ fn a_workflow_is_listed_by_its_key_and_identity_and_is_not_cancelled_in_the_midd
     cluster.wait(SECOND);
     let [listed] = &cluster.workflows(leader)[..] else { panic!("there is one") };
     assert_eq!((&*listed.key, &*listed.identity, listed.may_be_cancelled), ("6b6579", "3132", false));
-    cluster.input(leader, Input::Cancel { workflow: listed.workflow });
+    cluster.end(leader, listed.workflow);
     cluster.cut_links.clear();
     assert_eq!(cluster.answer(buy), "sealed ");
 }
@@ -377,7 +377,7 @@ fn a_workflow_that_is_suspended_after_its_answer_still_commits_its_take_once() {
     run(&mut cluster, Some(&HASTY));
     let leader = cluster.leader(FLOWS);
     let workflow = cluster.workflows(leader)[0].workflow;
-    cluster.input(leader, Input::Cancel { workflow });
+    cluster.end(leader, workflow);
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
     cluster.start(cluster.leader(UNITS));
     cluster.cut_links.clear();

@@ -195,7 +195,7 @@ fn a_workflow_that_was_answered_as_cancelled_never_pays() {
     assert_eq!(cluster.ask("order j 1"), "504");
     cluster.cut_off.insert(FLOWS[2]);
     let workflow = only_workflow(&mut cluster).workflow;
-    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    cluster.end(cluster.leader(FLOWS), workflow);
     let answer = cluster.ask("order j 1");
     assert_eq!(cluster.ask("add j a"), "Done");
     recover(&mut cluster);
@@ -208,13 +208,13 @@ fn a_cancellation_that_is_lost_with_its_leader_leaves_the_workflow_listed() {
     assert_eq!(cluster.ask("order j 1"), "504");
     cluster.cut_off.insert(FLOWS[2]);
     let workflow = only_workflow(&mut cluster).workflow;
-    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    cluster.end(cluster.leader(FLOWS), workflow);
     assert_eq!(["add j a", "order j 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
     cluster.start(cluster.leader(FLOWS));
     cluster.cut_off.clear();
     cluster.wait(100 * SECOND);
     assert_eq!(cluster.status(cluster.leader(FLOWS)).errored, [workflow]);
-    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    cluster.end(cluster.leader(FLOWS), workflow);
     assert_eq!((cluster.ask("order j 1"), payments(&cluster).len()), ("409".into(), 0));
 }
 
@@ -351,7 +351,7 @@ fn nor_is_the_call_of_a_cancelled_workflow_although_a_new_requests_is() {
     let mut cluster = running(&TWO_WAYS);
     assert_eq!(cluster.ask("order j 1"), "504");
     let (backup, workflow) = (cluster.data(FLOWS[2]), only_workflow(&mut cluster).workflow);
-    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    cluster.end(cluster.leader(FLOWS), workflow);
     assert_eq!(["order j 1", "add j a"].map(|it| cluster.ask(it)), ["409", "Done"]);
     cluster.cut_off.insert(FLOWS[2]);
     cluster.restart_with(FLOWS[2], backup);
@@ -372,7 +372,7 @@ fn nor_is_it_if_a_replaced_disk_is_put_back_with_its_anchor() {
     cluster.cut_off.extend(SETS.into_iter().chain(UNITS));
     let replaced = mount(&mut cluster, FLOWS[2], Volume::default());
     cluster.wait(10 * SECOND);
-    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow });
+    cluster.end(cluster.leader(FLOWS), workflow);
     assert_eq!(cluster.ask("order j 1"), "409");
 
     FLOWS.into_iter().for_each(|node| cluster.kill(node));

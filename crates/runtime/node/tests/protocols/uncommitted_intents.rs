@@ -78,7 +78,7 @@ fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bough
     assert!(call.expired && cluster.calls.len() == 1);
     cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
     assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
-    cluster.input(leader, Input::Cancel { workflow: call.workflow });
+    cluster.end(leader, call.workflow);
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "sealed ab");
 }
@@ -106,7 +106,7 @@ fn a_decision_that_was_never_committed_does_not_seal_over_later_adds() {
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     // The next leader finds the cancellation in the journal.
     cluster.disconnect(&FLOWS, &SETS);
     cluster.wait(SECOND);
@@ -132,7 +132,7 @@ fn a_decision_that_was_never_committed_does_not_claim_the_seal_of_another() {
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.ask("buy k 1"), "504", "two requests are told that they sealed one key");
     let leader = cluster.leader(FLOWS);
-    cluster.input(leader, Input::Cancel { workflow: cluster.status(leader).errored[0] });
+    cluster.end(leader, cluster.status(leader).errored[0]);
     assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["500", "sealed ab"]);
     cluster.quiesce();
 }

@@ -25,7 +25,7 @@ impl Events {
     }
 
     /// `None` if the event was cut short at the deadline, as it would be at a gateway. Past its `once`, it never is.
-    /// Also `None` if it errored after a call.
+    /// Also `None` if a runtime error has stopped it.
     pub async fn run(&self, routed: Routed, deadline: Instant) -> Option<Answer> {
         let id = self.started.fetch_add(1, Ordering::Relaxed);
         let mut event = Event::start(self.context, routed);
@@ -41,7 +41,9 @@ impl Events {
                     return Some(answer.clone());
                 }
                 Next::Errored(fault) => {
-                    eprintln!("a request errored after a call ({fault:?}), so it keeps its holds and has no answer");
+                    eprintln!(
+                        "a request errored after a call or a change ({fault:?}), so it keeps its holds and has no answer"
+                    );
                     return None;
                 }
                 Next::Action { step, action: Action::Call(call) } => {

@@ -44,10 +44,10 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
 
     let errored = || {
         let listed = serde_json::from_slice::<Value>(&fleet.becalm("workflows . --json").stdout).ok();
-        listed.filter(|it| it["waits_for"] == "operator" && it["may_be_cancelled"] == true)
+        listed.filter(|it| it["waits_for"] == "operator" && it["may_be_abandoned"] == true)
     };
     let (listed, key) = (wait_for(errored), keys.recv().unwrap());
-    assert!(fleet.ok("workflows .").contains(&format!("\toperator\t1\t{key}\ttrue\t")));
+    assert!(fleet.ok("workflows .").contains(&format!("\toperator\t1\t{key}\tfalse\t")));
     let status = fleet.becalm("status .");
     assert!(!status.status.success() && printed(&status).contains("errored after an external call"));
     let metrics = MACHINES.map(|machine| exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
@@ -62,7 +62,9 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
     assert!(fleet.start(leader).status.success());
     wait_for(|| {
         let has_ended = |listing: std::process::Output| listing.status.success() && listing.stdout.is_empty();
-        let is_cancelled = fleet.becalm(&format!("cancel . desk-1 {}", listed["workflow"])).status.success();
+        let digest = listed["effects_digest"].as_str().unwrap();
+        let command = format!("cancel . desk-1 {} --abandon {digest} --release 1", listed["workflow"]);
+        let is_cancelled = fleet.becalm(&command).status.success();
         (is_cancelled || has_ended(fleet.becalm("workflows . --json"))).then_some(())
     });
     let (status, body) = fleet.client(leader % 3 + 1).send(RAFFLE);

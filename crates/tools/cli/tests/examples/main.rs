@@ -14,8 +14,9 @@ mod edits;
 mod fleet;
 #[cfg(target_os = "linux")]
 mod fronts;
-mod https;
 #[cfg(target_os = "linux")]
+mod half_done;
+mod https;
 mod intruders;
 #[cfg(target_os = "linux")]
 mod late_fault;

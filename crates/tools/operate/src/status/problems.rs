@@ -73,9 +73,9 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Build with `--keep` and the version that admitted them, or end them with `becalm workflows` and `cancel`.",
         ),
         "errored_workflows" => (
-            "Workflows have errored after an external call or are halted, or keys are in doubt after a forced recovery",
-            "`becalm workflows` lists them. Undo or accept each call with its service, or for a key, look there for a payment. \
-             Then `becalm cancel`.",
+            "Workflows have errored after an external call or a change, or are halted, or keys are in doubt after a forced recovery",
+            "`becalm workflows` lists them, with their effects. Undo or accept each call and change, or for a key, look for a payment. \
+             Then `becalm cancel`, which says what else it needs.",
         ),
         "forgotten_takes" => (
             "Units are held for requests that a forced recovery has forgotten",

@@ -18,6 +18,7 @@ use crate::trace::name;
 use crate::{Counts, Violation};
 
 const EITHER_VERSION: &str = "either version does the same before a `once`";
+const NEVER_REFUSED: &str = "a workflow that has changed something is never refused";
 
 pub struct Replayed<'s> {
     pub ledger: Ledger<'s>,
@@ -137,7 +138,9 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         };
         let mut event = event.clone();
         assert_eq!(event.resume(reference::Outcome::Done), Resumed::Moved, "the event was at a `once`");
-        let errored = self.follow(run, &mut event, &workflow.steps, false)?;
+        if self.follow(run, &mut event, &workflow.steps, false)? {
+            event.fail(Fault::Overflow);
+        }
         // The reference asks to release what it holds at a fault, and the runtime does so unasked.
         let is_release = |step: &ir::Step| matches!(step.op, ir::Op::Release { .. });
         if matches!(event.next(), Next::Action { action: Action::Release(_), .. })
@@ -146,15 +149,15 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             self.counts.add("workflow: released its holds at a fault", 1);
             let _ = event.resume(reference::Outcome::Done);
         }
-        let answer = if errored { Some(Fault::Overflow.into()) } else { answer_of(&event).cloned() };
+        let answer = event.own_answer().cloned();
         let waits_at = match event.next() {
             Next::Action { step, .. } if answer.is_none() => Some(*step),
             _ => None,
         };
-        let answer = if matches!(event.next(), Next::Errored(_)) || errored && event.has_called() {
+        let answer = if matches!(event.next(), Next::Errored(_)) {
             Some(self.abandonment(workflow)?)
         } else if workflow.cancelled.is_some() {
-            Some(self.cancellation(workflow, answer)?)
+            Some(self.cancellation(workflow, event.has_effects(), answer)?)
         } else {
             answer
         };
@@ -181,11 +184,16 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         Ok(answer)
     }
 
-    /// A workflow that faults after a call has no answer but the one that an operator gives it. The simulated operator
-    /// ends every such workflow that a node shows.
+    /// A workflow that faults after a call, or with a hold after a change, has no answer but the one that an
+    /// operator gives it. The simulated operator ends every such workflow that a node shows.
     fn abandonment(&mut self, workflow: &Workflow) -> Result<Answer, Violation> {
         let last = workflow.steps.last();
-        require!(workflow.cancelled.is_some(), "a fault after a call is left to an operator", "it came after {last:?}");
+        require!(
+            workflow.cancelled.is_some(),
+            "a fault after an effect is left to an operator",
+            "it came after {last:?}"
+        );
+        require!(workflow.is_abandoned, NEVER_REFUSED, "it was cancelled after {last:?}");
         let stage = match last.map(|it| it.op) {
             Some(Op::Settle { holds }) if holds.iter().all(|it| it.1 == Verdict::Release) => "after its release",
             Some(Op::Settle { .. }) => "after its commit",
@@ -196,18 +204,25 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         Ok(abandoned())
     }
 
-    /// Replays a cancelled workflow. The workflow stops where it was, and its holds are judged as released there.
-    fn cancellation(&mut self, workflow: &Workflow, answer: Option<Answer>) -> Result<Answer, Violation> {
+    /// Replays a cancelled workflow. The workflow stops where it was, and its holds are judged as settled there.
+    fn cancellation(
+        &mut self,
+        workflow: &Workflow,
+        has_effects: bool,
+        answer: Option<Answer>,
+    ) -> Result<Answer, Violation> {
         require!(answer.is_none(), "an answer is final", "it was cancelled after {answer:?}");
         let call = workflow.steps.iter().find(|it| matches!(it.op, Op::Call { .. }));
         require!(call.is_none(), "nothing is cancelled after a call", "it had done {call:?}");
         let has_held = workflow.steps.iter().any(|it| matches!(it.op, Op::Seal { .. } | Op::Take { .. }));
         self.counts.add(if has_held { "workflow: cancelled after a seal or a take" } else { "workflow: cancelled" }, 1);
-        if workflow.is_in_doubt {
-            self.counts.add("workflow: abandoned after a forced recovery", 1);
+        require!(workflow.is_abandoned || !has_effects, NEVER_REFUSED, "it was cancelled after {:?}", workflow.steps);
+        if workflow.is_abandoned {
+            let why = if has_effects { "while it waited" } else { "after a forced recovery" };
+            self.counts.add(format!("workflow: abandoned {why}"), 1);
             return Ok(abandoned());
         }
-        Ok(Answer::problem(409, "cancelled", "An operator cancelled this request while it was waiting."))
+        Ok(Answer::cancelled())
     }
 
     fn enter(&mut self, run: Run, steps: &[Performed], refused: bool, answered: Moment) {
@@ -260,7 +275,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                     self.counts.add("workflow: a fold errored", 1);
                     errored = true;
                 }
-                (_, Some(outcome)) => self.resume(event, action, performed, outcome)?,
+                (_, Some(outcome)) => self.resume(run, event, action, performed, outcome)?,
                 (_, None) => {}
             }
         }
@@ -273,12 +288,17 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
 
     fn resume(
         &mut self,
+        run: Run,
         event: &mut Event,
         action: &Action,
         performed: &Performed,
         outcome: &Outcome,
     ) -> Result<(), Violation> {
-        let translated = self.judge.outcome(action, outcome);
+        let had_no_room = self.runs.workflows.get(&run).is_some_and(|it| !it.granted.contains(&performed.step));
+        let translated = match self.judge.outcome(action, outcome) {
+            Some(reference::Outcome::Full) if had_no_room => Some(reference::Outcome::AllFull),
+            translated => translated,
+        };
         if let (Action::Fold { state, .. }, Outcome::Folded { after, .. }, Some(reference::Outcome::Value(before))) =
             (action, outcome, &translated)
         {
@@ -319,8 +339,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let last = steps.last().filter(|_| answered != NEVER).map_or(NEVER, |last| last.began);
         // A workflow that an operator ended had kept its holds until then.
         let last = self.runs.workflows.get(&run).and_then(|it| it.cancelled).filter(|_| hold.holds()).unwrap_or(last);
-        let (began, ended, committed): (_, _, Option<Bytes>) =
-            steps.iter().find_map(settles).unwrap_or((last, answered, None));
+        let is_committed =
+            self.runs.workflows.get(&run).is_some_and(|it| it.committed_by_operator.contains(&hold.step));
+        let (began, ended, committed) =
+            steps.iter().find_map(settles).unwrap_or((last, answered, is_committed.then(Bytes::default)));
         // Of a workflow that never answered, only a leader that had been deposed can have said that it was over.
         let workflow = self.runs.workflows.get(&run).filter(|_| answered != NEVER);
         // A successor may end a step again after its answer has been told, and that must not excuse anything.
@@ -367,7 +389,7 @@ fn request(Http { method, target, authorization, body }: &Http) -> HttpRequest<'
 }
 
 fn is_fault(answer: &Answer) -> bool {
-    (answer.status, answer.code()) == (422, Some("out_of_range"))
+    (answer.status, answer.code()) == (422, Some("out_of_range")) || *answer == Answer::partly_done()
 }
 
 fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
@@ -395,7 +417,6 @@ fn variant_name(outcome: &Outcome) -> &'static str {
 }
 
 fn abandoned() -> Answer {
-    let detail =
-        "This request may have made a call that took effect. It could not finish, and an operator has ended it.";
+    let detail = "Some of this request may have taken effect. It could not finish, and an operator has ended it.";
     Answer::problem(500, "abandoned", detail)
 }

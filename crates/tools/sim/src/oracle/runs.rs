@@ -47,8 +47,11 @@ pub struct Workflow<'h> {
     pub finished: Moment,
     /// When an operator's cancellation reached the log.
     pub cancelled: Option<Moment>,
-    /// Whether its cancellation says that a forced recovery may have forgotten something of it.
-    pub is_in_doubt: bool,
+    /// Whether the operator abandoned it, and the steps of the takes that the operator committed.
+    pub is_abandoned: bool,
+    pub committed_by_operator: Vec<StepId>,
+    /// The steps of its merges for which some key had room.
+    pub granted: Vec<StepId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -170,10 +173,16 @@ impl<'h> Runs<'h> {
                 Entry::Traced(_, Trace::Finished { run }) => {
                     _ = runs.workflows.entry(*run).and_modify(|it| it.finished = moment)
                 }
-                Entry::Traced(_, Trace::Cancelled { run, is_in_doubt }) => {
+                Entry::Traced(_, Trace::Cancelled { run, is_abandoned }) => {
                     _ = runs.workflows.entry(*run).and_modify(|it| {
-                        (it.cancelled, it.last_logged, it.is_in_doubt) = (Some(moment), moment, *is_in_doubt)
+                        (it.cancelled, it.last_logged, it.is_abandoned) = (Some(moment), moment, *is_abandoned)
                     })
+                }
+                Entry::Traced(_, Trace::CommittedByOperator { run, take }) => {
+                    _ = runs.workflows.entry(*run).and_modify(|it| it.committed_by_operator.push(*take))
+                }
+                Entry::Traced(_, Trace::MergeGranted { run, step }) => {
+                    _ = runs.workflows.entry(*run).and_modify(|it| it.granted.push(*step))
                 }
                 Entry::EndedAgain { process, run, step, outcome } => {
                     second_ends.entry(*run).or_default().push(SecondEnd { process: *process, step: *step, outcome })
@@ -231,7 +240,9 @@ impl<'h> Workflow<'h> {
             unexpected_steps,
             finished: NEVER,
             cancelled: None,
-            is_in_doubt: false,
+            is_abandoned: false,
+            committed_by_operator: Vec::new(),
+            granted: Vec::new(),
         }
     }
 

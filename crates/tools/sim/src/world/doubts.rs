@@ -34,6 +34,10 @@ pub struct Doubts {
     met_doubt: BTreeSet<Run>,
     /// The workflows that were from before a recovery when the operator last cancelled them.
     must_be_abandoned: BTreeSet<Run>,
+    /// The workflows that have begun a step which can have a lasting effect.
+    acted: BTreeSet<Run>,
+    /// The workflows that the operator has ended while they were listed as having forgotten effects.
+    listed_in_doubt: BTreeSet<Run>,
     /// Every replica reports a cancellation, and again after a restart. The first report is the one that is judged.
     cancelled: BTreeMap<Run, bool>,
 }
@@ -59,7 +63,9 @@ impl Doubts {
         }
     }
 
-    pub fn note_cancel(&mut self, run: Run) {
+    /// Notes that the operator ends this workflow, which its leader may have listed as having forgotten effects.
+    pub fn note_cancel(&mut self, run: Run, is_listed_in_doubt: bool) {
+        self.listed_in_doubt.extend(is_listed_in_doubt.then_some(run));
         if self.is_from_before_a_recovery(run) {
             self.must_be_abandoned.insert(run);
         }
@@ -78,6 +84,11 @@ impl Doubts {
         match *trace {
             Trace::Began { run: run @ Run::Workflow { shard, number }, step, ref op } => {
                 self.latest.entry(shard).and_modify(|it| *it = number.max(*it)).or_insert(number);
+                if let Op::Merge { .. } | Op::Increment { .. } | Op::Fold { .. } | Op::Call { .. } | Op::Settle { .. } =
+                    op
+                {
+                    self.acted.insert(run);
+                }
                 if let Op::Seal { table, key } = op
                     && self.at_founding.contains_key(&shard)
                 {
@@ -85,13 +96,16 @@ impl Doubts {
                 }
             }
             Trace::Logged { run, step, .. } => _ = self.sealing.remove(&(run, step)),
-            Trace::Cancelled { run, is_in_doubt } if self.cancelled.insert(run, is_in_doubt) != Some(is_in_doubt) => {
+            Trace::Cancelled { run, is_abandoned }
+                if self.cancelled.insert(run, is_abandoned) != Some(is_abandoned) =>
+            {
                 self.sealing.retain(|(sealer, _), _| *sealer != run);
                 let is_inherited = self.must_be_abandoned.contains(&run);
+                let is_in_doubt = self.listed_in_doubt.contains(&run) || is_abandoned && !self.acted.contains(&run);
                 if is_in_doubt && !is_inherited && !self.met_doubt.contains(&run) {
                     return Err(Violation::new("only a forced recovery brings doubt", format!("{run:?} is abandoned")));
                 }
-                if !is_in_doubt && is_inherited {
+                if !is_abandoned && is_inherited {
                     let detail = format!("{run:?} is from before a recovery, and is told that it was cancelled");
                     return Err(Violation::new("a request that may have paid is abandoned", detail));
                 }

@@ -55,6 +55,7 @@ impl Flows {
         match trace {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
             Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
+            Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
             Trace::MergeIntended { .. } => return false,
             Trace::Cancelled { run, .. } if !self.cancelled.insert(*run) => return false,
             Trace::Cancelled { run, .. } => {

@@ -2,7 +2,7 @@
 
 use std::iter::successors;
 
-use becalm_node::{Input, NodeId, Run, Status, StuckCall, Time};
+use becalm_node::{Abandonment, Input, LastingEffect, NodeId, Run, Status, StuckCall, Time, WorkflowSummary};
 
 use super::inject::Recovery;
 use super::{Purpose, World};
@@ -17,10 +17,14 @@ impl World<'_> {
             for call in status.stuck_calls.iter().filter(|call| call.expired).cloned() {
                 self.resolve_by_hand(node, call)?;
             }
+            let mut listed = if status.errored.is_empty() { Vec::new() } else { self.list(node) };
             for &workflow in &status.errored {
                 self.counts.add("operator: ended a workflow that had errored", 1);
                 self.note_decision(node, workflow);
-                self.cancel(node, workflow);
+                match listed.iter().position(|it| it.workflow == workflow) {
+                    Some(at) => self.end_workflow(node, listed.swap_remove(at)),
+                    None => self.cancel(node, workflow),
+                }
             }
             // No recovery here forgets anything.
             if let Some(take) = status.forgotten_takes.first() {
@@ -38,9 +42,33 @@ impl World<'_> {
 
     fn cancel(&mut self, leader: NodeId, number: u64) {
         if let Some((shard, _)) = self.scenario.layout.shard_and_index(leader) {
-            self.doubts.note_cancel(Run::Workflow { shard, number });
+            self.doubts.note_cancel(Run::Workflow { shard, number }, false);
         }
         self.handle(leader, Input::Cancel { workflow: number });
+    }
+
+    /// Tries a plain cancellation, and then names the workflow's effects if it has any. Beside a change, the digest decides
+    /// which takes are committed, so that no random number is drawn.
+    fn end_workflow(&mut self, leader: NodeId, listed: WorkflowSummary) {
+        let WorkflowSummary { workflow, effects, takes, effects_digest, .. } = listed;
+        self.cancel(leader, workflow);
+        let (Some(effects_digest), Some((shard, _))) = (effects_digest, self.scenario.layout.shard_and_index(leader))
+        else {
+            return;
+        };
+        let is_in_doubt = effects.contains(&LastingEffect::Forgotten);
+        self.doubts.note_cancel(Run::Workflow { shard, number: workflow }, is_in_doubt);
+        let has_changed = effects.iter().any(|effect| effect.keys().is_some());
+        let commits = effects_digest.bytes().cycle().take(takes.len()).map(|it| has_changed && it % 2 == 1).collect();
+        self.handle(leader, Input::Abandon { workflow, abandonment: Abandonment { effects_digest, commits } });
+    }
+
+    fn list(&mut self, node: NodeId) -> Vec<WorkflowSummary> {
+        let machine = &mut self.machines[node as usize];
+        let (clock, is_awake) = (machine.clock.read(self.now), machine.paused_until <= self.now);
+        let Some(leader) = machine.node.as_mut().filter(|_| is_awake) else { return Vec::new() };
+        let first = leader.workflows(Time(clock), 0, 100);
+        successors(first, |page| leader.workflows(Time(clock), page.next?, 100)).flat_map(|it| it.workflows).collect()
     }
 
     fn note_decision(&mut self, leader: NodeId, number: u64) {
@@ -83,13 +111,8 @@ impl World<'_> {
     }
 
     pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {
-        let machine = &mut self.machines[node as usize];
-        let (clock, is_awake) = (machine.clock.read(self.now), machine.paused_until <= self.now);
-        let Some(leader) = machine.node.as_mut().filter(|_| is_awake) else { return };
-        let first = leader.workflows(Time(clock), 0, 100);
-        let pages: Vec<_> = successors(first, |page| leader.workflows(Time(clock), page.next?, 100)).collect();
-        for listed in pages.into_iter().flat_map(|page| page.workflows).filter(|_| random.chance(0.5)) {
-            self.cancel(node, listed.workflow);
+        for listed in self.list(node).into_iter().filter(|_| random.chance(0.5)) {
+            self.end_workflow(node, listed);
         }
     }
 

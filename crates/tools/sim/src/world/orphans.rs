@@ -223,7 +223,7 @@ mod tests {
 
     #[test]
     fn a_cancellation_counts_only_if_it_is_logged_before_the_workflow_goes_on() {
-        let logged = || (0, Trace::Cancelled { run: RUN, is_in_doubt: false });
+        let logged = || (0, Trace::Cancelled { run: RUN, is_abandoned: false });
         assert_eq!(endings([(0, began()), (0, FINISHED), logged()]), [1]);
         assert_eq!(endings([(0, began()), (0, FINISHED), (0, began()), logged(), (0, FINISHED)]), [4]);
     }

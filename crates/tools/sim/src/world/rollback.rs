@@ -51,6 +51,7 @@ pub enum Step {
     Called(CallId, Option<(u16, Vec<u8>)>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
+    Abandon(u64, becalm_node::Abandonment),
     LeaveNumbers(u64),
 }
 
@@ -101,7 +102,11 @@ impl Forgotten {
         match effect {
             Effect::Append { anchor, .. } if Some(anchor.incarnation) != self.incarnation => self.runs.clear(),
             Effect::Trace(
-                Trace::Began { run, .. } | Trace::Ended { run, .. } | Trace::Errored { run } | Trace::Finished { run },
+                Trace::Began { run, .. }
+                | Trace::Ended { run, .. }
+                | Trace::Errored { run }
+                | Trace::MergeGranted { run, .. }
+                | Trace::Finished { run },
             ) if self.runs.contains(run) => {
                 if let Run::Workflow { number, .. } = run {
                     *number |= NUMBER_USED_AGAIN;
@@ -148,6 +153,7 @@ impl Step {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
             }
             Input::Cancel { workflow } => Step::Cancel(*workflow),
+            Input::Abandon { workflow, abandonment } => Step::Abandon(*workflow, abandonment.clone()),
             _ => unreachable!("the world gives a replica no other input"),
         }
     }
@@ -179,6 +185,7 @@ impl Step {
                 node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })
             }
             Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
+            Step::Abandon(workflow, abandonment) => node.handle(now, Input::Abandon { workflow, abandonment }),
             Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }

@@ -101,7 +101,7 @@ impl Scheduler {
         covered("operator's decision carried out");
         let (digest, mut before, mut has_counted) = (digest(id, &decision), None, false);
         self.with_any(cx, id, |workflow, cx, shared| {
-            before = Some((id, workflow.summary(cx.env, cx.env.now)));
+            before = Some((id, workflow.summary(cx.env, shared, cx.env.now)));
             has_counted = workflow.carry_out(cx, shared, decision);
         });
         self.decisions.carried_out.extend(has_counted.then_some(digest));

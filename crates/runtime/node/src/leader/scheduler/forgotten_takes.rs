@@ -89,7 +89,12 @@ impl WorkflowSummary {
             units: Vec::new(),
             suspended: false,
             calls: Vec::new(),
+            effects: Vec::new(),
+            takes: Vec::new(),
+            seals: Vec::new(),
+            effects_digest: None,
             may_be_cancelled: true,
+            may_be_abandoned: false,
             stuck_call: None,
             decision_waits_for: None,
         }

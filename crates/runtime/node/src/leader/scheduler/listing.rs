@@ -8,18 +8,22 @@ use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::suspended::MAX_REPORTED;
-use crate::{Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowPage, metered};
+use crate::{
+    LastingEffect, Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowPage, WorkflowSummary, metered,
+};
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
 const LACK_SHOWN_FOR: Micros = 5 * SECOND;
 /// About what a suspended workflow has in the group's first partition: its entry in the directory, and its reminder.
 const BYTES_PER_LISTED: usize = 50;
+/// A page ends once its workflows' effects and holds take so much. Clients choose their keys, and a page is sent whole.
+const EFFECT_BYTES_PER_PAGE: usize = 1 << 20;
 
 impl Scheduler {
     pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
         let in_memory = self.running.values().filter(|workflow| workflow.is_in_trouble(env, now)).take(MAX_REPORTED);
         let mut troubled: BTreeMap<_, _> = self.shared.suspended.troubled.clone();
-        troubled.extend(in_memory.map(|workflow| (workflow.id, workflow.summary(env, now))));
+        troubled.extend(in_memory.map(|workflow| (workflow.id, workflow.summary(env, &self.shared, now))));
         let waiting_for = |what| troubled.values().filter(move |it| it.waits_for == what).map(|it| it.workflow);
         let unreadable = self.unreadable.iter().map(|id| id.0);
         status.awaiting_version.extend(waiting_for(WaitsFor::Program).chain(unreadable));
@@ -49,16 +53,19 @@ impl Scheduler {
         let (suspended, now) = (&self.shared.suspended, cx.env.now);
         let (found, mut next) = suspended.list(cx, from / NUMBER_STEP, limit * BYTES_PER_LISTED);
         if !found.is_empty() || next.is_some() {
-            let (mut workflows, mut work, mut last) = (Vec::new(), 0, None);
+            let (mut workflows, mut work, mut bytes, mut last) = (Vec::new(), 0, 0, None);
             for (position, id) in found {
                 // Each is replayed, so a page is cut short like any other work. It can end only between positions.
-                if work > cx.env.config.tuning.work_per_iteration && last != Some(position) {
+                let is_full = work > cx.env.config.tuning.work_per_iteration || bytes > EFFECT_BYTES_PER_PAGE;
+                if is_full && last != Some(position) {
                     next = Some(position);
                     break;
                 }
                 let (replayed, cost) =
                     metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
-                workflows.extend(replayed.map(|replayed| replayed.summary(cx.env, &self.shared, now)));
+                let summary = replayed.map(|replayed| replayed.summary(cx.env, &self.shared, now));
+                bytes += summary.as_ref().map_or(0, effect_bytes);
+                workflows.extend(summary);
                 (work, last) = (work + cost, Some(position));
             }
             let next = next.unwrap_or(1 << BITS_IN_PARTITION);
@@ -66,15 +73,27 @@ impl Scheduler {
         }
         let mut rest: Vec<_> = self.running.values().filter(|it| it.id.0 >= from && !it.journal.suspended).collect();
         rest.sort_unstable_by_key(|workflow| workflow.id);
-        let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, now));
+        let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, &self.shared, now));
         let decided = self.decisions.uncommitted.range(WorkflowId(from)..).take(limit + 1).map(|it| it.1.clone());
         let in_doubt = self.thaws.summaries(WorkflowId(from)).take(limit + 1);
         let takes = self.forgotten_takes.summaries(cx.env, from, limit + 1);
         let mut workflows = Vec::from_iter(in_memory.chain(decided).chain(in_doubt).chain(takes));
         workflows.sort_unstable_by_key(|summary| summary.workflow);
         workflows.dedup_by_key(|summary| summary.workflow);
+        let mut bytes = 0;
+        let fills_the_page = |summary| {
+            bytes += effect_bytes(summary);
+            bytes > EFFECT_BYTES_PER_PAGE
+        };
+        let limit = workflows.iter().position(fills_the_page).map_or(limit, |last| limit.min(last + 1));
         let next = workflows.get(limit).map(|summary| summary.workflow);
         workflows.truncate(limit);
         WorkflowPage { workflows, next }
     }
+}
+
+/// About how long a workflow's effects and holds are as JSON.
+fn effect_bytes(summary: &WorkflowSummary) -> usize {
+    let steps = summary.effects.iter().filter_map(LastingEffect::keys).chain(&summary.takes).chain(&summary.seals);
+    steps.flat_map(|step| &step.keys).map(|(key, _)| 100 + key.len()).sum()
 }

@@ -12,13 +12,13 @@ use super::{Body, SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::consensus::journal::JournalEntry;
 use crate::leader::Context;
-use crate::sim_hooks::covered;
-use crate::{Decision, OtherCalls, Outcome, ResolveRefusal, StepId};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::{Decision, Next, Op, OtherCalls, Outcome, ResolveRefusal, StepId};
 
 impl Workflow {
     /// Halts the workflow, and returns true, if this decision is one that it allows.
     pub fn halt_for(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: &Decision) -> bool {
-        if !self.allows(decision) {
+        if !self.allows(shared, decision) {
             return false;
         }
         self.stop_waiting(cx, shared);
@@ -57,26 +57,51 @@ impl Workflow {
 
     /// Carries out a decision, unless the service's own response or an earlier decision has come first. Returns whether it did.
     pub fn carry_out(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: Decision) -> bool {
-        match (self.allows(&decision), decision, &self.state) {
+        match (self.allows(shared, &decision), decision, &self.state) {
             (true, Decision::Resolve { status, body, .. }, &State::Calling(step, _)) => {
                 // This bypasses the run queue, so that the response is in the entry whose commit the command waits for.
                 self.called(cx, shared, step, None);
                 self.finish(cx, shared, step, Outcome::Response { status, body: body.into() })
             }
-            (true, Decision::Cancel, _) => self.cancel(cx, shared),
+            (true, Decision::Cancel, _) => self.end(cx, shared, JournalEntry::Cancelled, &[]),
+            (true, Decision::Abandon(it), _) => self.end(cx, shared, JournalEntry::Abandoned, &it.commits),
             _ => return false,
         }
         true
     }
 
-    fn allows(&self, decision: &Decision) -> bool {
+    /// This is asked before the halt, which cannot be undone, and again when the decision is carried out.
+    fn allows(&self, shared: &SchedulerState, decision: &Decision) -> bool {
         match (decision, &self.state) {
             (Decision::Resolve { key, status, body }, State::Calling(_, calling)) => {
                 calling.key == *key && (calling.resolves)(*status, body)
             }
             (Decision::Resolve { .. }, _) => false,
-            (Decision::Cancel, _) => self.may_be_cancelled(),
+            (Decision::Cancel, _) if planted(Bug::CancelIgnoresChanges) && self.obligations.calls.is_empty() => {
+                self.may_be_ended() && !self.may_have_forgotten_effects(shared)
+            }
+            (Decision::Cancel, _) => self.may_be_ended() && !self.has_effects(shared),
+            (Decision::Abandon(abandonment), _) => self.may_be_ended() && self.is_named_by(shared, abandonment),
         }
+    }
+
+    /// Ends a halted workflow with this entry. It `commits` some of its takes, in their order, and releases all else.
+    fn end(&mut self, cx: &mut Context, shared: &mut SchedulerState, entry: JournalEntry, commits: &[bool]) {
+        covered(if matches!(entry, JournalEntry::Cancelled) { "workflow cancelled" } else { "workflow abandoned" });
+        self.log(cx, shared, &encode(&entry));
+        self.obligations.is_cancelled = true;
+        (self.body, self.state) = (Body::cancelled(&self.obligations, &entry), State::Running);
+        (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
+        // An answer may have been stored with a decision that has been withdrawn.
+        if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
+            self.store_answer(cx, reply.clone());
+        }
+        let mut next = self.body.resume(&self.obligations, None);
+        if let Some(Next::Perform(_, Op::Settle { holds })) = &mut next {
+            *holds = self.verdicts(commits);
+        }
+        self.perform(cx, shared, next);
+        assert!(self.obligations.holds().next().is_none(), "a successor would release what the operator has committed");
     }
 
     pub fn note_readmission(&mut self, cx: &mut Context, shared: &mut SchedulerState) {

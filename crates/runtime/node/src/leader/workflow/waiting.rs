@@ -3,10 +3,9 @@
 use super::call::{Attempt, idempotency_key};
 use super::steps::GIVE_UP;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
-use crate::bytes::encode;
 use crate::consensus::Answer;
 use crate::consensus::Name;
-use crate::consensus::journal::{Intent, JournalEntry};
+use crate::consensus::journal::Intent;
 use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::suspended::{Notes, Reminder, StoredJournal};
@@ -184,7 +183,7 @@ impl Workflow {
                 cx.proposer.put(self.name.clone(), &withheld.unwrap_or(Answer::Suspended(self.id)));
             }
         }
-        shared.suspended.note(self.summary(cx.env, cx.env.now));
+        shared.suspended.note(self.summary(cx.env, shared, cx.env.now));
     }
 
     /// Moves a suspended workflow's journal back into memory. This must come before anything is added to the journal.
@@ -209,10 +208,10 @@ impl Workflow {
         }
     }
 
-    /// Whether an operator may cancel the workflow now. Nothing can undo an external call, so a workflow that has made
+    /// Whether an operator may cancel or abandon the workflow now. Nothing can undo an external call, so a workflow that has made
     /// one is left to finish unless it never can. Any other effect that has begun is finished first, which takes no
     /// operator.
-    pub(super) fn may_be_cancelled(&self) -> bool {
+    pub(super) fn may_be_ended(&self) -> bool {
         let is_waiting = matches!(
             self.state,
             State::Working { .. }
@@ -230,23 +229,6 @@ impl Workflow {
         (self.obligations.calls.is_empty() || matches!(self.body, Body::Errored)) && self.obligations.pending.is_none()
     }
 
-    /// Ends a workflow that is halted, or has errored.
-    pub(super) fn cancel(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
-        covered("workflow cancelled");
-        let entry =
-            if self.may_have_forgotten_effects(shared) { JournalEntry::Abandoned } else { JournalEntry::Cancelled };
-        self.log(cx, shared, &encode(&entry));
-        self.obligations.is_cancelled = true;
-        (self.body, self.state) = (Body::cancelled(&self.obligations, &entry), State::Running);
-        (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
-        // An answer may have been stored with a decision that has been withdrawn.
-        if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
-            self.store_answer(cx, reply.clone());
-        }
-        let next = self.body.resume(&self.obligations, None);
-        self.perform(cx, shared, next);
-    }
-
     /// Whether an operator should hear of this workflow.
     pub fn is_in_trouble(&self, env: &Env, now: Time) -> bool {
         match &self.state {
@@ -255,7 +237,7 @@ impl Workflow {
         }
     }
 
-    pub fn summary(&self, env: &Env, now: Time) -> WorkflowSummary {
+    pub fn summary(&self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
         let (waits_for, stuck_call) = match &self.state {
             State::Calling(_, calling) | State::Retiming(_, calling) => {
                 (WaitsFor::Call, calling.stuck(env, now, self.id))
@@ -267,15 +249,16 @@ impl Workflow {
             State::Working { .. } if self.obligations.pending.is_none() => (WaitsFor::Data, None),
             _ => (WaitsFor::Shard, None),
         };
-        self.summary_of(env, waits_for, stuck_call, self.may_be_cancelled())
+        self.summary_of(env, shared, waits_for, stuck_call, self.may_be_ended())
     }
 
     fn summary_of(
         &self,
         env: &Env,
+        shared: &SchedulerState,
         waits_for: WaitsFor,
         stuck_call: Option<StuckCall>,
-        may_be_cancelled: bool,
+        may_be_ended: bool,
     ) -> WorkflowSummary {
         let (key, identity) = Name::of_answer(&self.name);
         WorkflowSummary {
@@ -295,7 +278,12 @@ impl Workflow {
                 })
                 .collect(),
             suspended: self.journal.suspended,
-            may_be_cancelled,
+            effects: self.listed_effects(env, shared),
+            takes: self.obligations.takes().map(|keys| keys.listed(env)).collect(),
+            seals: self.obligations.seals().map(|keys| keys.listed(env)).collect(),
+            effects_digest: self.effects_digest(shared),
+            may_be_cancelled: may_be_ended && !self.has_effects(shared),
+            may_be_abandoned: may_be_ended && self.has_effects(shared),
             stuck_call,
             decision_waits_for: None,
         }
@@ -319,12 +307,12 @@ impl ReplayedWorkflow {
                 }
             }
             Some(Next::Reply(_) | Next::RuntimeError(_)) => {
-                return workflow.summary_of(env, WaitsFor::Shard, None, false);
+                return workflow.summary_of(env, shared, WaitsFor::Shard, None, false);
             }
             Some(_) => (WaitsFor::Data, None),
             None if matches!(workflow.body, Body::Errored) => (WaitsFor::Operator, None),
             None => (WaitsFor::Program, None),
         };
-        workflow.summary_of(env, waits_for, stuck_call, workflow.has_nothing_to_finish())
+        workflow.summary_of(env, shared, waits_for, stuck_call, workflow.has_nothing_to_finish())
     }
 }

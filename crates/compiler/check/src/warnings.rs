@@ -1,0 +1,105 @@
+//! Warnings: arithmetic that can stop an event half way, after it has changed something.
+//!
+//! These reject nothing. No program can exclude going over its budget, and one with live data may not be free to move
+//! its steps.
+
+use becalm_ir::{BinaryOp, Builtin, End, Expr, ExprKind, Flow, Op, Program, Span, Step};
+use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
+
+/// Gives the warnings of a program that has passed [`check`](crate::check), in the order of the text.
+pub fn warnings(program: &Program) -> Vec<Diagnostic> {
+    let mut walk = Walk { program, in_functions: vec![None; program.functions.len()], warnings: Vec::new() };
+    program.requests.iter().for_each(|request| walk.flow(&request.flow, Path::default()));
+    walk.warnings.sort_by_key(|warning| warning.primary.span);
+    // A named stream is walked once for each use.
+    walk.warnings.dedup_by_key(|warning| warning.primary.span);
+    walk.warnings.truncate(MAX_DIAGNOSTICS);
+    walk.warnings
+}
+
+/// A division is always worth a warning. An overflow is only where it would leave a hold to an operator.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Risk {
+    None,
+    Overflow,
+    Division,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Path {
+    /// The first step that may have had a lasting effect.
+    effect: Option<Span>,
+    holds: usize,
+}
+
+struct Walk<'a> {
+    program: &'a Program,
+    /// The risk of each function that has been looked into.
+    in_functions: Vec<Option<Risk>>,
+    warnings: Vec<Diagnostic>,
+}
+
+impl Walk<'_> {
+    fn flow(&mut self, flow: &Flow, mut path: Path) {
+        for step in &flow.steps {
+            self.examine(step.op.expressions(), path);
+            let after = path.after(step);
+            let may_have_acted = matches!(step.op, Op::Call { .. }) || step.op.has_several_keys();
+            let in_arms = Path { effect: if may_have_acted { after.effect } else { path.effect }, ..path };
+            step.arms.iter().for_each(|arm| self.flow(&arm.flow, in_arms));
+            path = after;
+        }
+        let (End::Reply { body: answer, .. } | End::Error { detail: answer, .. }) = &flow.end;
+        self.examine(vec![answer], path);
+    }
+
+    fn examine(&mut self, expressions: Vec<&Expr>, path: Path) {
+        let Some(effect) = path.effect else { return };
+        let least = if path.holds > 0 { Risk::Overflow } else { Risk::Division };
+        let risks = expressions.into_iter().flat_map(Expr::subexpressions).map(|expr| (self.risk(expr), expr.span));
+        let Some((risk, span)) = risks.filter(|(risk, _)| *risk >= least).max() else { return };
+        let label = if risk == Risk::Division { "this may divide by zero" } else { "this may overflow" };
+        let explanation = if path.holds > 0 {
+            "The event would keep its holds, and have no answer until an operator abandons it."
+        } else {
+            "What is done would stay, and the rest would never be done."
+        };
+        let warning = Diagnostic::new("a runtime error here would leave the event half done", span, label)
+            .also(effect, "by then this may have taken effect")
+            .explain(explanation)
+            .hint("compute it in a `let` before that step, where an error only refuses the request");
+        self.warnings.push(warning);
+    }
+
+    /// The risk of this one operation, apart from its operands.
+    fn risk(&mut self, expr: &Expr) -> Risk {
+        match &expr.kind {
+            ExprKind::Binary(BinaryOp::Divide | BinaryOp::Remainder, _, divisor) => {
+                if matches!(divisor.kind, ExprKind::Int(1..)) { Risk::None } else { Risk::Division }
+            }
+            ExprKind::Binary(BinaryOp::Add | BinaryOp::Subtract | BinaryOp::Multiply, ..)
+            | ExprKind::Builtin(Builtin::Sum, _)
+            | ExprKind::TallyOf(..) => Risk::Overflow,
+            &ExprKind::Call(function, _) => self.in_functions[function].unwrap_or_else(|| {
+                let body = &self.program.functions[function].body;
+                let risk = body.subexpressions().map(|expr| self.risk(expr)).max().unwrap_or(Risk::None);
+                *self.in_functions[function].insert(risk)
+            }),
+            _ => Risk::None,
+        }
+    }
+}
+
+impl Path {
+    /// The main line after this step.
+    fn after(self, step: &Step) -> Path {
+        let has_effect = matches!(step.op, Op::Merge(_) | Op::Fold { .. } | Op::Call { .. } | Op::Commit { .. });
+        let holds = match &step.op {
+            Op::Seal { .. } | Op::Take { .. } => self.holds + 1,
+            Op::Commit { holds } => self.holds - holds.len(),
+            Op::Release { holds } => self.holds - holds.len(),
+            _ => self.holds,
+        };
+        Path { effect: self.effect.or(has_effect.then_some(step.span)), holds }
+    }
+}

@@ -1,0 +1,171 @@
+//! Ending workflows: cancelling those that have done nothing lasting, and abandoning one whose effects an operator names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::Node;
+use becalm_ir::Program;
+use becalm_node::{Abandonment, REMEMBERED_DECISIONS, WaitsFor, WorkflowSummary};
+use serde_json::json;
+
+use crate::admin::Admin;
+use crate::effects::describe;
+use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, group_of, look_twice};
+
+/// Workflows by their numbers, each with its group's leader.
+type Listed<'a> = BTreeMap<u64, (&'a Node, WorkflowSummary)>;
+
+/// What an operator says in order to abandon a workflow. Takes are numbered from 1, as they are listed.
+pub struct Verdicts<'a> {
+    pub effects_digest: &'a str,
+    pub commit: &'a [usize],
+    pub release: &'a [usize],
+}
+
+impl<'a> Admin<'a> {
+    /// Cancels these workflows of the shard that `replica` is in, and waits for them to end. None is cancelled unless
+    /// all may be.
+    pub fn cancel(&self, replica: &Node, numbers: &[u64], program: Option<&Program>) -> Result<()> {
+        let listed = self.find_all(replica, numbers)?;
+        for (number, (_, summary)) in &listed {
+            if summary.may_be_abandoned {
+                bail!("workflow {number} has changed something, so nothing was cancelled.{}", advice(summary, program));
+            }
+            ensure!(summary.may_be_cancelled, "{}", must_go_on(*number));
+        }
+        self.end(replica, &listed, None, program)
+    }
+
+    /// Abandons this workflow if its effects are the ones named, and waits for it to end.
+    pub fn abandon(&self, replica: &Node, number: u64, verdicts: &Verdicts, program: Option<&Program>) -> Result<()> {
+        let listed = self.find_all(replica, &[number])?;
+        let summary = &listed[&number].1;
+        ensure!(!summary.may_be_cancelled, "workflow {number} has changed nothing: cancel it without `--abandon`");
+        ensure!(summary.may_be_abandoned, "{}", must_go_on(number));
+        ensure!(
+            summary.effects_digest.as_deref() == Some(verdicts.effects_digest),
+            "those are not the effects that workflow {number} has now, so it is left as it was.{}",
+            advice(summary, program)
+        );
+        let mut judged = [verdicts.commit, verdicts.release].concat();
+        judged.sort_unstable();
+        let takes = 1..=summary.takes.len();
+        ensure!(
+            judged.into_iter().eq(takes.clone()),
+            "name each take of workflow {number} exactly once, with `--commit` or `--release`, and no other.{}",
+            advice(summary, program)
+        );
+        let commits = takes.map(|take| verdicts.commit.contains(&take)).collect();
+        let abandonment = Abandonment { effects_digest: verdicts.effects_digest.to_owned(), commits };
+        self.end(replica, &listed, Some(&abandonment), program)
+    }
+
+    fn end(
+        &self,
+        replica: &Node,
+        listed: &Listed,
+        abandonment: Option<&Abandonment>,
+        program: Option<&Program>,
+    ) -> Result<()> {
+        let command = |number: u64| json!({ "workflow": number, "abandonment": abandonment }).to_string();
+        let mut unconfirmed = Vec::new();
+        for some in Vec::from_iter(listed.keys().copied()).chunks(REMEMBERED_DECISIONS) {
+            for &number in some {
+                self.tell(listed[&number].0, "/cancel", &command(number)).context(IF_INTERRUPTED)?;
+            }
+            self.wait_for_end(replica, some, abandonment.map(|it| &it.effects_digest), program)?;
+            for &number in some.iter().filter(|it| is_a_workflow(&listed[it].1)) {
+                if !self.confirms(listed[&number].0, &command(number)).context(IF_INTERRUPTED)? {
+                    unconfirmed.push(number);
+                }
+            }
+        }
+        ensure!(
+            unconfirmed.is_empty(),
+            "all have ended, but no leader confirms that these were cancelled: {unconfirmed:?}. Each may have gone on by \
+             itself just before, and have made its calls"
+        );
+        Ok(())
+    }
+
+    /// `named` is the digest of the effects that the operator has acted on, if there were any.
+    fn wait_for_end(
+        &self,
+        replica: &Node,
+        numbers: &[u64],
+        named: Option<&String>,
+        program: Option<&Program>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + ENDING_LIMIT;
+        loop {
+            let first = || Ok(self.workflows_among(replica, numbers)?.into_values().next());
+            let Some((_, listed)) = look_twice(first).context(IF_INTERRUPTED)? else { return Ok(()) };
+            ensure!(
+                !listed.may_be_abandoned || listed.effects_digest.as_ref() == named,
+                "workflow {} went on just before your command, and has not been ended.{}",
+                listed.workflow,
+                advice(&listed, program)
+            );
+            ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
+            std::thread::sleep(BETWEEN_LOOKS);
+        }
+    }
+
+    fn find_all(&self, replica: &Node, numbers: &[u64]) -> Result<Listed<'a>> {
+        let listed = self.workflows_among(replica, numbers)?;
+        match numbers.iter().find(|number| !listed.contains_key(number)) {
+            Some(number) => bail!("the shard of `{}` has no workflow {number}", replica.name),
+            None => Ok(listed),
+        }
+    }
+
+    /// Those of these workflows that are in flight in the shard that `replica` is in, each with its group's leader.
+    fn workflows_among(&self, replica: &Node, numbers: &[u64]) -> Result<Listed<'a>> {
+        let id = self.cluster.node_id(&replica.name)?;
+        let (mut found, mut unseen) = (BTreeMap::new(), BTreeSet::from_iter(numbers.iter().map(|&it| group_of(it))));
+        for (node, answer) in self.cluster.nodes.iter().zip(self.ask_all()) {
+            let Some(status) = answer.ok().filter(|it| it.leader && it.shard.contains(&id)) else { continue };
+            let mut listed = self.workflows(node, &status.leads)?;
+            found.extend(numbers.iter().filter_map(|number| Some((*number, (node, listed.remove(number)?)))));
+            unseen.retain(|group| *group < status.groups && !status.leads.contains(group));
+        }
+        ensure!(
+            unseen.is_empty(),
+            "`{}` is in no shard whose leader answers for each of these workflows",
+            replica.name
+        );
+        Ok(found)
+    }
+}
+
+fn must_go_on(number: u64) -> String {
+    format!("workflow {number} has made an external call and may yet finish, or is not waiting")
+}
+
+/// Lists the effects and holds of a workflow that may be abandoned, and says how to do that.
+fn advice(summary: &WorkflowSummary, program: Option<&Program>) -> String {
+    let lines = String::from_iter(describe(summary, program).iter().map(|line| format!("\n  - {line}")));
+    let digest = summary.effects_digest.as_deref().unwrap_or_default();
+    let verdicts = match summary.takes.len() {
+        0 => "",
+        _ => {
+            ", and `--commit N` or `--release N` for each take N. Commit a take whose units have been passed on or paid \
+             for, since released units can be taken again"
+        }
+    };
+    let remedy = match summary.waits_for {
+        WaitsFor::Operator => "It will never go on",
+        WaitsFor::Program => "It finishes by itself if its version is brought back",
+        _ => "It may yet finish by itself",
+    };
+    format!(
+        " It:{lines}\n{remedy}. To end it, undo or accept what it has done, and then run this command for it alone with \
+         `--abandon {digest}`{verdicts}"
+    )
+}
+
+/// The list also has keys in doubt and forgotten takes, which make no calls and have no answers.
+fn is_a_workflow(listed: &WorkflowSummary) -> bool {
+    listed.waits_for != WaitsFor::Operator || !listed.identity.is_empty()
+}
