@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{
-    Answer, Encoding, Expr, ExprKind, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type,
-};
+use becalm_ir::{Answer, Encoding, Expr, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
@@ -33,7 +31,7 @@ impl<'a> Emitter<'a> {
         let fingerprint = fingerprint.map(|(name, digest)| quote!((#name, #digest)));
         let (version, of_rules) = (hexadecimal(crate::version(self.source)), self.uses.settings_of_rules());
         let settings: Vec<_> = (0..program.settings.len()).map(|id| self.declared_setting(id, &of_rules)).collect();
-        let services: Vec<_> = (0..program.services.len()).filter_map(|id| self.authorized_service(id)).collect();
+        let services: Vec<_> = (0..program.services.len()).map(|id| self.external_service(id)).collect();
         let roles = program.roles.iter().enumerate().map(|(id, role)| {
             let (name, coordinated, replicas) = (&role.name, self.plan.needs_consensus(id), number(role.replicas));
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
@@ -57,7 +55,7 @@ impl<'a> Emitter<'a> {
                 fingerprint: &[#(#fingerprint),*],
                 version: #version,
                 settings: &[#(#settings),*],
-                authorized_services: &[#(#services),*],
+                services: &[#(#services),*],
                 roles: &[#(#roles),*],
                 tables: &[#(#tables),*],
             };
@@ -72,6 +70,8 @@ impl<'a> Emitter<'a> {
             quote!(Rule)
         } else if self.program.services.iter().any(|service| service.bearer == Some(id)) {
             quote!(Call)
+        } else if *ty == Type::Secret {
+            quote!(Route)
         } else {
             quote!(Gateway)
         };
@@ -83,21 +83,19 @@ impl<'a> Emitter<'a> {
         })
     }
 
-    /// Tells the runtime which address a service's secret is meant for, if it has a secret.
-    fn authorized_service(&mut self, id: ServiceId) -> Option<TokenStream> {
-        let becalm_ir::Service { name, url, bearer, .. } = &self.program.services[id];
-        let secret = self.constants.setting((*bearer)?);
-        let parts = if let ExprKind::Format(parts) = &url.kind { parts } else { std::slice::from_ref(url) };
-        let (kind, base) = match parts.iter().position(|part| part.variables().next().is_some()) {
-            Some(first) => (quote!(Prefix), Expr { kind: ExprKind::Format(parts[..first].to_vec()), ..url.clone() }),
-            None => (quote!(Whole), url.clone()),
-        };
-        let base = self.function_scope(Some(quote!(_settings)), |this| this.owned(&base));
-        Some(quote!(becalm_node::AuthorizedService {
+    /// Tells the runtime what a service's calls take from the settings.
+    fn external_service(&mut self, id: ServiceId) -> TokenStream {
+        let (service, program) = (&self.program.services[id], self.program);
+        let (name, secret) = (&service.name, option(service.bearer.map(|id| self.constants.setting(id))));
+        let settings =
+            Vec::from_iter(service.settings_of_address(program).iter().map(|&id| self.constants.setting(id)));
+        let address = self.function_scope(Some(quote!(_settings)), |this| this.owned(&service.sample_address()));
+        quote!(becalm_node::ExternalService {
             name: #name,
             secret: #secret,
-            base_address: |_settings| flow::base_address(|| Ok(#base)).map(becalm_node::BaseAddress::#kind),
-        }))
+            settings: &[#(#settings),*],
+            address: |_settings| flow::sample_address(|| Ok(#address)),
+        })
     }
 
     fn state(&mut self, id: StateId) -> TokenStream {

@@ -3,6 +3,7 @@
 //! This is plain data, and the meeting point of the pipeline: `resolve` makes it, `check` judges it, and `plan`,
 //! `emit` and `interpret` read it. Items refer to each other by their index in [`Program`].
 
+mod address;
 mod budget;
 mod expr;
 mod flow;

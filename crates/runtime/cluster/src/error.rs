@@ -74,6 +74,8 @@ pub enum Error {
     UnknownVersion { wanted: String, carried: String },
     #[error("setting `{name}` {problem}")]
     Setting { name: String, problem: String },
+    #[error("the address of the service `{service}`, from {source_of_it}, cannot be used: it {problem}")]
+    Address { service: String, source_of_it: String, problem: String },
     #[error("`{0}` is not a size: write it like \"512MiB\" or \"2GiB\"")]
     Size(String),
 }

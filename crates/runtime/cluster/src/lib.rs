@@ -62,6 +62,7 @@ mod size;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod usable;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -72,7 +73,7 @@ use std::time::Duration;
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub use becalm_node::MAX_GROUPS;
+pub use becalm_node::{MAX_GROUPS, Secret};
 pub use error::Error;
 pub use fingerprint::differences;
 #[cfg(feature = "folders")]
@@ -84,6 +85,7 @@ pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
 pub use storage::{LOCK_FILE, Storage};
+pub use usable::{Endpoint, token};
 
 /// The longest that a node drains for after SIGTERM. Clients have a third of it to send their last requests, which then
 /// take 10 s at most.

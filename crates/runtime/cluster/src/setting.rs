@@ -1,12 +1,13 @@
 //! The program's settings, each given outright or as the place where a secret is kept.
 
+use std::env::VarError;
 use std::fmt;
 use std::path::PathBuf;
 
-use becalm_node::{Reader, Schema, Setting, Version};
+use becalm_node::{ExternalService, Reader, Schema, Setting, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Error};
+use crate::{Cluster, Endpoint, Error, token};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(untagged, deny_unknown_fields, expecting = "a value, { file = \"PATH\" } or { env = \"NAME\" }")]
@@ -14,7 +15,7 @@ pub enum SettingValue {
     Text(String),
     Int(i64),
     Bool(bool),
-    /// The file's text, less any final line break.
+    /// The file's text, less any byte order mark and final line break.
     File {
         file: PathBuf,
     },
@@ -36,20 +37,25 @@ impl Cluster {
 
     /// The values of each version's settings, found by name and checked against that version's types.
     ///
+    /// The services of the version that is served must be possible to call.
+    ///
     /// A setting that only gateways and fronts read is needed only by the version that they serve. In the others it is left empty.
     pub fn resolve_settings(&self, versions: &[&Schema]) -> Result<Vec<Vec<String>>, Error> {
         let is_declared = |name: &str| versions.iter().flat_map(|it| it.settings).any(|setting| setting.name == name);
         if let Some(name) = self.settings.keys().find(|name| !is_declared(name)) {
             return Err(Error::UnknownSetting(name.clone()));
         }
-        let served = versions[self.served(versions)?].version;
+        let served = self.served(versions)?;
         let resolve = |version: Version, setting: &Setting| {
-            if setting.reader == Reader::Gateway && version != served {
+            if matches!(setting.reader, Reader::Gateway | Reader::Route) && version != versions[served].version {
                 return Ok(String::new());
             }
             self.resolve_setting(setting).map_err(|problem| Error::Setting { name: setting.name.into(), problem })
         };
-        versions.iter().map(|it| it.settings.iter().map(|setting| resolve(it.version, setting)).collect()).collect()
+        let values = versions.iter().map(|it| it.settings.iter().map(|setting| resolve(it.version, setting)).collect());
+        let values: Vec<Vec<String>> = values.collect::<Result<_, _>>()?;
+        Endpoint::check_all(&Endpoint::all_of(versions[served], &values[served]))?;
+        Ok(values)
     }
 
     fn resolve_setting(&self, setting: &Setting) -> Result<String, String> {
@@ -57,7 +63,22 @@ impl Cluster {
             Some(value) => value.read()?,
             None => setting.default.ok_or("has no default, so the cluster file must give it")?.into(),
         };
+        let value = if setting.reader == Reader::Route { token(&value)? } else { value };
         (setting.check)(&value).map(|()| value)
+    }
+}
+
+impl<'a> Endpoint<'a> {
+    /// The services of a compiled program whose settings have these `values`.
+    pub fn all_of(schema: &Schema, values: &'a [String]) -> Vec<Endpoint<'a>> {
+        let setting = |index: usize| (schema.settings[index].name, values[index].as_str());
+        let endpoint = |service: &ExternalService| Endpoint {
+            service: service.name,
+            address: (service.address)(values),
+            settings: service.settings.iter().copied().map(setting).collect(),
+            secret: service.secret.map(setting),
+        };
+        schema.services.iter().map(endpoint).collect()
     }
 }
 
@@ -68,13 +89,20 @@ impl SettingValue {
             SettingValue::Text(text) => Ok(text.clone()),
             SettingValue::Int(int) => Ok(int.to_string()),
             SettingValue::Bool(bool) => Ok(bool.to_string()),
-            SettingValue::File { file } => match std::fs::read_to_string(file) {
-                Ok(text) => Ok(text.trim_end_matches(['\r', '\n']).into()),
-                Err(error) => Err(format!("is in {}, which cannot be read: {error}", file.display())),
-            },
-            SettingValue::Env { env } => {
-                std::env::var(env).map_err(|_| format!("is in the environment variable {env}, which is not set"))
+            SettingValue::File { file } => {
+                let path = file.display();
+                let bytes =
+                    std::fs::read(file).map_err(|error| format!("is in {path}, which cannot be read: {error}"))?;
+                // Without its byte order mark, UTF-16 passes for UTF-8 that is full of zeros.
+                let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
+                let text =
+                    text.ok_or(format!("is in {path}, which is UTF-16 or another encoding: save it as UTF-8"))?;
+                Ok(text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).into())
             }
+            SettingValue::Env { env } => std::env::var(env).map_err(|error| match error {
+                VarError::NotPresent => format!("is in the environment variable {env}, which is not set"),
+                VarError::NotUnicode(_) => format!("is in the environment variable {env}, which is not UTF-8"),
+            }),
         }
     }
 }

@@ -22,6 +22,7 @@ mod hub;
 mod mailbox;
 mod net;
 mod os;
+mod pairings;
 mod peers;
 mod prefault;
 mod setup;

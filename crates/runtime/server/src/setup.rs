@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, GATEWAY, Secrets};
+use becalm_cluster::{Cluster, Endpoint, GATEWAY, Secrets};
 use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning, WIRE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Args;
-use crate::{calls, net, os};
+use crate::{calls, net, os, pairings};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
@@ -123,7 +124,8 @@ impl NodeSetup {
     }
 
     /// `sockets` is how many files the process has for its clients and its external calls.
-    pub fn config(&self, sockets: usize) -> Config {
+    /// The `data` folder must be known to be this node's.
+    pub fn config(&self, sockets: usize, data: Option<&Path>) -> Config {
         // The default sizes suit the default budget.
         let scale = |size: usize| (size as u128 * self.memory as u128 / u128::from(DEFAULT_MEMORY)) as usize;
         let default = Tuning::default();
@@ -145,11 +147,22 @@ impl NodeSetup {
             hubs: self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_hub()).map(|(_, id)| id).collect(),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
+            bare_addresses: data.map(|data| self.bare_addresses(data)).unwrap_or_default(),
             version: self.program.versions().nth(self.served).map(|it| it.schema.version),
             seed: os::random(),
             tuning,
             trace: false,
         }
+    }
+
+    /// Only a role that has workflows makes calls.
+    fn bare_addresses(&self, data: &Path) -> BTreeMap<String, Vec<String>> {
+        let served = self.program.versions().nth(self.served).expect("it is carried");
+        if !matches!(served.part, Part::Role { workflows: [_, ..], .. }) {
+            return BTreeMap::new();
+        }
+        let endpoints = Endpoint::all_of(served.schema, &self.settings[self.served]);
+        pairings::bare_addresses(data, self.secrets.hash_seed, &endpoints)
     }
 }
 
@@ -241,7 +254,7 @@ mod tests {
             fingerprint: &[],
             version: 0,
             settings: SETTINGS,
-            authorized_services: &[],
+            services: &[],
             roles: &[],
             tables: &[],
         };

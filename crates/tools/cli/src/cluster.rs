@@ -3,10 +3,10 @@
 use crate::load::{Source, load};
 use crate::up::count;
 use crate::{https, settings, shape};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_cluster::{Cluster, DEFAULT_GROUPS, Secrets, SettingValue, Size};
 use becalm_ir::Program;
-use becalm_launch::CLUSTER_FILE;
+use becalm_launch::{CLUSTER_FILE, Values};
 use becalm_operate::place::{Ports, parse_machines, place};
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
@@ -127,6 +127,23 @@ fn all_settings(args: &Args, program: &Program) -> Result<BTreeMap<String, Setti
     if let Some(setting) = program.settings.iter().find(|it| it.default.is_none() && !sources.contains_key(&it.name)) {
         bail!("`{}` needs --set, --set-file or --set-env", setting.name);
     }
+    // A file or a variable that is not here may be on the nodes' machines, and they check it.
+    let mut values = Values::new();
+    for (name, source) in &sources {
+        let source = match source {
+            SettingValue::File { file } => SettingValue::File { file: args.out.with_file_name("").join(file) },
+            other => other.clone(),
+        };
+        let is_here = match &source {
+            SettingValue::File { file } => file.is_file() && File::open(file).is_ok(),
+            SettingValue::Env { env } => std::env::var_os(env).is_some(),
+            _ => true,
+        };
+        if is_here {
+            values.insert(name.clone(), source.read().map_err(|problem| anyhow!("setting `{name}` {problem}"))?);
+        }
+    }
+    becalm_launch::usable(program, &values)?;
     Ok(sources)
 }
 

@@ -4,6 +4,7 @@
 use anyhow::{Context, Result, anyhow, bail};
 use becalm_cluster::SettingValue;
 use becalm_ir::{Program, Type};
+use becalm_launch::Values;
 use std::collections::BTreeMap;
 
 #[derive(clap::Args)]
@@ -45,7 +46,7 @@ impl Args {
     }
 
     /// The values themselves, read now.
-    pub fn values(&self, program: &Program) -> Result<Vec<(String, String)>> {
+    pub fn values(&self, program: &Program) -> Result<Values> {
         let read = |(name, source): (String, SettingValue)| match source.read() {
             Ok(value) => Ok((name, value)),
             Err(problem) => Err(anyhow!("setting `{name}` {problem}")),

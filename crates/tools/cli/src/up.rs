@@ -11,7 +11,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 pub struct Args {
     #[command(flatten)]
     build: build::Args,
-    /// Where the first gateway or front listens [default: the first free port from 127.0.0.1:8080]
+    /// Where the first gateway or front listens [default: as before, or the first free port from 127.0.0.1:8080]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     listen: Option<SocketAddr>,
     #[command(flatten)]

@@ -4,8 +4,10 @@ use crate::cluster::Existing;
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::status::describe_lacked_key;
 use becalm_operate::{effects, key};
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -43,8 +45,12 @@ pub fn run(args: Args) -> Result<()> {
     if !args.json {
         writeln!(out, "{}", COLUMNS.join("\t"))?;
     }
+    let mut withheld = BTreeMap::<String, usize>::new();
     for (leader, groups) in leaders.nodes {
         for summary in admin.workflows(leader, &groups)?.into_values() {
+            if let Some(key) = summary.stuck_call.as_ref().and_then(|call| call.lacks.as_ref()) {
+                *withheld.entry(describe_lacked_key(key)).or_default() += 1;
+            }
             let mut row = json!(summary);
             row["node"] = json!(leader.name);
             row["version"] = json!(format!("{:016x}", summary.version));
@@ -57,6 +63,7 @@ pub fn run(args: Args) -> Result<()> {
             writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
         }
     }
+    withheld.iter().for_each(|(why, calls)| eprintln!("calls withheld: {calls}. For each, {}.", printable(why)));
     let leaderless: Vec<_> = leaders.leaderless.iter().map(|node| node.name.as_str()).collect();
     ensure!(leaderless.is_empty(), "the list may be short: no leader answers for {}", leaderless.join(", "));
     Ok(())

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use becalm_ir::{Program, SettingId};
 use serde::Deserialize;
 
 use crate::settings::{Settings, secret_file};
+use crate::usable::Values;
 
 const FILE: &str = "becalm.toml";
 
@@ -16,7 +19,7 @@ const FILE: &str = "becalm.toml";
 #[serde(default, deny_unknown_fields)]
 pub struct Demo {
     pub generate: Vec<String>,
-    pub settings: BTreeMap<String, toml::Value>,
+    settings: BTreeMap<String, toml::Value>,
     #[serde(rename = "stub_service")]
     pub stubs: Vec<StubService>,
     #[serde(rename = "seed")]
@@ -55,6 +58,29 @@ impl Demo {
             text => toml::from_str(&text?).with_context(|| format!("cannot read {}", path.display())),
         }
     }
+
+    pub fn values(&self) -> Values {
+        let text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+        self.settings.iter().map(|(name, value)| (name.clone(), text(value))).collect()
+    }
+}
+
+impl StubService {
+    pub fn settings_at(&self, address: SocketAddr) -> impl Iterator<Item = (String, String)> {
+        self.settings.iter().map(move |(name, value)| (name.clone(), fill_in(value, address)))
+    }
+
+    /// The names of the program's services whose addresses it decides.
+    pub fn services<'a>(&self, program: &'a Program) -> impl Iterator<Item = &'a str> {
+        let is_ours = |id: SettingId| program.settings[id].name == self.stands_in_for;
+        let services =
+            program.services.iter().filter(move |it| it.settings_of_address(program).into_iter().any(is_ours));
+        services.map(|service| service.name.as_str())
+    }
+}
+
+pub fn fill_in(template: &str, address: SocketAddr) -> String {
+    template.replace("{address}", &address.to_string())
 }
 
 impl Request {

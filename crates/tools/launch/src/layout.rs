@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 8080);
 /// Below the ports that systems lend to outgoing connections, so that a node can always take its own again.
-const FIRST_PORT: u16 = 17_000;
+pub const FIRST_PORT: u16 = 17_000;
 /// A running cluster listens on this port at the first host of each block of 256 that it uses.
 const CLAIM_PORT: u16 = FIRST_PORT - 1;
 const BLOCKS_TRIED: usize = 64;

@@ -10,10 +10,12 @@ mod group;
 mod layout;
 mod machine;
 mod nodes;
+mod past;
 mod sample;
 mod settings;
 mod stub;
 mod up;
+mod usable;
 
 use std::path::{Path, PathBuf};
 
@@ -25,6 +27,7 @@ pub use files::private_folder;
 pub use nodes::CLUSTER_FILE;
 pub use settings::new_cluster_name;
 pub use up::{Options, up};
+pub use usable::{Values, usable};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role and then the gateway's.
 pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {

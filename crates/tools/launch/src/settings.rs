@@ -1,32 +1,64 @@
-//! The values of a program's settings. The first to give one wins: the command line, then a stub service, then
-//! `becalm.toml`.
+//! The values of a program's settings. The first to give one wins: the command line, then an earlier one for the same
+//! folder, then a stub service, then `becalm.toml`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow};
-use becalm_cluster::SettingValue;
+use anyhow::{Result, anyhow, ensure};
+use becalm_cluster::{Endpoint, Secret, SettingValue};
 use becalm_ir::{Program, Type};
 
 use crate::demo::Demo;
 use crate::files;
+use crate::past::Past;
+use crate::usable::{Values, endpoints, usable};
 
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    Given,
+    Remembered,
+    /// From a stub service or `becalm.toml`, or made up.
+    Offered,
+}
+
+#[derive(Default)]
 pub struct Settings {
-    values: BTreeMap<String, String>,
+    /// As the nodes are told them.
+    values: Values,
+    /// As the program sees them, once they are complete.
+    seen: Values,
+    origins: BTreeMap<String, Origin>,
     generated: Vec<String>,
+    /// Remembered values of settings that the program does not have.
+    pub set_aside: Values,
 }
 
 impl Settings {
-    pub fn given(values: &[(String, String)]) -> Settings {
-        Settings { values: values.iter().cloned().collect(), generated: Vec::new() }
+    pub fn new(program: &Program, given: &Values, past: &Past) -> Settings {
+        let is_declared = |(name, _): &(String, String)| program.settings.iter().any(|setting| setting.name == *name);
+        let (remembered, set_aside): (Values, _) = past.remembered().into_iter().partition(is_declared);
+        let mut settings = Settings { set_aside, ..Settings::default() };
+        given.iter().for_each(|(name, value)| settings.add(name, value.clone(), Origin::Given));
+        remembered.into_iter().for_each(|(name, value)| settings.add(&name, value, Origin::Remembered));
+        settings
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
-        self.values.get(name).map(String::as_str)
+        self.seen.get(name).or(self.values.get(name)).map(String::as_str)
     }
 
     pub fn offer(&mut self, name: &str, value: String) {
+        self.add(name, value, Origin::Offered);
+    }
+
+    fn add(&mut self, name: &str, value: String, origin: Origin) {
         self.values.entry(name.to_owned()).or_insert(value);
+        self.origins.entry(name.to_owned()).or_insert(origin);
+    }
+
+    /// A default counts as offered.
+    fn origin(&self, name: &str) -> Origin {
+        self.origins.get(name).copied().unwrap_or(Origin::Offered)
     }
 
     /// The names of the secrets that we made up.
@@ -34,19 +66,69 @@ impl Settings {
         self.generated.iter().map(String::as_str)
     }
 
+    /// The names of the settings whose values are those of an earlier command line.
+    pub fn remembered(&self) -> Vec<&str> {
+        self.values.keys().map(String::as_str).filter(|name| self.origin(name) == Origin::Remembered).collect()
+    }
+
+    /// The values that no command line has given.
+    pub fn offered(&self) -> Values {
+        self.values.clone().into_iter().filter(|(name, _)| self.origin(name) == Origin::Offered).collect()
+    }
+
+    pub fn are_all_offered(&self) -> bool {
+        self.origins.values().all(|&origin| origin == Origin::Offered)
+    }
+
     /// Fills in the rest, and checks them all. A secret is made up once for each folder.
     pub fn complete(&mut self, program: &Program, demo: &Demo, dir: &Path) -> Result<()> {
-        for (name, value) in &demo.settings {
-            self.offer(name, value.as_str().map_or_else(|| value.to_string(), str::to_owned));
-        }
+        demo.values().into_iter().for_each(|(name, value)| self.offer(&name, value));
         for name in demo.generate.iter().filter(|name| self.get(name).is_none()).collect::<Vec<_>>() {
-            let path = dir.join("secrets").join(format!("{name}.generated"));
+            let path = generated_file(dir, name);
             let secret = std::fs::read_to_string(&path).or_else(|_| random_hex::<16>())?;
             files::write_durably(&path, secret.as_bytes(), files::PRIVATE)?;
             self.offer(name, secret);
             self.generated.push(name.clone());
         }
-        becalm_interpret::settings(program, &self.values.clone().into_iter().collect::<Vec<_>>())?;
+        self.seen = usable(program, &self.values)?;
+        becalm_interpret::settings(program, &Vec::from_iter(self.seen.clone()))?;
+        Ok(())
+    }
+
+    /// Binds each service's bare secret to the address that it comes with. If only one of the two is new to this data,
+    /// they must come from one place, or they could be of different providers. `stand_ins` have no provider.
+    pub fn bind_secrets(&mut self, program: &Program, past: &Past, stand_ins: &BTreeSet<String>) -> Result<()> {
+        let (before, mut addresses) = (endpoints(program, &past.used), BTreeMap::<_, BTreeSet<_>>::new());
+        for endpoint in endpoints(program, &self.values) {
+            let Some((name, text)) = endpoint.secret else { continue };
+            if !Secret::parse(text).is_ok_and(|secret| secret.is_bare()) {
+                continue;
+            }
+            let earlier = before.iter().find(|it| it.service == endpoint.service);
+            let is_half_new = earlier.and_then(key_and_base).is_some_and(|(key, base)| {
+                (key == self.seen[name]) != (base == endpoint.base()) && !stand_ins.contains(endpoint.service)
+            });
+            for (other, _) in &endpoint.settings {
+                ensure!(
+                    !is_half_new || self.origin(other) == self.origin(name),
+                    "`{name}` and `{other}` could be of different providers, since only one has changed: give both, \
+                     or write the secret as `account=NAME address=URL key=KEY`"
+                );
+            }
+            addresses.entry(name.to_owned()).or_default().insert(format!("address={} ", endpoint.base()));
+        }
+        for (id, setting) in program.settings.iter().enumerate().filter(|(_, it)| it.ty == Type::Secret) {
+            // The commands that `up` prints read a route's token straight from its file.
+            let is_token = program.requests.iter().any(|request| request.bearer == Some(id));
+            let (name, key) = (setting.name.clone(), &self.seen[&setting.name]);
+            match addresses.remove(&name) {
+                Some(addresses) if !is_token => {
+                    self.values.insert(name, format!("{}key={key}", String::from_iter(addresses)))
+                }
+                None if program.services.iter().any(|service| service.bearer == Some(id)) => continue,
+                _ => self.values.insert(name, key.clone()),
+            };
+        }
         Ok(())
     }
 
@@ -63,6 +145,17 @@ impl Settings {
         };
         self.values.iter().map(store).collect()
     }
+}
+
+/// The key and the address of a service's new calls.
+fn key_and_base<'a>(endpoint: &'a Endpoint) -> Option<(String, &'a str)> {
+    let secret = Secret::parse(endpoint.secret?.1).ok()?;
+    Some((secret.account_for(endpoint.address.as_ref()?, endpoint.base())?.key.clone(), endpoint.base()))
+}
+
+/// Where a secret that was made up is kept, even while another is given.
+pub fn generated_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join("secrets").join(format!("{name}.generated"))
 }
 
 /// Where a secret's value is kept, within the cluster's folder.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 
-use crate::demo::StubService;
+use crate::demo::{StubService, fill_in};
 use crate::group::{Group, Process};
 use crate::layout::Addresses;
 use crate::settings::Settings;
@@ -27,12 +27,8 @@ impl<'a> Placed<'a> {
             return Ok(None);
         }
         let placed = Placed { stub, address: addresses.port(host)? };
-        stub.settings.iter().for_each(|(name, value)| settings.offer(name, placed.fill_in(value)));
+        stub.settings_at(placed.address).for_each(|(name, value)| settings.offer(&name, value));
         Ok(Some(placed))
-    }
-
-    fn fill_in(&self, template: &str) -> String {
-        template.replace("{address}", &self.address.to_string())
     }
 
     /// Waits until it listens, which takes a while if it must first be compiled.
@@ -41,7 +37,7 @@ impl<'a> Placed<'a> {
         let (program, args) = command.split_first().with_context(|| format!("`{name}` has no command"))?;
         eprintln!("Starting {name}, a stand-in for `{stands_in_for}`");
         let mut command = Command::new(program);
-        command.args(args.iter().map(|arg| self.fill_in(arg))).current_dir(folder).stdin(Stdio::null());
+        command.args(args.iter().map(|arg| fill_in(arg, self.address))).current_dir(folder).stdin(Stdio::null());
         let mut process = group.supervise(name, &mut command, dir)?;
         while TcpStream::connect(self.address).is_err() {
             if let Some(obituary) = process.obituary() {

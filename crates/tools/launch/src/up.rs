@@ -19,8 +19,10 @@ use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::layout::{self, Addresses, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE};
+use crate::past::{Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
+use crate::usable::Values;
 use crate::{files, sample};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -39,7 +41,7 @@ pub struct Options {
     pub dir: PathBuf,
     pub listen: Option<SocketAddr>,
     pub https: Option<Https>,
-    pub settings: Vec<(String, String)>,
+    pub settings: Values,
     pub nodes: Vec<(String, usize)>,
     pub groups: Option<usize>,
     pub fronts: Option<Fronts>,
@@ -52,23 +54,27 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     furnish(dir)?;
     let before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
     let sizes = Sizes::choose(program, &options.nodes, options.fronts.as_ref(), before.as_ref())?;
+    let demo = Demo::load(&options.folder)?;
+    let past = Past::recall(dir, before.as_ref(), program, &demo, &options.settings)?;
     let mut cluster = without_nodes(source.name, before, options)?;
 
     // Whatever can be found wrong is, before the wait for the build.
-    let (demo, mut settings) = (Demo::load(&options.folder)?, Settings::given(&options.settings));
+    let (mut settings, listen) = (Settings::new(program, &options.settings, &past), options.listen.or(past.listen()));
     let mut addresses = Addresses::of(&cluster.name);
-    options.listen.map(|address| addresses.exactly(address)).transpose()?;
+    listen.map(|address| addresses.exactly(address)).transpose()?;
     let stubs = demo.stubs.iter().filter_map(|it| Placed::of(it, &mut settings, &mut addresses).transpose());
     let stubs = stubs.collect::<Result<Vec<_>>>()?;
+    stubs.iter().try_for_each(|placed| past.allow(placed.stub, program))?;
+    let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
     settings.complete(program, &demo, dir)?;
+    settings.bind_secrets(program, &past, &stand_ins)?;
 
     eprintln!("Building {}", source.name);
     let binaries = crate::build(source, earlier, dir)?;
     addresses.release();
     let group = Group::new()?;
     let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
-    cluster.settings = settings.store(program, dir)?;
-    layout::place(&mut cluster, &sizes, options.listen, &mut addresses)?;
+    layout::place(&mut cluster, &sizes, listen, &mut addresses)?;
     let keepers = cluster.nodes.iter().filter(|node| node.keeps_data()).count();
     cluster.memory = cluster.memory.or_else(|| crate::machine::memory_for(keepers));
 
@@ -79,9 +85,11 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     for node in cluster.nodes.iter().filter(|node| is_new && node.keeps_data()) {
         Storage::under(dir, &node.name).prepare()?;
     }
+    cluster.settings = settings.store(program, dir)?;
+    Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
     let nodes = nodes::start(&group, &cluster, program, &binaries, dir)?;
     let mut running = Running { group, cluster, settings, nodes, stubs, stop };
-    let seeds = if is_new && options.settings.is_empty() { demo.seeds.as_slice() } else { &[] };
+    let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
     let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
     if (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)? {
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
@@ -233,6 +241,9 @@ impl Running {
             println!("  HTTPS: on the same ports, with {}; other machines must use it", https.certificate.display());
         }
         self.settings.generated().for_each(|name| println!("  {name}: in {}", dir.join(secret_file(name)).display()));
+        if let remembered @ [_, ..] = &self.settings.remembered()[..] {
+            println!("  as before: {}", remembered.join(", "));
+        }
         println!("\nTry:");
         for request in tries {
             println!("  {}", request.as_curl(base, dir)?);

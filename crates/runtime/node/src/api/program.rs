@@ -23,7 +23,7 @@ pub struct Schema {
     pub fingerprint: &'static [(&'static str, u64)],
     pub version: Version,
     pub settings: &'static [Setting],
-    pub authorized_services: &'static [AuthorizedService],
+    pub services: &'static [ExternalService],
     pub roles: &'static [Role],
     pub tables: &'static [Table],
 }
@@ -50,27 +50,24 @@ pub struct Setting {
 pub enum Reader {
     /// Only a gateway reads the setting, and sends the value along with each event that needs it.
     Gateway,
+    /// Only a gateway reads the setting, which is a secret that a route's clients must send.
+    Route,
     /// An external call reads the setting, which is a service's secret.
     Call,
     /// A rule reads the setting, so stored facts depend on the value.
     Rule,
 }
 
-/// An external service whose calls carry a secret.
+/// What a service's calls take from the settings.
 #[derive(Debug)]
-pub struct AuthorizedService {
+pub struct ExternalService {
     pub name: &'static str,
-    /// The index of the secret among the settings.
-    pub secret: usize,
-    /// Gives `None` if the address meets a runtime error.
-    pub base_address: fn(&Settings) -> Option<BaseAddress>,
-}
-
-/// The part of a service's address that no parameter has a say in, which includes the host.
-pub enum BaseAddress {
-    Whole(String),
-    /// A parameter follows this.
-    Prefix(String),
+    /// The index of its secret among the settings.
+    pub secret: Option<usize>,
+    /// The indexes of the settings that `address` reads.
+    pub settings: &'static [usize],
+    /// Gives the address with `x` for each parameter, none of which is in the host; or `None` for a runtime error.
+    pub address: fn(&Settings) -> Option<String>,
 }
 
 /// The value of each of [`Schema::settings`], already checked.

@@ -72,6 +72,8 @@ pub struct Status {
     pub unreachable_shards: u64,
     /// The stuck external calls. Like `awaiting_version`, the list stops at 1,000.
     pub stuck_calls: Vec<StuckCall>,
+    /// The bare secrets that have changed without their services' addresses, or the reverse. New calls are withheld.
+    pub unpaired_secrets: Vec<String>,
     /// Workflows whose version this leader lacks.
     pub awaiting_version: Vec<u64>,
     /// Workflows that met a runtime error after a lasting effect. Only an operator can end them.
@@ -97,7 +99,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 17] {
+    pub fn problems(&self) -> [(&'static str, u64); 18] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -113,6 +115,7 @@ impl Status {
             ("errored_workflows", self.errored.len() as u64),
             ("forgotten_takes", self.forgotten_takes.len() as u64),
             ("lacks_version", self.lacks_version.is_some().into()),
+            ("unpaired_secrets", self.unpaired_secrets.len() as u64),
             ("rules_stopped", self.rules_stopped.into()),
             ("workflows_unexamined", self.workflows_unexamined.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
@@ -130,14 +133,28 @@ pub struct StuckCall {
     /// replica comes back whose clock can; otherwise an operator must resolve it. So it is too if an operator has begun to,
     /// or if a forced recovery has made the call unsafe.
     pub expired: bool,
-    /// Whether the call is not being sent, because both its address and its secret have changed since its request began.
+    /// Whether the call is not being sent, because its leader `lacks` a key for it.
     pub withheld: bool,
+    pub lacks: Option<Box<LackedKey>>,
     /// The idempotency keys of other calls that the workflow may have made, in what a forced recovery forgot.
     pub forgotten_calls: Vec<String>,
     /// Whether an operator may have resolved the call or cancelled its workflow, in what a forced recovery forgot.
     pub may_have_been_decided: bool,
     /// Whether an attempt may still be open at the service, so that what the service says of the key is not final.
     pub may_be_in_flight: bool,
+}
+
+/// The key that a withheld call needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LackedKey {
+    /// The secret that should have it.
+    pub setting: String,
+    /// A digest of the account that the workflow was admitted under, which a secret can name after `replaces=`.
+    pub pin: String,
+    /// The scheme, the host and the port of the call.
+    pub origin: String,
+    /// Whether the secret has a key of that account, which is not for the call's address.
+    pub has_account: bool,
 }
 
 /// How long an attempt at a call may take. The host ends it then.

@@ -1,52 +1,166 @@
-//! Keeps a service's secret from going to an address that it was not configured with.
+//! Chooses the key of each attempt at a call, so that all attempts are made under one account, and no key goes to an
+//! address that it is not for.
 //!
-//! A workflow keeps the address that its gateway had, but takes its node's present secret, so that a secret can be
-//! rotated and is never logged. If both have changed since, the call would give one provider the other's secret. So it
-//! is made only if the two are known to belong together: this node has that address, or the gateway had that secret.
+//! A gateway *pins* each workflow to the account that it has for each service, by sending digests of that account's key
+//! and name. They are journalled with the admission, so every leader reads the same ones. A leader sends the key that
+//! its own [`Secret`] has for that account, if that is for the call's address. Otherwise the call is *withheld*.
 
+use std::rc::Rc;
+
+use super::secret::{Account, Secret, base_of, is_under, origin_of};
 use crate::stored::frozen::secret_digest;
 pub use crate::stored::journal::SecretDigest;
-use crate::{BaseAddress, Call, Config, Program};
+use crate::{Call, Config, LackedKey, Program, Settings};
 
-/// The secrets of the version that this node's cluster file serves. Another version's addresses may be older or newer
-/// than they are.
+/// The secrets of this node, with the addresses of the version that its cluster file serves.
 #[derive(Default)]
 pub struct Credentials {
-    /// The cluster's seed, with which digests are keyed.
-    seed: u64,
-    /// Each secret, with the base address of its service.
-    pairs: Vec<(String, BaseAddress)>,
-    /// The digest of each secret, which a gateway sends with every event for a workflow.
+    /// One for each service that has a secret. No edit can change which those are, or their order.
+    keyrings: Vec<Keyring>,
+    /// What a gateway sends with every event for a workflow: the digest of its key for each of those services, and then
+    /// that of each account's name. Journals of format 18 have only the first half.
     pub digests: Vec<SecretDigest>,
+    /// The bare secrets that are not known to be for their services' present addresses.
+    pub unpaired: Vec<String>,
+}
+
+struct Keyring {
+    service: &'static str,
+    setting: &'static str,
+    /// The key with which new workflows are pinned.
+    present: String,
+    is_bare: bool,
+    keys: Vec<Key>,
+}
+
+struct Key {
+    text: String,
+    /// The digests that stand for its account.
+    pins: Vec<SecretDigest>,
+    /// Where it may be sent. `None` leaves that to the gateway that had the same key.
+    addresses: Option<Vec<String>>,
 }
 
 impl Credentials {
     pub fn new(config: &Config, program: &Program) -> Credentials {
         let is_served = |it: &Program| config.version.is_none_or(|version| version == it.schema.version);
-        let mut credentials = Credentials { seed: config.layout.seed, ..Credentials::default() };
+        let (mut credentials, mut names) = (Credentials::default(), Vec::new());
         let Some((served, settings)) = program.versions().zip(&config.settings).find(|it| is_served(it.0)) else {
             return credentials;
         };
-        for service in served.schema.authorized_services {
-            let secret = &settings[service.secret];
-            credentials.digests.push(credentials.digest(service.name, secret));
-            credentials.pairs.extend((service.base_address)(settings).map(|base| (secret.clone(), base)));
+        for service in served.schema.services {
+            let Some(index) = service.secret else { continue };
+            let (text, setting) = (settings[index].as_str(), served.schema.settings[index].name);
+            let digest = |word: &str| secret_digest(config.layout.seed, service.name, word);
+            let secret = Secret::parse(text).expect("settings are checked at start-up");
+            let url = (service.address)(settings).unwrap_or_default();
+            let base = base_of(&url, service.settings.iter().map(|&index| settings[index].as_str()));
+            let present = secret.account_for(&url, base).expect("settings are checked at start-up");
+            credentials.digests.push(digest(&present.key));
+            names.push(digest(present.name.as_ref().unwrap_or(&present.key)));
+
+            let (is_bare, paired) = (secret.is_bare(), config.bare_addresses.get(service.name));
+            if is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
+                credentials.unpaired.push(setting.into());
+            }
+            let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, paired, digest));
+            credentials.keyrings.push(Keyring { service: service.name, setting, present, is_bare, keys });
         }
+        credentials.digests.extend(names);
         credentials
     }
 
-    /// Whether a call may be made, for a workflow whose gateway had the secrets with these digests.
-    pub fn may_send(&self, call: &Call, at_admission: &[SecretDigest]) -> bool {
-        let Some(secret) = &call.bearer else { return true };
-        let has_address = |base: &BaseAddress| match base {
-            BaseAddress::Whole(address) => call.url == *address,
-            BaseAddress::Prefix(prefix) => call.url.starts_with(prefix),
+    /// The settings as each version's flows see them. Of a service's secret they have only the present key, which a
+    /// route may take as its token too.
+    pub fn settings_of_flows(&self, config: &Config, program: &Program) -> Vec<Rc<Settings>> {
+        let of_version = |(version, values): (&Program, &Vec<String>)| {
+            let mut values = values.clone();
+            let secrets = version.schema.services.iter().filter_map(|service| service.secret);
+            secrets.zip(&self.keyrings).for_each(|(index, keyring)| values[index].clone_from(&keyring.present));
+            values.into()
         };
-        self.pairs.iter().any(|(present, base)| present == secret && has_address(base))
-            || at_admission.contains(&self.digest(call.service, secret))
+        program.versions().zip(&config.settings).map(of_version).collect()
     }
 
-    fn digest(&self, service: &str, secret: &str) -> SecretDigest {
-        secret_digest(self.seed, service, secret)
+    /// Gives a call the key of the account that its workflow's gateway `pinned`. If this node has none, it says what it
+    /// lacks, and leaves the call with no key.
+    pub fn authorize(&self, call: &mut Call, pinned: &[SecretDigest]) -> Result<(), Box<LackedKey>> {
+        let Some(at) = self.keyrings.iter().position(|it| it.service == call.service) else { return Ok(()) };
+        let (keyring, by_key, by_name) = (&self.keyrings[at], pinned.get(at), pinned.get(self.keyrings.len() + at));
+        // The very key that the gateway had says more than a name, which an operator may have given to another since.
+        let find = |pin| keyring.keys.iter().find(|key| key.pins.contains(pin));
+        let key = by_key.and_then(find).or_else(|| by_name.and_then(find));
+        // No node remembered addresses in format 18, so all that is known is that a gateway had the two together.
+        let is_paired_by_gateway = by_name.is_none() && keyring.is_bare;
+        let is_for = |addresses: &Vec<String>| addresses.iter().any(|it| is_under(&call.url, it));
+        if let Some(key) = key.filter(|key| is_paired_by_gateway || key.addresses.as_ref().is_none_or(is_for)) {
+            call.bearer.get_or_insert_default().clone_from(&key.text);
+            return Ok(());
+        }
+        call.bearer = None;
+        Err(Box::new(LackedKey {
+            setting: keyring.setting.into(),
+            pin: format!("{:016x}", u64::from_be_bytes(by_name.or(by_key).copied().unwrap_or_default())),
+            origin: origin_of(&call.url).into(),
+            has_account: key.is_some(),
+        }))
+    }
+}
+
+impl Key {
+    /// The keys of a secret that was parsed from `text`. If it is bare, it is for the `paired` addresses.
+    fn all_of(
+        secret: &Secret,
+        text: &str,
+        paired: Option<&Vec<String>>,
+        digest: impl Fn(&str) -> SecretDigest,
+    ) -> Vec<Key> {
+        let key = |account: &Account| {
+            // Format 18 has the digest of a bare secret with any blanks around it.
+            let digests = account.aliases().chain(secret.is_bare().then_some(text)).map(&digest);
+            Key {
+                text: account.key.clone(),
+                pins: digests.chain(account.replaces.iter().filter_map(|word| parse_pin(word))).collect(),
+                addresses: if secret.is_bare() { paired.cloned() } else { Some(account.addresses.clone()) },
+            }
+        };
+        secret.accounts.iter().map(key).collect()
+    }
+}
+
+/// Reads a pin as [`LackedKey`] shows it.
+fn parse_pin(word: &str) -> Option<SecretDigest> {
+    u64::from_str_radix(word, 16).ok().filter(|_| word.len() == 16).map(u64::to_be_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The key that a node sends to `http://old` for a journal of format 18, whose gateway had the secret `admitted`.
+    /// The node has the secret `text`, and knows only the address `http://new` for a bare one.
+    fn key_sent(admitted: &str, text: &str) -> Option<String> {
+        let (secret, digest) = (Secret::parse(text).unwrap(), |word: &str| secret_digest(7, "bank", word));
+        let (keys, is_bare) = (Key::all_of(&secret, text, Some(&vec!["http://new".into()]), digest), secret.is_bare());
+        let keyring = Keyring { service: "bank", setting: "key", present: String::new(), is_bare, keys };
+        let (url, bearer) = ("http://old/charges".into(), Some("present".into()));
+        let mut call =
+            Call { service: "bank", method: "POST", url, bearer, content_type: "", body: Default::default() };
+        let outcome =
+            Credentials { keyrings: vec![keyring], ..Credentials::default() }.authorize(&mut call, &[digest(admitted)]);
+        assert_eq!(outcome.is_ok(), call.bearer.is_some());
+        call.bearer
+    }
+
+    #[test]
+    fn a_call_of_format_18_is_pinned_to_the_secret_that_its_gateway_had() {
+        assert_eq!(key_sent("first", "first").as_deref(), Some("first"));
+        assert_eq!(key_sent("first ", "first ").as_deref(), Some("first"));
+        assert_eq!(
+            key_sent("first", "account=a address=http://old key=second replaces=first").as_deref(),
+            Some("second")
+        );
+        assert_eq!(key_sent("first", "second"), None);
+        assert_eq!(key_sent("first", "address=http://new key=first"), None);
     }
 }

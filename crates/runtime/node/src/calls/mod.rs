@@ -2,5 +2,6 @@
 
 mod congestion;
 pub mod credentials;
+pub mod secret;
 pub mod services;
 mod unanswered;

@@ -40,6 +40,7 @@ impl Node {
         assert_eq!(config.settings.len(), program.versions().count(), "each version has settings of its own");
         let mut env = Env::new(now, program.schema, config);
         env.credentials = Credentials::new(&env.config, program);
+        env.settings = env.credentials.settings_of_flows(&env.config, program);
         let placed = env.shard_and_index(env.config.node).map(|(shard, _)| shard.role);
         let mut rollback_detector = RollbackDetector::new(env.config.node, env.config.layout.nodes);
         let storage_node = match (&program.part, disk) {

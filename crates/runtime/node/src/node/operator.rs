@@ -56,6 +56,7 @@ impl Node {
             status.serves = Some(gateway.version);
             status.quiescent &= gateway.requests() == 0;
         }
+        status.unpaired_secrets.clone_from(&self.env.credentials.unpaired);
         status.disk_failed = self.disk_failed;
         status.draining = self.is_draining;
         status

@@ -52,6 +52,7 @@ fn keys() -> Keys {
         version: None,
         seed: 0,
         tuning: Tuning { bucket_bits: 2, ..Tuning::default() },
+        bare_addresses: Default::default(),
         trace: false,
     };
     Keys::new(&config, shard)

@@ -58,7 +58,7 @@ pub fn decision_digest(holds: &[(StepId, Verdict)]) -> u64 {
     xxh3_64(&bytes)
 }
 
-/// Stands for a service's secret in a journal. Another function would withhold calls in flight after a change of address.
+/// Stands for a service's key or account in a journal. Another function would withhold every call in flight.
 pub fn secret_digest(seed: u64, service: &str, secret: &str) -> SecretDigest {
     let mut bytes = Vec::new();
     put_varint(&mut bytes, seed);

@@ -56,7 +56,7 @@ pub struct Admission {
     pub key: Bytes,
     pub identity: Bytes,
     pub event: Bytes,
-    /// The secrets that the gateway had, which go with the addresses in `event`. See [`crate::calls::credentials`].
+    /// The accounts that the gateway had, which the workflow is pinned to. See [`crate::calls::credentials`].
     pub secrets: Vec<SecretDigest>,
 }
 

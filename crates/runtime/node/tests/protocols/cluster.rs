@@ -78,6 +78,9 @@ pub struct Cluster {
     roles: Option<Vec<Vec<Vec<NodeId>>>>,
     pub cache_bytes: Option<usize>,
     pub settings: Vec<String>,
+    pub bare_addresses: BTreeMap<String, Vec<String>>,
+    /// The address and the key of each attempt that has had a key.
+    pub keys_sent: Vec<String>,
     pub tune: Option<fn(&mut Tuning)>,
     /// What the nodes of `FLOWS` run, if it is not the usual program.
     pub edited: Option<&'static Program>,
@@ -208,6 +211,7 @@ impl Cluster {
             version: None,
             seed,
             tuning,
+            bare_addresses: self.bare_addresses.clone(),
             trace: false,
         };
         let disk = self.disks.entry(node).or_default().clone();
@@ -509,6 +513,7 @@ impl Cluster {
                 Effect::Call { id, idempotency_key, call } => {
                     self.calls.push(idempotency_key);
                     self.bodies.push(call.body.clone());
+                    self.keys_sent.extend(call.bearer.iter().map(|key| format!("{} {key}", call.url)));
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {

@@ -7,12 +7,16 @@ use crate::program::{ROLES, role, show};
 
 const ADDRESS: usize = 0;
 const SECRET: usize = 1;
+const ALL: [NodeId; 4] = [FLOWS[0], FLOWS[1], FLOWS[2], GATE];
 
+const URL: Setting = Setting { name: "url", check: |_| Ok(()), default: None, reader: Reader::Gateway };
 static SCHEMA: Schema = Schema {
-    authorized_services: &[AuthorizedService {
+    settings: &[URL, Setting { name: "key", reader: Reader::Call, ..URL }],
+    services: &[ExternalService {
         name: "bank",
-        secret: SECRET,
-        base_address: |settings| Some(BaseAddress::Whole(settings[ADDRESS].clone())),
+        secret: Some(SECRET),
+        settings: &[ADDRESS],
+        address: |settings| Some(settings[ADDRESS].clone()),
     }],
     ..*ROLES[1].schema
 };
@@ -26,16 +30,13 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     Ok(Routed { durable: true, flow: Box::pin(async move { show(cx.perform(0, once).await) }) })
 }
 
-/// Answers with the address and the secret of its call.
 fn charge(cx: Cx, event: &[u8]) -> Flow {
-    let (url, secret) = (String::from_utf8_lossy(event).into_owned(), cx.settings()[SECRET].clone());
-    let body = Bytes::from(format!("{url} {secret}").into_bytes());
-    let call =
-        Call { service: "bank", method: "POST", url, bearer: Some(secret), content_type: "", body: body.clone() };
+    let (url, bearer) = (String::from_utf8_lossy(event).into_owned(), Some(cx.settings()[SECRET].clone()));
+    let call = Call { service: "bank", method: "POST", url, bearer, content_type: "", body: Bytes::default() };
     Box::pin(async move {
         cx.perform(1, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status == 200 })
             .await;
-        Ok(Reply { status: 200, body })
+        Ok(Reply { status: 200, body: b"paid"[..].into() })
     })
 }
 
@@ -45,29 +46,109 @@ pub fn restart(cluster: &mut Cluster, nodes: &[NodeId], address: &str, secret: &
     cluster.wait(5 * SECOND);
 }
 
-/// A cluster in which a call to the address `old`, with the secret `first`, has failed, and would now be answered.
-pub fn with_a_call_in_flight() -> Cluster {
+/// A cluster in which a call to the address `old`, with this secret, has failed, and would now be answered.
+fn with_a_call_under(secret: &str) -> Cluster {
     let mut cluster = Cluster::new();
     (cluster.edited, cluster.edited_gateway, cluster.stuck) = (Some(&PAYING), Some(&GATEWAY), Some(""));
-    restart(&mut cluster, &[FLOWS[0], FLOWS[1], FLOWS[2], GATE], "old", "first");
+    restart(&mut cluster, &ALL, "old", secret);
     assert_eq!(cluster.ask("one"), "504");
     cluster.stuck = None;
     cluster.calls.clear();
+    cluster.keys_sent.clear();
     cluster
 }
 
-#[test]
-fn a_call_takes_a_new_secret_to_the_same_address() {
-    let mut cluster = with_a_call_in_flight();
-    restart(&mut cluster, &FLOWS, "old", "second");
-    assert_eq!([cluster.ask("one"), cluster.ask("two")], ["old second"; 2]);
+pub fn with_a_call_in_flight() -> Cluster {
+    with_a_call_under("first")
+}
+
+/// Asks for an answer, and gives each address and key that have been sent since this was last called.
+fn pay(cluster: &mut Cluster, request: &str) -> Vec<String> {
+    assert_eq!(cluster.ask(request), "paid");
+    cluster.keys_sent.dedup();
+    std::mem::take(&mut cluster.keys_sent)
+}
+
+/// Checks that the only call is not sent, and gives what its leader says that it lacks.
+fn withheld(cluster: &mut Cluster, request: &str) -> LackedKey {
+    assert_eq!(cluster.ask(request), "504");
+    cluster.wait(100 * SECOND);
+    assert_eq!(cluster.keys_sent, [""; 0]);
+    let [call] = &cluster.status(cluster.leader(FLOWS)).stuck_calls[..] else { panic!("one call is listed") };
+    assert!(call.withheld);
+    *call.lacks.clone().unwrap()
 }
 
 #[test]
-fn a_call_keeps_its_address_while_the_secret_is_the_same() {
-    let mut cluster = with_a_call_in_flight();
-    restart(&mut cluster, &FLOWS, "new", "first");
-    assert_eq!([cluster.ask("one"), cluster.ask("two")], ["old first"; 2]);
+fn a_call_takes_a_new_key_of_its_account() {
+    let mut cluster = with_a_call_under("account=shop address=old key=first");
+    restart(&mut cluster, &FLOWS, "old", "account=shop address=old key=second");
+    assert_eq!([pay(&mut cluster, "one"), pay(&mut cluster, "two")], [["old second"]; 2]);
+}
+
+#[test]
+fn a_bare_key_that_has_changed_is_withheld_until_it_is_said_to_replace_the_old_one() {
+    for by_pin in [false, true] {
+        let mut cluster = with_a_call_in_flight();
+        restart(&mut cluster, &ALL, "old", "second");
+        let LackedKey { setting, pin, has_account, .. } = withheld(&mut cluster, "one");
+        assert!(setting == "key" && !has_account);
+        let replaced = if by_pin { &pin } else { "first" };
+        restart(&mut cluster, &FLOWS, "old", &format!("address=old key=second replaces={replaced}"));
+        assert_eq!(pay(&mut cluster, "one"), ["old second"]);
+    }
+}
+
+#[test]
+fn naming_the_account_of_a_bare_key_holds_up_no_call_whichever_node_is_first() {
+    for first in [&[GATE][..], &FLOWS] {
+        let mut cluster = with_a_call_in_flight();
+        restart(&mut cluster, first, "old", "account=shop address=old key=first");
+        assert_eq!([pay(&mut cluster, "one"), pay(&mut cluster, "two")], [["old first"]; 2]);
+    }
+}
+
+#[test]
+fn old_calls_finish_under_their_account_while_new_ones_use_another() {
+    for address in ["old", "new"] {
+        let mut cluster = with_a_call_under("account=a address=old key=first");
+        let secret = format!("account=b address={address} key=second\naccount=a address=old key=first");
+        restart(&mut cluster, &ALL, address, &secret);
+        assert_eq!(pay(&mut cluster, "one"), ["old first"]);
+        assert_eq!(pay(&mut cluster, "two"), [format!("{address} second")]);
+    }
+}
+
+#[test]
+fn leaders_with_different_accounts_never_send_one_call_under_both() {
+    for (first, second) in
+        [("first", "second"), ("account=a address=old key=first", "account=b address=old key=second")]
+    {
+        let mut cluster = with_a_call_under(first);
+        cluster.stuck = Some("");
+        for node in ALL {
+            restart(&mut cluster, &[node], "old", second);
+            assert_eq!(cluster.ask("one"), "504");
+        }
+        assert!(cluster.keys_sent.drain(..).all(|sent| sent == "old first"));
+        assert!(!withheld(&mut cluster, "one").has_account);
+    }
+}
+
+#[test]
+fn a_call_keeps_its_address_if_its_key_is_still_for_that() {
+    let mut cluster = with_a_call_under("address=old key=first");
+    restart(&mut cluster, &ALL, "new", "address=new key=first");
+    assert!(withheld(&mut cluster, "one").has_account);
+    restart(&mut cluster, &FLOWS, "new", "address=new address=old key=first");
+    assert_eq!([pay(&mut cluster, "one"), pay(&mut cluster, "two")], [["old first"], ["new first"]]);
+}
+
+#[test]
+fn a_key_is_withheld_from_the_old_address_although_its_account_has_the_old_name() {
+    let mut cluster = with_a_call_under("account=shop address=old key=first");
+    restart(&mut cluster, &ALL, "new", "account=shop address=new key=second");
+    assert_eq!(withheld(&mut cluster, "one").origin, "old");
 }
 
 #[test]
@@ -85,24 +166,36 @@ fn a_new_secret_is_withheld_from_the_old_address_and_the_call_is_listed() {
     cluster.resolve_by_hand(leader, second.workflow, second.idempotency_key);
     assert_ne!(cluster.ask("admitted from the old gateway"), "504");
     restart(&mut cluster, &FLOWS, "new", "first");
-    assert_eq!(cluster.ask("one"), "old first");
+    assert_eq!(pay(&mut cluster, "one"), ["old first"]);
 }
 
 #[test]
 fn an_old_secret_is_withheld_from_the_new_address_until_the_leader_has_the_new_one() {
     let mut cluster = with_a_call_in_flight();
+    assert_eq!(pay(&mut cluster, "one"), ["old first"]);
     restart(&mut cluster, &[GATE], "new", "second");
-    assert_eq!(cluster.ask("two"), "504");
+    withheld(&mut cluster, "two");
     restart(&mut cluster, &FLOWS, "new", "second");
-    assert_eq!(cluster.ask("two"), "new second");
+    assert_eq!(pay(&mut cluster, "two"), ["new second"]);
 }
 
-// Expected to fail: see "Known issues" in the README. Until the second restart, this is the same as the first test.
 #[test]
-#[should_panic(expected = "the old provider was sent the new one's secret")]
 fn a_new_providers_secret_is_withheld_from_the_old_one_when_its_address_comes_in_a_later_restart() {
     let mut cluster = with_a_call_in_flight();
     restart(&mut cluster, &FLOWS, "old", "second");
     restart(&mut cluster, &FLOWS, "new", "second");
-    assert_ne!(cluster.ask("one"), "old second", "the old provider was sent the new one's secret");
+    withheld(&mut cluster, "one");
+}
+
+#[test]
+fn a_bare_key_goes_only_where_its_leader_knows_it_to_be_for_whatever_its_gateway_had() {
+    let mut cluster = with_a_call_in_flight();
+    assert_eq!(pay(&mut cluster, "one"), ["old first"]);
+    cluster.bare_addresses.insert("bank".into(), Vec::new());
+    restart(&mut cluster, &ALL, "old", "second");
+    assert_eq!(cluster.status(FLOWS[0]).unpaired_secrets, ["key"]);
+    withheld(&mut cluster, "two");
+    cluster.bare_addresses.insert("bank".into(), vec!["new".into()]);
+    restart(&mut cluster, &ALL, "new", "second");
+    assert!(withheld(&mut cluster, "two").has_account && cluster.status(FLOWS[0]).unpaired_secrets.is_empty());
 }

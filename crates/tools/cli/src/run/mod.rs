@@ -30,7 +30,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let openapi = Box::leak(Box::new(becalm_emit::openapi(loaded.to_emit())));
     let program = Box::leak(Box::new(loaded.program));
-    let settings = becalm_interpret::settings(program, &args.settings.values(program)?)?.leak();
+    let values = becalm_launch::usable(program, &args.settings.values(program)?)?;
+    let settings = becalm_interpret::settings(program, &Vec::from_iter(values))?.leak();
     let events = &*Box::leak(Box::new(events::Events::new(Context { program, settings })));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(args.listen).await;

@@ -29,6 +29,7 @@ mod poll;
 mod reach;
 mod seats;
 mod service;
+mod settings;
 mod several_keys;
 #[cfg(target_os = "linux")]
 mod starting;

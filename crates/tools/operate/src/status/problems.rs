@@ -94,9 +94,14 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A leader lacks a version that a gateway or a front serves",
             "Give every node a build that has it, or `serve` one that all have. The manual upgrades in two passes.",
         ),
+        "unpaired_secrets" => (
+            "A service's secret has changed without its address, or the reverse, so new calls are withheld",
+            "The node's log names it. Undo the change, or write the secret as `account=NAME address=URL key=KEY`, with \
+             `replaces=OLD_KEY` if the account is the same, and restart the nodes.",
+        ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Fix the external service. For one that is withheld or no longer retried, find out its fate, and that of any \
+            "Fix the external service, or the secret of one that is withheld. For one that is no longer retried, find out its fate, and that of any \
              calls that are named with it, and use `becalm resolve`.",
         ),
         _ => unreachable!("`{name}` has no advice"),
@@ -132,6 +137,7 @@ mod tests {
             seconds: 61,
             expired: false,
             withheld: false,
+            lacks: None,
             forgotten_calls,
             may_have_been_decided,
             may_be_in_flight: false,
@@ -149,6 +155,7 @@ mod tests {
             (Status { workflows_unexamined: true, ..well() }, "passes by itself"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
             (Status { unreachable_shards: 1, ..well() }, "mend the network"),
+            (Status { unpaired_secrets: vec!["key".into()], ..well() }, "replaces=OLD_KEY"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { forgotten_takes: vec![1], ..well() }, "whether they were sold"),

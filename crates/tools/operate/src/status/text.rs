@@ -3,6 +3,7 @@
 use std::fmt::{Display, Formatter, Result};
 
 use becalm_cluster::HUB;
+use becalm_node::LackedKey;
 
 use super::{Node, Numbers, Problem, Report, Shard, State, Stuck, WrongClock};
 
@@ -177,14 +178,29 @@ fn describe_call(Stuck { node, call }: &Stuck) -> String {
             "no longer retried, since a forced recovery may have forgotten a `resolve` or a `cancel`"
         }
         (true, _) => "no longer retried",
-        (_, true) => "withheld, since both its address and its secret differ from this node's",
+        (_, true) => "withheld",
         _ => "still retried",
     };
     let others = match &call.forgotten_calls[..] {
         [] => String::new(),
         keys => format!("; a forced recovery may have forgotten its request's calls {}", keys.join(", ")),
     };
-    format!("{} at {node} for {} s, {fate}{others}", call.idempotency_key, call.seconds)
+    let lacked = call.lacks.iter().map(|key| format!("; {}", describe_lacked_key(key))).collect::<String>();
+    format!("{} at {node} for {} s, {fate}{lacked}{others}", call.idempotency_key, call.seconds)
+}
+
+/// Says why a call is withheld, and what to do.
+pub fn describe_lacked_key(LackedKey { setting, pin, origin, has_account }: &LackedKey) -> String {
+    match has_account {
+        true => format!(
+            "the key in `{setting}` is not known to be for its address at {origin}. If it is, give the key's line an \
+             `address=` for that, and restart the replicas"
+        ),
+        false => format!(
+            "`{setting}` has no key for the account that it began under, at {origin}. Give that account a line, or add \
+             `replaces={pin}` to a line that is of the same account, and restart the replicas"
+        ),
+    }
 }
 
 /// Writes a list, and under it what to do, unless the list is empty.

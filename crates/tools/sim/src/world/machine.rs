@@ -142,6 +142,7 @@ impl World<'_> {
             version: Some(scenario.variant.served(release).schema.version),
             seed: random.seed(),
             tuning: scenario.tuning.clone(),
+            bare_addresses: Default::default(),
             trace: true,
         };
         let machine = &mut self.machines[id as usize];

@@ -22,7 +22,8 @@ use crate::leader::{Context, Numbers};
 use crate::sim_hooks::{Bug, covered, planted};
 pub use crate::stored::frozen::{hex, idempotency_key};
 use crate::{
-    ATTEMPT_LIMIT, Call, CallId, Effect, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
+    ATTEMPT_LIMIT, Call, CallId, Effect, LackedKey, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time,
+    WorkflowId,
 };
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
@@ -46,8 +47,8 @@ pub struct Calling {
     /// The readings that this leader had when it last asked for a ReadIndex round.
     pub asked: ClockReadings,
     pub retry_for: Micros,
-    /// Whether this node makes no attempt, because its secret may not be meant for the call's address.
-    pub is_withheld: bool,
+    /// Why this node makes no attempt, if it has no key for the call's account and address.
+    pub lacks: Option<Box<LackedKey>>,
     /// Whether no attempt is made, because the workflow is halted, or has lost a hold in a forced recovery.
     pub is_left_to_operator: bool,
     pub attempt: Attempt,
@@ -95,10 +96,10 @@ impl Workflow {
     /// Puts the pending call together from its intent and from `op`, which the body asks for. `None` if no call is pending.
     pub(super) fn calling(&self, env: &Env, shared: &SchedulerState, op: Op, attempt: Attempt) -> Option<Calling> {
         let Some((step, Intent::Call { since })) = self.obligations.pending else { return None };
-        let Op::Call { call, retry_seconds, resolves } = op else { return None };
+        let Op::Call { mut call, retry_seconds, resolves } = op else { return None };
         let request = Name::request_of(&self.name);
         let key_of = |step| idempotency_key(&env.config.cluster, env.config.layout.seed, request, step);
-        let is_withheld = !env.credentials.may_send(&call, &self.secrets);
+        let lacks = env.credentials.authorize(&mut call, &self.secrets).err();
         let may_have_been_decided = self.may_have_forgotten_decisions(shared);
         Some(Calling {
             call: *call,
@@ -111,7 +112,7 @@ impl Workflow {
             since,
             asked: since,
             retry_for: retry_seconds.saturating_mul(SECOND),
-            is_withheld,
+            lacks,
             // A suspended workflow is listed before a look has halted it.
             is_left_to_operator: self.obligations.is_halted
                 || may_have_been_decided
@@ -191,7 +192,7 @@ impl Workflow {
             calling.attempt = Attempt::Sent;
         } else if calling.is_left_to_operator {
             self.back_off(env, shared);
-        } else if calling.is_withheld {
+        } else if calling.lacks.is_some() {
             covered("secret withheld");
             self.back_off(env, shared);
         } else if !needs_no_round && calling.is_expired(env, env.now) {
@@ -344,13 +345,14 @@ impl Calling {
         }
         let (age, expired) =
             (env.clocks.latest(now).agreed_age(&self.since), self.is_left_to_operator || self.is_expired(env, now));
-        let (seconds, withheld) = (age / SECOND, self.is_withheld);
+        let (seconds, withheld) = (age / SECOND, self.lacks.is_some());
         let stuck = || StuckCall {
             workflow,
             idempotency_key: self.key.clone(),
             seconds,
             expired,
             withheld,
+            lacks: self.lacks.clone(),
             forgotten_calls: self.forgotten_calls.clone(),
             may_have_been_decided: self.may_have_been_decided,
             may_be_in_flight: self.may_be_in_flight(env),

@@ -1,0 +1,32 @@
+//! What can be known of a service's address from the settings alone.
+
+use std::collections::BTreeSet;
+
+use crate::{Expr, ExprKind, Program, Service, SettingId, Type};
+
+impl Service {
+    /// The address, with `x` in place of each part that a parameter has a say in. None of those is in the host.
+    pub fn sample_address(&self) -> Expr {
+        let parts = if let ExprKind::Format(parts) = &self.url.kind { parts } else { std::slice::from_ref(&self.url) };
+        let sample = |part: &Expr| match part.variables().next() {
+            Some(_) => Expr { kind: ExprKind::Text("x".into()), ty: Type::Text(None), span: part.span },
+            None => part.clone(),
+        };
+        Expr { kind: ExprKind::Format(parts.iter().map(sample).collect()), ..self.url.clone() }
+    }
+
+    /// The settings that [`Service::sample_address`] reads, also through functions.
+    pub fn settings_of_address(&self, program: &Program) -> BTreeSet<SettingId> {
+        let address = self.sample_address();
+        let (mut settings, mut functions, mut unread) = (BTreeSet::new(), BTreeSet::new(), vec![&address]);
+        while let Some(expr) = unread.pop() {
+            match expr.kind {
+                ExprKind::Setting(id) => _ = settings.insert(id),
+                ExprKind::Call(id, _) if functions.insert(id) => unread.push(&program.functions[id].body),
+                _ => {}
+            }
+            unread.extend(expr.children());
+        }
+        settings
+    }
+}

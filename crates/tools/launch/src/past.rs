@@ -1,0 +1,128 @@
+//! What a folder's data was last used with, which `up` keeps until it is told otherwise.
+//!
+//! The values are in the cluster file. Beside it, `up.toml` says which of them nobody gave, and may be chosen afresh.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use becalm_cluster::Cluster;
+use becalm_ir::Program;
+use serde::{Deserialize, Serialize};
+
+use crate::demo::{Demo, StubService};
+use crate::files;
+use crate::layout::FIRST_PORT;
+use crate::settings::generated_file;
+use crate::usable::Values;
+
+const FILE: &str = "up.toml";
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Record {
+    /// The last `--listen`.
+    pub listen: Option<SocketAddr>,
+    /// The services for which stubs have stood in. The data has been used with the real provider of every other one.
+    pub stand_ins: BTreeSet<String>,
+    /// The values that came from `becalm.toml` or a stub service, or were made up.
+    pub offered: Values,
+    /// The values that were given for settings that the program has since lost, for when that edit is undone.
+    pub set_aside: Values,
+}
+
+#[derive(Default)]
+pub struct Past {
+    /// The value of every setting at the last start.
+    pub used: Values,
+    /// `None` for a new folder.
+    record: Option<Record>,
+}
+
+impl Past {
+    /// `before` is the folder's cluster file. A value that is `given` now need not be readable from there.
+    pub fn recall(
+        dir: &Path,
+        before: Option<&Cluster>,
+        program: &Program,
+        demo: &Demo,
+        given: &Values,
+    ) -> Result<Past> {
+        let Some(before) = before else { return Ok(Past::default()) };
+        let mut used = Values::new();
+        for (name, value) in &before.settings {
+            match value.read() {
+                Ok(value) => _ = used.insert(name.clone(), value),
+                Err(_) if given.contains_key(name) => {}
+                Err(problem) => return Err(anyhow!("setting `{name}` {problem}: give it again")),
+            }
+        }
+        let record = match std::fs::read_to_string(dir.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Record::infer(dir, before, program, demo, &used),
+            // The parser's own message could quote a secret.
+            text => toml::from_str(&text?).ok().with_context(|| format!("{} is damaged", dir.join(FILE).display()))?,
+        };
+        Ok(Past { used, record: Some(record) })
+    }
+
+    /// The values that an earlier command line gave, or an edit of the cluster file.
+    pub fn remembered(&self) -> Values {
+        let Some(record) = &self.record else { return Values::new() };
+        let given = self.used.iter().filter(|&(name, value)| record.offered.get(name) != Some(value));
+        record.set_aside.iter().chain(given).map(|(name, value)| (name.clone(), value.clone())).collect()
+    }
+
+    pub fn listen(&self) -> Option<SocketAddr> {
+        self.record.as_ref()?.listen
+    }
+
+    /// A stub would confirm what no provider has done, so it stands in only where one always has.
+    pub fn allow(&self, stub: &StubService, program: &Program) -> Result<()> {
+        let Some(record) = &self.record else { return Ok(()) };
+        for service in stub.services(program) {
+            ensure!(
+                record.stand_ins.contains(service),
+                "this folder has data that was used with a real `{service}`, so `{}` cannot stand in for that: give \
+                 --set {}=..., or use another --dir",
+                stub.name,
+                stub.stands_in_for
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Record {
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        files::write_durably(&dir.join(FILE), toml::to_string(self)?.as_bytes(), files::PRIVATE)
+    }
+
+    /// Release 0.1.0 kept no record. A value is taken to have been given, unless it is what `up` would have offered.
+    fn infer(dir: &Path, before: &Cluster, program: &Program, demo: &Demo, used: &Values) -> Record {
+        let mut record = Record { offered: demo.values(), ..Record::default() };
+        let generated = |name: &String| Some((name.clone(), std::fs::read_to_string(generated_file(dir, name)).ok()?));
+        record.offered.extend(demo.generate.iter().filter_map(generated));
+        for stub in &demo.stubs {
+            let Some(address) = stub_address(stub, before, used) else { continue };
+            if dir.join("logs").join(format!("{}.log", stub.name)).exists() {
+                record.offered.extend(stub.settings_at(address));
+                record.stand_ins.extend(stub.services(program).map(str::to_owned));
+            }
+        }
+        record
+    }
+}
+
+/// Where a stub listened, if the value that it stands in for has an address that `up` would have handed out: one of the
+/// first ports of a host in the block that the cluster's first node is in.
+fn stub_address(stub: &StubService, cluster: &Cluster, used: &Values) -> Option<SocketAddr> {
+    let (start, end) = stub.settings.get(&stub.stands_in_for)?.split_once("{address}")?;
+    let address: SocketAddr = used.get(&stub.stands_in_for)?.strip_prefix(start)?.strip_suffix(end)?.parse().ok()?;
+    let (IpAddr::V4(host), IpAddr::V4(first)) = (address.ip(), cluster.machines.first()?.address.parse().ok()?) else {
+        return None;
+    };
+    let is_ours = host.octets()[..3] == first.octets()[..3] && (FIRST_PORT..FIRST_PORT + 100).contains(&address.port());
+    is_ours.then_some(address)
+}
