@@ -18,7 +18,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 7 | [Workflows passed a limit without bound](07-workflows-pass-a-limit.md) | Fixed |
 | 8 | [A paid cart could never be read](08-a-paid-cart-could-never-be-read.md) | Fixed |
 | 9 | [One HTTP/2 connection takes unbounded memory](09-http2-connection-takes-all-memory.md) | Fixed |
-| 10 | [A provider's new secret was sent to its old address](10-new-secret-sent-to-old-address.md) | **Partly open** |
+| 10 | [A provider's new secret was sent to its old address](10-new-secret-sent-to-old-address.md) | Fixed |
 | 11 | [Dots beside a parameter sent a call to the parent path](11-dots-beside-a-parameter.md) | Fixed |
 | 12 | [With no mark, a delay decided an answer and stored state](12-unmarked-unavailable-arm.md) | Fixed |
 | 13 | [One runtime error stopped a key's rule for ever](13-runtime-error-stops-a-rule.md) | Fixed |
@@ -191,3 +191,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
 | 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
 | 342 | [`cancel` abandoned a workflow that had paid since it was listed](342-cancel-ends-what-was-not-listed.md) | Fixed |
+| 360 | [A secret of another account paid again](360-secret-of-another-account-pays-again.md) | Fixed |
+| 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
+| 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
+| 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |

@@ -15,7 +15,7 @@ from clocks import Clock, compile_preload
 from cluster import ROLES
 from faults import Faults
 from programs import MARGIN, RETRY_FOR
-from provider import NEW_KEY
+from provider import KEY, NEW_KEY
 
 DAY = 86400
 WRONG_CLOCKS = {
@@ -75,14 +75,16 @@ class Operations(Faults):
     def new_settings(self):
         """Another secret for the provider, and then another address. What one address knows of a key, the other does not.
 
-        Both take either secret. Calls in flight would be withheld if both were changed at once."""
+        Both take either secret. The steps are the manual's, so the account is given a name before its key is rotated."""
         c, file = self.cluster, self.cluster.folder / "cluster.toml"
         c.wanted += ["calls at the new address", "calls with the new secret", "calls that kept their address"]
+        secret, (old, new) = c.folder / "secrets/payments_key", self.provider.urls
+        secret.write_text(f"account=audit address={old} key={KEY}")
+        self.roll("a named account")
         self.provider.withhold(0.05, inf)
         time.sleep(3)
-        (c.folder / "secrets/payments_key").write_text(NEW_KEY)
+        secret.write_text(f"account=audit address={old} address={new} key={NEW_KEY} replaces={KEY}")
         self.roll("a new secret")
-        # A call that began under the old secret must end before its address is changed too.
         with c.change("the new secret everywhere", 25, only_a_delay=True):
             self.provider.release()
         self.provider.withhold(0.05, inf)
