@@ -7,8 +7,8 @@ the other's key ([10](bugs/10-new-secret-sent-to-old-address.md)).
 
 ## The rule
 1. A secret's text may name accounts, with a key and addresses for each.
-2. A gateway sends, for each service, digests of its present key and of that account's name. They are journalled with the admission.
-3. A leader sends a call only with a key whose line matches one of those two digests, and whose addresses cover the call's. The key's digest is tried first.
+2. A gateway sends, for each service, digests of its present key, of that account's name, and of the base of its address. They are journalled with the admission.
+3. A leader sends a call only with a key whose line matches one of the first two digests, and has an address that covers the call's and names that base. The key's digest is tried first.
 4. A bare key's addresses are those that the replica has seen it with. A new pair is learnt only if both its key and its address are new.
 
 All attempts, by all leaders, are then under keys that the operator has declared to be one account, since the pin is committed before the first and never changes.
@@ -16,7 +16,7 @@ All attempts, by all leaders, are then under keys that the operator has declared
 ## Options
 | Option | Why it was or was not chosen |
 | --- | --- |
-| Pin at admission, in the digests that the journal already had | **Chosen.** No stored type changes, and journals of format 18 turn out to have a pin already: their gateway's key. It costs 8 more bytes in each admission for each service with a secret, and saves a SHA-256 at a call whose address has changed. Speed was not measured. |
+| Pin at admission, in the digests that the journal already had | **Chosen.** No stored type changes, and journals of format 18 turn out to have a pin already: their gateway's key. It costs 16 more bytes in each admission for each service with a secret, and saves a SHA-256 at a call whose address has changed. Speed was not measured. |
 | Pin a bare key in the first call's intent, by its leader's digest | It would spare workflows that have not called yet. But it needs a new journal entry and a second rule, and those workflows have their gateway's address anyway. One `replaces=` frees both kinds. |
 | Pin only the account's name | Naming the account of a bare key would withhold calls in the middle of the rolling restart, whichever of gateway and leader came first. |
 | Put the binding in the cluster file | It does not follow the secret's file when that is overwritten first, and older cluster files have none. |
@@ -26,6 +26,8 @@ All attempts, by all leaders, are then under keys that the operator has declared
 
 An earlier review had rejected remembered pairs, because an edit of the program changes a service's address. So a pair has only the address's *base*: its origin, and as much of its path as a setting gives.
 For the same reason a line must name at least that base. Two providers behind one proxy differ only in their paths, and a line for the bare host would cover both.
+The first version checked that only at the start, and the leader compared prefixes. A reproduction on real processes showed the hole: a gateway with a bare key remembers nothing, so it
+admitted a call for the new path under the old key. Hence the third digest.
 
 ## What is left
 - A replica with a new disk, or at its first start after format 18, takes a bare secret to be for its present address.

@@ -14,4 +14,4 @@ A workflow is [pinned to its gateway's account](../pinned-accounts.md). A leader
 `protocols/secrets.rs`, and `a_call_is_withheld_from_another_account_and_the_operator_is_told_what_to_do` on real processes.
 
 ## Cost
-Eight more bytes in each admission, for each service with a secret. A bare key can no longer be rotated by overwriting it: the secret must name its account, or the key that it replaces.
+Sixteen more bytes in each admission, for each service with a secret. A bare key can no longer be rotated by overwriting it: the secret must name its account, or the key that it replaces.

@@ -2,7 +2,7 @@
 //! address that it is not for.
 //!
 //! A gateway *pins* each workflow to the account that it has for each service, by sending digests of that account's key
-//! and name. They are journalled with the admission, so every leader reads the same ones. A leader sends the key that
+//! and name, and of its address's [base](base_of). They are journalled with the admission, so every leader reads the same ones. A leader sends the key that
 //! its own [`Secret`] has for that account, if that is for the call's address. Otherwise the call is *withheld*.
 
 use std::rc::Rc;
@@ -17,8 +17,8 @@ use crate::{Call, Config, LackedKey, Program, Settings};
 pub struct Credentials {
     /// One for each service that has a secret. No edit can change which those are, or their order.
     keyrings: Vec<Keyring>,
-    /// What a gateway sends with every event for a workflow: the digest of its key for each of those services, and then
-    /// that of each account's name. Journals of format 18 have only the first half.
+    /// What a gateway sends with every event for a workflow: the digest of its key for each of those services, then that
+    /// of each account's name, and then that of each address's base. Journals of format 18 have only the keys.
     pub digests: Vec<SecretDigest>,
     /// The bare secrets that are not known to be for their services' present addresses.
     pub unpaired: Vec<String>,
@@ -38,13 +38,19 @@ struct Key {
     /// The digests that stand for its account.
     pins: Vec<SecretDigest>,
     /// Where it may be sent. `None` leaves that to the gateway that had the same key.
-    addresses: Option<Vec<String>>,
+    addresses: Option<Vec<Address>>,
+}
+
+struct Address {
+    text: String,
+    /// The digest of each base that it names: its origin, with each number of the segments of its path.
+    bases: Vec<SecretDigest>,
 }
 
 impl Credentials {
     pub fn new(config: &Config, program: &Program) -> Credentials {
         let is_served = |it: &Program| config.version.is_none_or(|version| version == it.schema.version);
-        let (mut credentials, mut names) = (Credentials::default(), Vec::new());
+        let (mut credentials, mut names, mut bases) = (Credentials::default(), Vec::new(), Vec::new());
         let Some((served, settings)) = program.versions().zip(&config.settings).find(|it| is_served(it.0)) else {
             return credentials;
         };
@@ -58,6 +64,7 @@ impl Credentials {
             let present = secret.account_for(&url, base).expect("settings are checked at start-up");
             credentials.digests.push(digest(&present.key));
             names.push(digest(present.name.as_ref().unwrap_or(&present.key)));
+            bases.push(digest(&base.to_ascii_lowercase()));
 
             let (is_bare, paired) = (secret.is_bare(), config.bare_addresses.get(service.name));
             if is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
@@ -66,7 +73,7 @@ impl Credentials {
             let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, paired, digest));
             credentials.keyrings.push(Keyring { service: service.name, setting, present, is_bare, keys });
         }
-        credentials.digests.extend(names);
+        credentials.digests.extend(names.into_iter().chain(bases));
         credentials
     }
 
@@ -86,13 +93,16 @@ impl Credentials {
     /// lacks, and leaves the call with no key.
     pub fn authorize(&self, call: &mut Call, pinned: &[SecretDigest]) -> Result<(), Box<LackedKey>> {
         let Some(at) = self.keyrings.iter().position(|it| it.service == call.service) else { return Ok(()) };
-        let (keyring, by_key, by_name) = (&self.keyrings[at], pinned.get(at), pinned.get(self.keyrings.len() + at));
+        let [by_key, by_name, base] = [0, 1, 2].map(|part| pinned.get(part * self.keyrings.len() + at));
+        let keyring = &self.keyrings[at];
         // The very key that the gateway had says more than a name, which an operator may have given to another since.
         let find = |pin| keyring.keys.iter().find(|key| key.pins.contains(pin));
         let key = by_key.and_then(find).or_else(|| by_name.and_then(find));
         // No node remembered addresses in format 18, so all that is known is that a gateway had the two together.
         let is_paired_by_gateway = by_name.is_none() && keyring.is_bare;
-        let is_for = |addresses: &Vec<String>| addresses.iter().any(|it| is_under(&call.url, it));
+        let names_base =
+            |it: &Address| is_under(&call.url, &it.text) && base.is_none_or(|base| it.bases.contains(base));
+        let is_for = |addresses: &Vec<Address>| addresses.iter().any(names_base);
         if let Some(key) = key.filter(|key| is_paired_by_gateway || key.addresses.as_ref().is_none_or(is_for)) {
             call.bearer.get_or_insert_default().clone_from(&key.text);
             return Ok(());
@@ -115,13 +125,19 @@ impl Key {
         paired: Option<&Vec<String>>,
         digest: impl Fn(&str) -> SecretDigest,
     ) -> Vec<Key> {
+        let address = |text: &String| {
+            let ends = (origin_of(text).len()..=text.len())
+                .filter(|&end| matches!(text.as_bytes().get(end), None | Some(b'/' | b'?')));
+            Address { text: text.clone(), bases: ends.map(|end| digest(&text[..end].to_ascii_lowercase())).collect() }
+        };
         let key = |account: &Account| {
+            let addresses = if secret.is_bare() { paired } else { Some(&account.addresses) };
             // Format 18 has the digest of a bare secret with any blanks around it.
             let digests = account.aliases().chain(secret.is_bare().then_some(text)).map(&digest);
             Key {
                 text: account.key.clone(),
                 pins: digests.chain(account.replaces.iter().filter_map(|word| parse_pin(word))).collect(),
-                addresses: if secret.is_bare() { paired.cloned() } else { Some(account.addresses.clone()) },
+                addresses: addresses.map(|addresses| addresses.iter().map(address).collect()),
             }
         };
         secret.accounts.iter().map(key).collect()

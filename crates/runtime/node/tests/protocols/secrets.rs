@@ -199,3 +199,17 @@ fn a_bare_key_goes_only_where_its_leader_knows_it_to_be_for_whatever_its_gateway
     restart(&mut cluster, &ALL, "new", "second");
     assert!(withheld(&mut cluster, "two").has_account && cluster.status(FLOWS[0]).unpaired_secrets.is_empty());
 }
+
+#[test]
+fn a_key_for_a_host_is_withheld_from_another_providers_path_at_that_host() {
+    for leaders in ["first", "address=old key=first"] {
+        let mut cluster = with_a_call_in_flight();
+        assert_eq!(pay(&mut cluster, "one"), ["old first"]);
+        cluster.bare_addresses.insert("bank".into(), vec!["old".into()]);
+        restart(&mut cluster, &FLOWS, "old", leaders);
+        restart(&mut cluster, &[GATE], "old/other", "first");
+        assert!(withheld(&mut cluster, "two").has_account);
+        restart(&mut cluster, &FLOWS, "old", "address=old address=old/other/ key=first");
+        assert_eq!(pay(&mut cluster, "two"), ["old/other first"]);
+    }
+}
