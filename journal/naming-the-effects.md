@@ -27,3 +27,10 @@ A journal that had begun to release its holds at a fault has `Began(CLEANUP_STEP
 
 ## What it leaves
 A workflow from before a forced recovery that has no effect in its journal, and then has a runtime error, is still told 422. So it is told any `error` of its program.
+
+## A wrong guess
+The simulated operator first tried a plain `cancel` and then abandoned the workflow. The planted `CancelIgnoresChanges` then went uncaught in 20,000 seeds, because a second command replaces one that is still waiting. It now gives them in the other order.
+
+## On real processes
+The release of format 18 was stopped with one transfer releasing its debit after a fault, and one after a cancellation. The next build answered them with 422 and 409, and released both.
+Then 9,110 transfers ran among ten accounts while ten nodes were killed in turn. 30 divided by zero after their credit, and were abandoned with `--commit 1`. Those were told 500, all others 200, and the accounts' sum was unchanged.

@@ -33,6 +33,21 @@ fn openapi_tells_a_lower_bound_from_a_final_answer() {
     assert_eq!(bounds, [true, false]);
 }
 
+#[test]
+fn openapi_lists_the_answers_of_a_request_that_can_stop_half_way() {
+    let text = r#"role Poll by poll: Text, replicas 3
+        state voters at Poll: Set<Text>
+        request turnout(poll: Text) = GET "/polls/{poll}"
+        request vote(poll: Text, voter: Text) = PUT "/polls/{poll}"
+        request enrol(poll: Text, voter: Text) = POST "/polls/{poll}"
+        turnout |> read voters[poll] as all |> reply so far count(all)
+        vote |> merge voter into voters[poll] |> reply {}
+        enrol |> once voter at Poll[poll] |> merge voter into voters[poll] |> reply {}"#;
+    let routes = &with_source("poll", text, becalm_emit::openapi)["paths"]["/polls/{poll}"];
+    let described = ["get", "put", "post"].map(|method| routes[method]["responses"]["500"]["description"].as_str());
+    assert_eq!(described, [None, Some("partly_done"), Some("abandoned, or partly_done")]);
+}
+
 /// Has 24,000 alphabets in one route, each of which takes work to make.
 fn widest() -> String {
     let variants: String = (0..200).map(|index| format!("v{index}(Text(1..9, \" -~\")),")).collect();

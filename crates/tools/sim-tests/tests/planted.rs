@@ -37,7 +37,7 @@ fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u6
 fn every_bug_planted_in_the_runtime_is_caught() {
     let (quillmart, reach, ledger) = (programs::quillmart(), programs::pinned_reach(), programs::ledger());
     let (several_keys, shop) = (programs::several_keys(), programs::shop());
-    let (late_faults, half_done) = (programs::late_faults(), programs::half_done());
+    let late_faults = programs::late_faults();
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
@@ -58,7 +58,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::LeaderReadUnconfirmed | Bug::LeaderReadJoinsRoundInFlight => &ledger,
             Bug::RetryByOwnClock | Bug::AnyVersionWillDo => &shop,
             Bug::ErrorAnsweredAfterCall | Bug::ErrorReleasesAfterCall => &late_faults,
-            Bug::ErrorRefusesAfterChange | Bug::CancelIgnoresChanges => &half_done,
+            // These have a test of their own, which names the promise that each breaks.
+            Bug::ErrorRefusesAfterChange | Bug::CancelIgnoresChanges => continue,
             // Too few seeds show these, so the runtime's own tests script them.
             Bug::StaleSnapshotChunk | Bug::JoinedFactsNotSaved => continue,
             Bug::CallStartNotedLate | Bug::LowestAgeBelieved => continue,
@@ -104,6 +105,24 @@ fn a_key_that_holds_more_than_its_bound_is_caught() {
     let options = Options { push_limits: true, ..Options::default() };
     let violation = caught(&programs::limits(), options, "a key reached its bound", Bug::InheritedMergeIsForced);
     assert_eq!(violation.promise, "a key holds at most its limit for each replica");
+}
+
+#[test]
+fn a_refusal_of_a_workflow_that_has_changed_something_is_caught() {
+    let half_done = programs::half_done();
+    for (bug, promises) in [
+        (
+            Bug::ErrorRefusesAfterChange,
+            &["a fault after an effect is left to an operator", "the same answer as the reference"][..],
+        ),
+        (Bug::CancelIgnoresChanges, &["a workflow that has changed something is never refused"]),
+    ] {
+        let planted = Options { plant: Some(bug), ..Options::default() };
+        let failure = survey(&half_done, 0..300, &planted, programs::cores()).failures.into_iter().next();
+        let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        assert!(promises.contains(&violation.promise), "{bug:?}, seed {seed}: {violation}");
+        assert_eq!(run(&half_done, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
+    }
 }
 
 /// The first 200 seeds must pass with these options, and take `path`. Returns the first failure with the bug.

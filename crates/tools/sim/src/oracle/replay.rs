@@ -161,6 +161,9 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         } else {
             answer
         };
+        if !workflow.committed_by_operator.is_empty() {
+            self.counts.add("workflow: had a take committed by an operator", 1);
+        }
         let unexpected = workflow.unexpected_steps.iter().find(|it| Some(it.step) != waits_at);
         require!(
             unexpected.is_none(),

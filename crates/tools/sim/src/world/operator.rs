@@ -47,20 +47,20 @@ impl World<'_> {
         self.handle(leader, Input::Cancel { workflow: number });
     }
 
-    /// Tries a plain cancellation, and then names the workflow's effects if it has any. Beside a change, the digest decides
-    /// which takes are committed, so that no random number is drawn.
+    /// Names the workflow's effects if it has any, and then tries a plain cancellation, which would replace that if it were
+    /// allowed. Beside a change, the digest decides which takes are committed, so that no random number is drawn.
     fn end_workflow(&mut self, leader: NodeId, listed: WorkflowSummary) {
         let WorkflowSummary { workflow, effects, takes, effects_digest, .. } = listed;
+        if let (Some(effects_digest), Some((shard, _))) = (effects_digest, self.scenario.layout.shard_and_index(leader))
+        {
+            let is_in_doubt = effects.contains(&LastingEffect::Forgotten);
+            self.doubts.note_cancel(Run::Workflow { shard, number: workflow }, is_in_doubt);
+            let has_changed = effects.iter().any(|effect| effect.keys().is_some());
+            let commits =
+                effects_digest.bytes().cycle().take(takes.len()).map(|it| has_changed && it % 2 == 1).collect();
+            self.handle(leader, Input::Abandon { workflow, abandonment: Abandonment { effects_digest, commits } });
+        }
         self.cancel(leader, workflow);
-        let (Some(effects_digest), Some((shard, _))) = (effects_digest, self.scenario.layout.shard_and_index(leader))
-        else {
-            return;
-        };
-        let is_in_doubt = effects.contains(&LastingEffect::Forgotten);
-        self.doubts.note_cancel(Run::Workflow { shard, number: workflow }, is_in_doubt);
-        let has_changed = effects.iter().any(|effect| effect.keys().is_some());
-        let commits = effects_digest.bytes().cycle().take(takes.len()).map(|it| has_changed && it % 2 == 1).collect();
-        self.handle(leader, Input::Abandon { workflow, abandonment: Abandonment { effects_digest, commits } });
     }
 
     fn list(&mut self, node: NodeId) -> Vec<WorkflowSummary> {
