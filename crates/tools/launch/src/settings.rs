@@ -115,6 +115,10 @@ impl Settings {
                      or write the secret as `account=NAME address=URL key=KEY`"
                 );
             }
+            // A bare one that was in the folder may have been put there by hand, so it is left to what the nodes remember.
+            if self.origin(name) == Origin::Remembered {
+                continue;
+            }
             addresses.entry(name.to_owned()).or_default().insert(format!("address={} ", endpoint.base()));
         }
         for (id, setting) in program.settings.iter().enumerate().filter(|(_, it)| it.ty == Type::Secret) {

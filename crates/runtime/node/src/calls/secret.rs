@@ -38,7 +38,7 @@ impl Secret {
             return Ok(Secret { accounts: vec![Account { key: sendable(text)?, ..Account::default() }] });
         }
         let (mut accounts, mut lines_by_word) = (Vec::new(), BTreeMap::new());
-        for (line, number) in text.lines().map(str::trim).zip(1..) {
+        for (line, number) in text.replace("\r\n", "\n").split(['\n', '\r']).map(str::trim).zip(1..) {
             if line.is_empty() || line.starts_with('#') {
                 continue;
             }
@@ -151,7 +151,7 @@ mod tests {
             let secret = Secret::parse(text).unwrap();
             assert!(secret.is_bare() && secret.accounts[0].key == "sk=", "{text:?}");
         }
-        let text = "\u{feff}# live\r\naccount=a address=http://a key=k= replaces=j \r\n\r\nkey=l\taddress=http://b\r\n";
+        let text = "\u{feff}# live\raccount=a address=http://a key=k= replaces=j \r\n\r\nkey=l\taddress=http://b\r\n";
         let secret = Secret::parse(text).unwrap();
         let aliases = Vec::from_iter(secret.accounts.iter().map(|it| Vec::from_iter(it.aliases()).join(" ")));
         assert_eq!(aliases, ["a k= j", "l"]);

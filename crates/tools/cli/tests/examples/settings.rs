@@ -202,4 +202,8 @@ fn a_node_checks_its_settings_and_remembers_which_address_a_bare_key_is_for() {
     process.kill().unwrap();
     let log = refusal(process.wait_with_output().unwrap());
     assert!(status.contains("has changed without its address") && log.contains("`key` or"), "{status}{log}");
+
+    let cluster = shop.up(&[]);
+    assert_eq!(Client(cluster.address).attempt("POST /pay/new").0, 504);
+    assert!(!bank.has_seen("/charges/new", "of-another-provider"));
 }
