@@ -11,6 +11,7 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 | The language | [Its design](language.md) · [the checker](checker.md) · [stream types](stream-types.md) · [lower bounds](so-far.md) · [coming to rest](coming-to-rest.md) · [what it let through](unmarked.md) · [the front end](front-end.md) · [the reference](reference-interpreter.md) · [steps on several keys](several-keys.md) · [a first use](new-user.md) |
 | The compiler | [Emitted code](emitted-code.md) · [the encoding of values](value-encoding.md) · [settings travel with the event](settings.md) · [edits and versions](versions.md) · [ids that outlast edits](lasting-ids.md) · [the budget](budget.md) · [the size of a step](code-size.md) · [the plan](plan.md) · [rewrites](rewrites.md) · [deltas](deltas.md) · [a fault after a call](after-a-call.md) |
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
+| The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [expiry](expiry.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [pinning a call to its account](pinned-accounts.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
