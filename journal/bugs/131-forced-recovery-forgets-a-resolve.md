@@ -1,6 +1,6 @@
 # 131. A forced recovery forgot a `resolve`, and the cart was charged twice
 
-**Part of this is still open.**
+**What was left of this is now closed by [the hold](../the-hold.md),** as far as the operator's records go: the shard waits until paid requests have been barred. The test that was expected to fail follows that procedure, and passes. The rest of this file is as it was before that.
 
 ## How it showed
 It was found by reading the fix of [bug 22](22-forced-recovery-reopens-a-paid-cart.md), and then scripted. A payment was stuck, and its provider had never received it. An operator resolved it as declined, and another checkout bought the cart.

@@ -1,6 +1,6 @@
 # 22. Forced recovery reopened a paid cart
 
-**Part of this is still open.**
+**What was left of this is now closed by [the hold](../the-hold.md),** as far as the operator's records go: the shard waits until paid keys have been marked. The test that was expected to fail follows that procedure, and passes. The rest of this file is as it was before that.
 
 ## How it showed
 A checkout had sealed its cart and been charged when two Checkout disks were lost. The third replica had been down. After `force-recover`, the shard thawed the cart unasked, `status` was healthy, and the next checkout charged it again.

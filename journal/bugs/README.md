@@ -34,7 +34,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 19 | [Forced recovery of five replicas forgot writes that it went on acknowledging](19-forced-recovery-of-five.md) | Fixed |
 | 20 | [A volume from before a forced recovery erased adds that were acknowledged after it](20-old-volume-after-forced-recovery.md) | Fixed |
 | 21 | [A whole shard was rolled back unseen, and a cart was charged twice](21-whole-shard-rolled-back-unseen.md) | Fixed |
-| 22 | [Forced recovery reopened a paid cart](22-forced-recovery-reopens-a-paid-cart.md) | **Partly open** |
+| 22 | [Forced recovery reopened a paid cart](22-forced-recovery-reopens-a-paid-cart.md) | Fixed, as far as the operator reconciles |
 | 23 | [`init` founded a shard that was added to a live cluster's file](23-init-founds-an-added-shard.md) | Fixed |
 | 24 | [A table with the wrong checksum was accepted](24-wrong-table-accepted.md) | Fixed |
 | 25 | [The scrubber found an unreadable block, and only warned](25-unreadable-block-ignored.md) | Fixed |
@@ -114,7 +114,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 115 | [A failed call was not retried while first attempts kept its service busy](115-retries-starve-behind-first-attempts.md) | Fixed |
 | 116 | [A forced recovery from half a snapshot stranded suspended workflows and their locks](116-half-a-snapshot-strands-suspended-workflows.md) | Fixed |
 | 130 | [One client could keep others from their long answers](130-one-client-keeps-the-place-for-long-answers.md) | **Partly open** |
-| 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | **Partly open** |
+| 131 | [A forced recovery forgot a `resolve`, and the cart was charged twice](131-forced-recovery-forgets-a-resolve.md) | Fixed, as far as the operator reconciles |
 | 140 | [A flood of expensive folds kept suspended workflows from being looked at](140-folds-starve-looks.md) | Fixed |
 | 141 | [`cancel` and `resolve` reported success before anything was committed](141-decisions-reported-before-their-commit.md) | Fixed |
 | 142 | [Units that a forced recovery left held were listed nowhere](142-forgotten-takes-are-not-listed.md) | Fixed |
@@ -186,6 +186,8 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 294 | [A replica with a slow disk let new lines into a full cart](294-slow-replica-admits-facts.md) | Fixed |
 | 295 | [`resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow](295-broken-attempt-counts-as-over.md) | Fixed |
 | 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | **Open** |
+| 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
+| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |

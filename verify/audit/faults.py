@@ -369,6 +369,18 @@ class Faults:
         while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
             time.sleep(0.2)
         c.troubles += [f"{name} could not be recovered" for name in survivors]
+        self.resume()
+
+    def resume(self):
+        """The recovered shards must be held. The operator reconciles nothing, so every later check is of what the nodes alone do."""
+        c, deadline = self.cluster, time.monotonic() + 60
+        if not (foundings := {shard["held"] for shard in c.status()["shards"]} - {None}) or c.healthy():
+            return c.troubles.append("no shard is held after a forced recovery, or `status` passes")
+        if c.command("resume", "0" * 16):
+            c.troubles.append("a shard was resumed without its founding being named")
+        while not c.command("resume", *foundings):
+            if time.monotonic() > deadline:
+                return c.troubles.append(f"the foundings {sorted(foundings)} could not be resumed")
 
     def force_recover(self):
         """Two replicas of three are lost. All else has stopped first, so the third lacks nothing, and nothing is excused."""

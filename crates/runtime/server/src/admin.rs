@@ -4,6 +4,7 @@
 
 mod access;
 mod guard;
+mod reconcile;
 
 use std::cell::OnceCell;
 use std::fmt::Write;
@@ -139,6 +140,10 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("POST", "/resolve") => resolve(now, node, body),
         ("POST", "/confirm") => confirm(node.as_deref(), body),
         ("POST", "/found") => found(now, node, body),
+        ("POST", "/resume") => reconcile::resume(now, node, body),
+        ("POST", "/corrections") => reconcile::correct(now, node, body),
+        ("GET", target) if let Some(id) = target.strip_prefix("/findings?of=") => reconcile::findings(node, id),
+        ("POST", "/commit-takes") => reconcile::commit_takes(now, node, body),
         ("POST", "/roll-call") => {
             node.into_iter().for_each(|node| node.call_the_roll(now));
             Response::json(200, &b"{}"[..])

@@ -8,8 +8,9 @@ use std::time::Duration;
 #[derive(clap::Args)]
 #[command(
     after_help = "If volumes are only unmounted, mount them instead: then nothing is lost. This command forgets \
-                        whatever only the missing data had, even if it was acknowledged: a request may run twice, and \
-                        units may be taken twice or stay held. It cannot be undone. See docs/operations/recovery.md."
+                        whatever only the missing data had, even if it was acknowledged, and cannot be undone. The \
+                        shard is then held: it starts no `once` request and gives no take or seal, until you have \
+                        reconciled it and run `becalm resume`. See docs/operations/recovery.md."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -32,9 +33,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (admin, id) = (Admin::new(&cluster, TIMEOUT)?, cluster.node_id(&args.node)?);
     force_recovery(&admin, id, Duration::from_secs(args.wait.into()))?;
     println!(
-        "The shard goes on from {}. `becalm status --ready --wait 600` shows when the others have caught up.\n\
-         Then deal with all that `becalm status` lists, until it has been healthy for a minute. It cannot list all that \
-         was forgotten: see docs/operations/recovery.md.",
+        "The shard goes on from {}, and is held until you run `becalm resume`.\n\
+         `becalm status --ready --wait 600` shows when the others have caught up. Then reconcile it by the steps in \
+         docs/operations/recovery.md, beginning with `becalm reconcile list`.",
         args.node
     );
     Ok(())

@@ -16,7 +16,9 @@ mod load;
 mod new;
 mod optimise;
 mod prepare;
+mod reconcile;
 mod resolve;
+mod resume;
 mod run;
 mod settings;
 mod shape;
@@ -76,6 +78,10 @@ enum Command {
     Resolve(resolve::Args),
     /// Make a shard go on from one replica, after the others have lost their disks
     ForceRecover(force_recover::Args),
+    /// Tell a cluster of the payments and sales that a forced recovery may have forgotten
+    Reconcile(reconcile::Args),
+    /// End the hold that follows a forced recovery, once you have reconciled
+    Resume(resume::Args),
     /// Lay programs out in the standard way
     Fmt(fmt::Args),
     /// Serve an editor, on standard input and output
@@ -104,6 +110,8 @@ fn main() -> ExitCode {
         Command::Cancel(args) => cancel::run(args),
         Command::Resolve(args) => resolve::run(args),
         Command::ForceRecover(args) => force_recover::run(args),
+        Command::Reconcile(args) => reconcile::run(args),
+        Command::Resume(args) => resume::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),
     };

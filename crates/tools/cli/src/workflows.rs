@@ -4,6 +4,7 @@ use crate::cluster::Existing;
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::reconcile::held_shards;
 use becalm_operate::status::describe_lacked_key;
 use becalm_operate::{effects, key};
 use serde_json::{Value, json};
@@ -64,6 +65,10 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     withheld.iter().for_each(|(why, calls)| eprintln!("calls withheld: {calls}. For each, {}.", printable(why)));
+    for held in held_shards(&admin.ask_all()) {
+        let name = &cluster.nodes[held.replicas[0] as usize].name;
+        eprintln!("note: the shard of `{name}` is held until an operator resumes it, and workflows may wait for that");
+    }
     let leaderless: Vec<_> = leaders.leaderless.iter().map(|node| node.name.as_str()).collect();
     ensure!(leaderless.is_empty(), "the list may be short: no leader answers for {}", leaderless.join(", "));
     Ok(())

@@ -82,7 +82,7 @@ impl<'a> Admin<'a> {
         Ok(self.send(leader, "POST", "/confirm", command.as_bytes())? == b"true")
     }
 
-    fn ask(&self, node: &Node) -> Result<Status> {
+    pub(crate) fn ask(&self, node: &Node) -> Result<Status> {
         self.get(node, "/status")
     }
 

@@ -1,5 +1,8 @@
-//! Turns a key's bytes back into a value, to show. The encoding is that of `becalm-data`.
+//! Turns a key's bytes back into a value, to show, and a value that an operator has written into bytes. The encoding is that
+//! of `becalm-data`.
 
+use becalm_data::{Text, Value as _};
+use becalm_interpret::Value as Typed;
 use becalm_ir::{Program, Type};
 use serde_json::{Value, json};
 
@@ -12,6 +15,38 @@ pub enum Of<'a> {
 /// The value, if the program is at hand and these bytes are such a key of it. Otherwise the bytes.
 pub fn show(program: Option<&Program>, of: Of, hex: &str) -> Value {
     program.and_then(|program| decode(program, of, hex)).unwrap_or(format!("0x{hex}").into())
+}
+
+/// Appends the encoding of a value of this type.
+pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
+    let mut items = |items: &mut dyn Iterator<Item = Vec<(&Type, &Typed)>>| {
+        for parts in items {
+            out.push(1);
+            parts.into_iter().for_each(|(ty, part)| encode(program, ty, part, out));
+        }
+        out.push(0);
+    };
+    match (ty, value) {
+        (Type::List(item) | Type::Set(item), _) => {
+            items(&mut value.elements().into_iter().map(|it| vec![(&**item, it)]))
+        }
+        (Type::Map(key, item), _) => items(&mut value.map().iter().map(|(k, v)| vec![(&**key, k), (&**item, v)])),
+        (Type::Record(fields), _) => {
+            fields.iter().zip(value.fields()).for_each(|((_, ty), field)| encode(program, ty, field, out))
+        }
+        (Type::Option(inner), Typed::Variant(_, payload)) => {
+            payload.is_some().encode(out);
+            payload.iter().for_each(|payload| encode(program, inner, payload, out));
+        }
+        (Type::Enum(id), Typed::Variant(index, payload)) => {
+            (*index as i64).encode(out);
+            let payload = program.enums[*id].variants[*index].1.iter().zip(payload);
+            payload.for_each(|(ty, payload)| encode(program, ty, payload, out));
+        }
+        (Type::Bool, _) => value.bool().encode(out),
+        (Type::Int(_), _) => value.int().encode(out),
+        _ => Text::from(value.text()).encode(out),
+    }
 }
 
 fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
@@ -80,9 +115,21 @@ fn list(input: &mut Input, item: impl Fn(&mut Input) -> Option<Value>) -> Option
 
 #[cfg(test)]
 mod tests {
-    use becalm_data::{Text, Value};
-
     use super::*;
+
+    #[test]
+    fn what_an_operator_writes_is_read_back_as_the_same_value() {
+        let (text, int) = (|| Box::new(Type::Text(None)), || Box::new(Type::Int(None)));
+        let variants = vec![("plain".into(), None), ("with".into(), Some(Type::Bool))];
+        let enums = vec![becalm_ir::Enum { name: "E".into(), variants, span: Default::default() }];
+        let program = Program { enums, ..Program::default() };
+        let fields = [Type::Option(text()), Type::Set(int()), Type::Map(int(), text()), Type::Enum(0)];
+        let ty = Type::Record(["a", "b", "c", "d"].map(String::from).into_iter().zip(fields).collect());
+        let json = json!({ "a": "é\u{0}", "b": [-1, 300], "c": [[7, "x"]], "d": { "with": true } });
+        let (raw, mut bytes) = (serde_json::value::to_raw_value(&json).unwrap(), Vec::new());
+        encode(&program, &ty, &Typed::from_json(&raw, &ty, &program).unwrap(), &mut bytes);
+        assert_eq!(value(&program, &ty, &mut bytes.into_iter()), Some(json));
+    }
 
     #[test]
     fn it_reads_what_programs_write() {

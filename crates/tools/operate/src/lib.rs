@@ -12,5 +12,6 @@ pub mod founding;
 pub mod key;
 pub mod machine;
 pub mod place;
+pub mod reconcile;
 pub mod status;
 pub mod workflows;

@@ -114,6 +114,10 @@ impl Program {
         std::iter::once(self).chain(self.earlier.iter().copied())
     }
 
+    pub(crate) fn has_workflows(&self) -> bool {
+        matches!(self.part, Part::Role { workflows: [_, ..], .. })
+    }
+
     /// Finds exactly this version of a workflow, and the index in [`Program::versions`] of the program that has it.
     pub(crate) fn workflow(&self, once: StepId, version: Version) -> Option<(usize, WorkflowFn)> {
         self.versions().enumerate().find_map(|(index, program)| match program.part {

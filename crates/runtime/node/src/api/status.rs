@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, NodeId, SECOND, Term, Version};
+use crate::{Micros, NodeId, OpenTake, SECOND, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -28,6 +28,10 @@ pub struct Status {
     /// Whether the node waits with data that cannot be joined to a peer's, because the shard was founded without one of
     /// the two. Only an operator can say which is to go on.
     pub another_history: bool,
+    /// The nonce of the forced recovery by which this replica's shard is held, until an operator resumes it.
+    pub held: Option<u64>,
+    /// Whether this replica's role has a `once`.
+    pub runs_workflows: bool,
     /// How often the snapshots that this node is fetching have had to begin again, because they fell behind the writes.
     pub snapshot_restarts: u64,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
@@ -99,7 +103,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 18] {
+    pub fn problems(&self) -> [(&'static str, u64); 19] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -107,6 +111,7 @@ impl Status {
             ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),
             ("another_history", self.another_history.into()),
+            ("held", self.held.is_some().into()),
             ("snapshot_restarts", self.snapshot_restarts),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("unreachable_shards", self.unreachable_shards),
@@ -206,6 +211,8 @@ pub struct WorkflowSummary {
     /// If this is a take that a forced recovery has left without a workflow, the state, the key as hex and the amount
     /// of the first few of its counters.
     pub units: Vec<(String, String, u64)>,
+    /// The takes that the workflow has yet to settle, so that their counters can be asked whether they remember them.
+    pub open_takes: Vec<OpenTake>,
     /// Whether the workflow has been moved from memory to the store, from which it is resumed for each retry.
     pub suspended: bool,
     /// The idempotency keys of the external calls that the workflow has begun.

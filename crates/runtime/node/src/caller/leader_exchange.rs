@@ -36,6 +36,10 @@ impl LeaderExchange {
         self.request.len()
     }
 
+    pub fn request(&self) -> &[u8] {
+        &self.request
+    }
+
     pub fn group(&self) -> GroupId {
         self.group
     }

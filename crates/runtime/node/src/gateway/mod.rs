@@ -67,6 +67,11 @@ enum TaskWait {
     Nothing,
     Read(RpcId),
     Write(RpcId),
+    /// A `once` at a held shard only asks for its answer. `work` follows if there is none, and the shard has been resumed.
+    Inquiry {
+        rpc: RpcId,
+        work: Box<Work>,
+    },
     /// A write waits for a majority to answer a ping and say that it has room, and is refused if none has by `until`.
     Probe {
         work: Box<Work>,
@@ -167,6 +172,16 @@ impl Gateway {
         }
         let Some((_, mut task)) = self.tasks.remove(&id) else { return };
         let waited_for = std::mem::replace(&mut task.waits, TaskWait::Nothing);
+        if outcome == Outcome::Unavailable
+            && let TaskWait::Inquiry { work, .. } = waited_for
+        {
+            if work.as_inquiry(env, caller).is_some() {
+                return task.give_up(env, caller, id, held);
+            }
+            task.waits = begin_write(env, caller, id, *work);
+            self.tasks.insert(id, (task.deadline, task));
+            return;
+        }
         // This outcome says that the step found no credits in time, and sent nothing.
         if let Outcome::Unavailable = outcome {
             return task.give_up(env, caller, id, overloaded);
@@ -175,7 +190,7 @@ impl Gateway {
             Outcome::AnswerAndReopen(answer) => Outcome::Answer(self.reopenings.take_on(env, caller, *answer)),
             outcome => outcome,
         };
-        task.wrote |= matches!(waited_for, TaskWait::Write(_));
+        task.wrote |= matches!(waited_for, TaskWait::Write(_) | TaskWait::Inquiry { .. });
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
         self.resume(env, caller, id, task, Some(outcome));
     }
@@ -217,7 +232,7 @@ impl Gateway {
         };
         task.account = task.account.or(work.account());
         task.waits = match if writes && !task.wrote { reachability(env, caller, &work) } else { Reachability::Yes } {
-            Reachability::Yes if writes => TaskWait::Write(caller.begin(env, Owner::Request(id), work)),
+            Reachability::Yes if writes => begin_write(env, caller, id, work),
             Reachability::Yes => TaskWait::Read(caller.begin(env, Owner::Request(id), work)),
             Reachability::Unknown | Reachability::Overloaded => {
                 self.probing.push(id);
@@ -285,7 +300,7 @@ impl Gateway {
                 }
             };
             match reachability(env, caller, &work) {
-                Reachability::Yes => task.waits = TaskWait::Write(caller.begin(env, Owner::Request(id), *work)),
+                Reachability::Yes => task.waits = begin_write(env, caller, id, *work),
                 _ if env.now < until.min(task.deadline) => {
                     task.waits = TaskWait::Probe { work, until };
                     self.probing.push(id);
@@ -333,7 +348,7 @@ impl Gateway {
 impl Task {
     fn rpc(&self) -> Option<RpcId> {
         match self.waits {
-            TaskWait::Read(rpc) | TaskWait::Write(rpc) => Some(rpc),
+            TaskWait::Read(rpc) | TaskWait::Write(rpc) | TaskWait::Inquiry { rpc, .. } => Some(rpc),
             TaskWait::Nothing | TaskWait::Probe { .. } => None,
         }
     }
@@ -345,7 +360,9 @@ impl Task {
     /// Frees the task's memory and cancels its step. Returns whether it may have written anything.
     fn stop(&self, env: &mut Env, caller: &mut Caller) -> bool {
         env.memory.update(Holder::Requests, self.memory, 0);
-        let is_writing = matches!(self.waits, TaskWait::Write(rpc) if caller.was_sent(rpc));
+        // An inquiry that is not answered may have found its request under way.
+        let is_writing =
+            matches!(self.waits, TaskWait::Write(rpc) | TaskWait::Inquiry { rpc, .. } if caller.was_sent(rpc));
         if let Some(rpc) = self.rpc() {
             caller.cancel(env, rpc);
         }
@@ -356,6 +373,15 @@ impl Task {
     fn give_up(&self, env: &mut Env, caller: &mut Caller, id: RequestId, refusal: fn() -> Reply) {
         let wrote = self.stop(env, caller) && !planted(Bug::RefuseAfterSending);
         respond(env, id, if wrote || self.waited { Reply::unknown() } else { refusal() });
+    }
+}
+
+fn begin_write(env: &mut Env, caller: &mut Caller, id: RequestId, work: Work) -> TaskWait {
+    match work.as_inquiry(env, caller) {
+        Some(inquiry) => {
+            TaskWait::Inquiry { rpc: caller.begin(env, Owner::Request(id), inquiry), work: Box::new(work) }
+        }
+        None => TaskWait::Write(caller.begin(env, Owner::Request(id), work)),
     }
 }
 
@@ -377,6 +403,11 @@ fn overloaded() -> Reply {
 fn no_majority() -> Reply {
     covered("refused for want of a majority");
     Reply::refused("No majority of the replicas can be reached. Nothing was stored; try again shortly.")
+}
+
+fn held() -> Reply {
+    covered("refused by a held shard");
+    Reply::refused("The service is being recovered. This attempt stored nothing; send the same request again later.")
 }
 
 fn too_late() -> Reply {

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use super::heartbeat::has_logs;
-use super::{GroupProgress, Lifecycle};
+use super::{GroupProgress, Lifecycle, note_hold};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::{Disk, Stage};
@@ -119,6 +119,7 @@ impl Lifecycle {
     pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
         let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
         let founding = self.new_founding(env.now);
+        note_hold(env, disk, &founding, !self.founds_a_new_shard);
         if self.is_waiting() {
             self.begin(env, disk, founding);
         }

@@ -7,18 +7,20 @@
 //! may only be on a volume that is not mounted, so it writes nothing. It offers its peers a new incarnation, and begins
 //! that only when they answer that the shard can do without what it had. It then counts towards no majority until every
 //! peer has recorded the new incarnation and sent its state. If they cannot say so, only an operator can
-//! [`Lifecycle::found`] the shard.
+//! [`Lifecycle::found`] the shard, which is then [held](hold) until an operator resumes it.
 //!
 //! `journal/starting.md` has the rules in full.
 
 mod founding;
 mod heartbeat;
 mod history;
+mod hold;
 mod predecessor;
 mod probation;
 
 use heartbeat::Heard;
 pub use heartbeat::{GroupProgress, PAUSE_THRESHOLD};
+pub use hold::note_hold;
 use probation::Witnesses;
 
 use crate::clocks::Clocks;

@@ -4,6 +4,7 @@
 mod inspect;
 mod operator;
 mod packets;
+mod reconcile;
 
 use std::cell::Cell;
 
@@ -28,6 +29,7 @@ pub struct Node {
     gateway: Option<Gateway>,
     storage_node: Option<Box<StorageNode>>,
     isolation: Isolation,
+    corrections: reconcile::Batches,
     disk_failed: bool,
     is_draining: bool,
     /// How often [`Node::status`] has been called, which takes time from all other work.
@@ -59,6 +61,7 @@ impl Node {
             gateway,
             storage_node,
             isolation: Isolation::default(),
+            corrections: Default::default(),
             disk_failed: false,
             is_draining: false,
             statuses: Cell::new(0),
@@ -124,6 +127,10 @@ impl Node {
             Input::DiskSpace { low } => node.disk.is_low = low,
             Input::DiskUnreadable(is_unreadable) => node.disk.is_unreadable = is_unreadable,
             Input::Found { after_term, is_new } => node.intend_to_found(env, after_term, is_new),
+            Input::Resume { founding } => node.resume(env, founding),
+            Input::CommitForgottenTake { take } => {
+                node.lead(env, caller, group_of(take), |leader, parts| leader.commit_forgotten_take(parts, take));
+            }
             Input::Called { id, response } => {
                 // These are a proxy's words for an attempt that has broken off behind it.
                 if let Some((502 | 504, _)) = response {
@@ -164,6 +171,7 @@ impl Node {
             match (owner, &mut self.gateway, &mut self.storage_node) {
                 (Owner::Request(id), Some(gateway), _) => gateway.finish_step(env, caller, id, rpc, outcome),
                 (Owner::Reopening, Some(gateway), _) => gateway.reopenings.finish(env, caller, rpc),
+                (Owner::Operator, ..) => self.corrections.finish(rpc, outcome),
                 (_, _, Some(storage_node)) => storage_node.rpc_done(env, caller, owner, outcome),
                 _ => {}
             }

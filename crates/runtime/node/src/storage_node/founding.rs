@@ -10,7 +10,7 @@ use crate::caller::Caller;
 use crate::consensus::{Group, Saved};
 use crate::crdt::CatchUp;
 use crate::env::Env;
-use crate::incarnation::GroupProgress;
+use crate::incarnation::{GroupProgress, note_hold};
 use crate::sim_hooks::covered;
 use crate::storage::{GroupRecord, Record};
 use crate::wire::{Founding, Header, Heartbeat, LogEnd, PerGroup};
@@ -25,6 +25,10 @@ impl StorageNode {
         }
     }
 
+    pub fn resume(&mut self, env: &mut Env, founding: u64) {
+        self.lifecycle.resume(env, &mut self.disk, founding);
+    }
+
     pub(super) fn handle_heartbeat(
         &mut self,
         env: &mut Env,
@@ -36,6 +40,7 @@ impl StorageNode {
         if !self.lifecycle.handle_heartbeat(env, &mut self.disk, peer, header, *heartbeat) {
             return;
         }
+        self.lifecycle.resume_if_a_peer_has(env, &mut self.disk, heartbeat);
         let progress = self.group_progress();
         self.lifecycle.note_majority(env.now, &progress);
         self.lifecycle.review_intent(env.now, || progress);
@@ -50,6 +55,7 @@ impl StorageNode {
             self.found(env, caller, &progress);
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
             self.lifecycle.note_predecessor(env.now, peer, header);
+            note_hold(env, &mut self.disk, &heartbeat.founding, heartbeat.is_held);
             self.begin_new_incarnation(env, heartbeat.founding, delegated);
             self.replica.reservations.cancel_promotions(env, caller);
             if self.lifecycle.identity.is_unvetted {

@@ -20,6 +20,7 @@ impl StorageNode {
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
+            is_held: env.held.is_some(),
             replicas: ReplicaTroubles::new(absent_peers, behind, lagging),
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
@@ -96,6 +97,8 @@ impl StorageNode {
         status.data_missing = self.is_waiting();
         status.another_history = self.lifecycle.has_another_history(now, &progress);
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
+        status.held = env.held.filter(|_| !self.is_waiting());
+        status.runs_workflows = self.program.has_workflows();
         status.digest = replica.digest();
         status.quiescent &= self.is_ready()
             && self.disk.is_idle()

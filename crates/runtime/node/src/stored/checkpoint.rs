@@ -27,6 +27,8 @@ pub enum Meta {
     LastSeen,
     /// Present once any key has had a reservation.
     HasReservations,
+    /// Whether the shard is held. Data that lacks this is not.
+    Held,
 }
 
 impl Meta {
@@ -38,6 +40,7 @@ impl Meta {
             Meta::Group(index) => 4 + index,
             Meta::LastSeen => 64,
             Meta::HasReservations => 65,
+            Meta::Held => 66,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

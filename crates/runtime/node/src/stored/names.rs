@@ -43,6 +43,14 @@ pub enum Name<'a> {
     Sealed(#[serde(skip)] Partition, &'a Bytes),
     /// All that a take holds while it has keys of [`Name::Hold`]. This is in the first partition, so that it can be listed.
     StoredHold(#[serde(skip)] Partition, OperationId),
+    /// That an operator has barred the request whose answer would have this stored key, in this partition.
+    Barred(#[serde(skip)] Partition, &'a Bytes),
+    /// That an operator has lowered a counter to so many units, while the founding with this nonce was held.
+    Lowered {
+        key: &'a Bytes,
+        founding: u64,
+        to: u64,
+    },
 }
 
 /// What is stored under [`Name::Answer`].
@@ -70,6 +78,7 @@ impl Name<'_> {
             Name::Value(key)
             | Name::Increment(Increment { key, .. })
             | Name::Answer { key, .. }
+            | Name::Lowered { key, .. }
             | Name::Hold(_, key)
             | Name::Folded(_, key)
             | Name::LargeOutcome(_, key) => keys.partition(key),
@@ -77,6 +86,7 @@ impl Name<'_> {
             | Name::Lock(partition, _)
             | Name::Sealed(partition, _)
             | Name::StoredHold(partition, _)
+            | Name::Barred(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

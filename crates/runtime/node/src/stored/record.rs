@@ -35,6 +35,8 @@ pub enum Record<'a> {
         #[serde(borrow)]
         facts: FactsRef<'a>,
     },
+    /// Whether the shard is held, under the founding that the identity has at the end of this batch.
+    Held(bool),
 }
 
 /// What a replica must remember of itself and its peers. See [`crate::incarnation`].

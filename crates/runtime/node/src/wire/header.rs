@@ -16,6 +16,8 @@ pub struct Header {
     pub incarnations: Incarnations,
     /// Whether the sender counts towards majorities.
     pub serving: bool,
+    /// Whether the sender's shard is held after a forced recovery, so that nothing irreversible may rest on its word.
+    pub is_held: bool,
     pub replicas: ReplicaTroubles,
     /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
     /// draining, has only just come back, or has a slow disk.

@@ -19,6 +19,8 @@ pub struct Heartbeat {
     /// The groups that the sender, as the shard's founder, asks the receiver to found, each with the least log for that.
     pub delegated: PerGroup<Option<LogEnd>>,
     pub founding: Founding,
+    /// Whether the sender takes that founding to be held.
+    pub is_held: bool,
     /// The stand-ins that have handed over to the sender's data.
     pub stand_ins: Incarnations,
     /// A digest of the sender's data, if it is waiting.

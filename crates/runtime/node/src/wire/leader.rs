@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::stored::OperationId;
 use crate::stored::journal::SecretDigest;
-use crate::{Bytes, Op, StepId, TableId, Version, WorkflowId};
+use crate::{Bytes, Correction, Op, StepId, TableId, Version, WorkflowId};
 
 /// The indexes of a group of the sender's shard, and of one of the receiver's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -32,6 +32,10 @@ pub enum LeaderRequest {
     Settle { operation_id: OperationId, table: TableId, keys: Vec<Bytes>, commit: bool },
     /// Asks for a page of the holds of that operation's sender that have lower numbers. Gives `Holds`.
     ListHolds { below: OperationId, from: u64 },
+    /// Asks for the answer of a `once`, and starts no workflow. Gives `Unavailable` if the request has neither.
+    Inquire { step: StepId, key: Bytes, identity: Bytes },
+    /// An operator's correction, with the founding by which the operator takes the shard to be held.
+    Reconcile { correction: Correction, founding: Option<u64> },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

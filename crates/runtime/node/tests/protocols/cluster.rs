@@ -117,6 +117,8 @@ pub struct Cluster {
     /// The most work that any node has done in one iteration, or for one page of a listing.
     pub most_work: usize,
     work_so_far: usize,
+    /// Whether a shard stays held after a forced recovery. Otherwise the operator reconciles nothing, and resumes it at once.
+    pub leaves_held: bool,
     /// May change each packet on its way.
     pub tamper: Option<Tamper>,
 }
@@ -314,6 +316,17 @@ impl Cluster {
         self.input(node, listed.as_ref().map_or(Input::Cancel { workflow }, order_to_end));
     }
 
+    /// Has a node carry out one correction of an operator's, who knows of these holds.
+    pub fn reconcile(&mut self, node: NodeId, held: &[(NodeId, u64)], correction: Correction) -> Finding {
+        self.requests += 1;
+        let (id, now) = (self.requests, self.clock(node));
+        let corrections = Corrections { id, held: held.into(), items: vec![correction] };
+        assert!(self.nodes.get_mut(&node).unwrap().reconcile(now, corrections));
+        self.flush(node);
+        self.run_until(|cluster| cluster.nodes[&node].findings(id).is_some());
+        self.nodes[&node].findings(id).unwrap()[0].clone()
+    }
+
     pub fn last_refusal(&self, node: NodeId, workflow: u64) -> Option<ResolveRefusal> {
         self.nodes[&node].last_refusal(workflow)
     }
@@ -479,6 +492,9 @@ impl Cluster {
 
     pub fn flush(&mut self, node: NodeId) {
         let now = self.clock(node);
+        if let Some(founding) = self.nodes[&node].held().filter(|_| !self.leaves_held) {
+            self.nodes.get_mut(&node).unwrap().handle(now, Input::Resume { founding });
+        }
         let ((), work) = metered(|| self.nodes.get_mut(&node).unwrap().flush(now));
         self.most_work = self.most_work.max(std::mem::take(&mut self.work_so_far) + work);
         // These are reported after the loop, since thousands at once would overflow the stack.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use becalm_node::{NodeId, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
+use crate::reconciling::{mark_sealed, recover_and_hold, resume};
 use crate::stocked;
 
 const SURVIVOR: NodeId = FLOWS[2];
@@ -236,20 +237,18 @@ fn an_operator_does_not_reopen_a_key_that_a_forgotten_commit_has_sealed_at_one_r
     assert!(!is_acknowledged || cluster.ask("read k").contains('b'), "a seal has erased an acknowledged add");
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the key is paid for twice")]
 fn a_key_is_paid_for_once_when_every_disk_that_knew_of_its_checkout_is_lost() {
     let mut cluster = stocked(2);
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.wait(5 * SECOND);
     cluster.cut_off.extend([SURVIVOR, SETS[2]]);
     assert_eq!(cluster.ask("buy k 1"), "sealed a");
-    SETS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
-    recover(&mut cluster);
-    cluster.found(SETS[2]);
-    cluster.wait(10 * SECOND);
-    cluster.ask("buy k 2");
+    recover_and_hold(&mut cluster, &[FLOWS, SETS]);
+    assert_eq!(cluster.ask("buy k 2"), "503");
+    mark_sealed(&mut cluster, "k");
+    resume(&mut cluster);
+    assert_eq!(cluster.ask("buy k 2"), "Sealed");
     assert_eq!(charges(&cluster), 1, "the key is paid for twice");
 }
 

@@ -10,6 +10,7 @@ use crate::forgotten_resolutions::{decline_by_hand, decline_unknown_to_the_survi
 use crate::half_snapshots::{at_each_point, at_each_point_from};
 use crate::history::{Volume, mount};
 use crate::program::{role, ship, show};
+use crate::reconciling::{bar, recover_and_hold, resume};
 use crate::steps_after_a_call::{recover, running};
 
 pub static TWO_WAYS: Program =
@@ -438,16 +439,17 @@ fn nor_does_a_call_that_only_a_deposed_leader_had_logged() {
     assert_paid_once(&cluster);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the request is paid for in two ways")]
 fn a_request_is_paid_for_in_one_way_when_every_disk_that_knew_of_it_is_lost() {
     let mut cluster = running(&TWO_WAYS);
     cluster.cut_off.insert(FLOWS[2]);
     cluster.disconnect(&FLOWS, &UNITS);
     cluster.send("pay k 1");
     cluster.wait(5 * SECOND);
-    recover(&mut cluster);
-    cluster.ask("pay k 1");
+    recover_and_hold(&mut cluster, &[FLOWS]);
+    assert_eq!(cluster.ask("pay k 1"), "503");
+    bar(&mut cluster, 20, "k", "1");
+    resume(&mut cluster);
+    assert_eq!(cluster.ask("pay k 1"), "500");
     assert_paid_once(&cluster);
 }

@@ -20,6 +20,7 @@ const PEER_PORT: u16 = 16_500;
 const HTTP_PORT: u16 = 16_580;
 
 const TWO_ROLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/two_roles.calm");
+const QUILLMART: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/quillmart/quillmart.calm");
 
 static BIN: LazyLock<PathBuf> = LazyLock::new(|| build(PROGRAM, "operated"));
 static TWO_ROLES_BIN: LazyLock<PathBuf> = LazyLock::new(|| build(TWO_ROLES, "two_roles"));
@@ -75,7 +76,20 @@ impl Fleet {
         fleet
     }
 
+    /// For Quillmart, with its provider at this address.
+    pub fn plan_quillmart(provider: &str) -> Fleet {
+        let settings = format!("--set payments_url={provider} --set-file admin_token=token --set-env payments_key=KEY");
+        let fleet = Fleet::plan_with_settings(QUILLMART, &format!("--nodes gateway=3 {settings}"));
+        std::os::unix::fs::symlink(build(QUILLMART, "quillmart"), fleet.path("bin")).unwrap();
+        fleet
+    }
+
     fn plan_for(program: &str, options: &str) -> Fleet {
+        let settings = "--set mail_url=http://127.0.0.1:1 --set-file admin_token=token --set-env mail_key=KEY";
+        Fleet::plan_with_settings(program, &format!("{options} {settings}"))
+    }
+
+    fn plan_with_settings(program: &str, options: &str) -> Fleet {
         let (network, _claim) = claim_network();
         let fleet = Fleet { dir: tempfile::tempdir().unwrap(), network, _claim };
         let machines = MACHINES.map(|machine| format!("{} zone-{machine}\n", fleet.address(machine)));
@@ -83,8 +97,7 @@ impl Fleet {
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
         std::os::unix::fs::symlink(program, fleet.path("program.calm")).unwrap();
         fleet.ok(&format!(
-            "cluster . --machines machines {options} --memory 128MiB --first-port {PEER_PORT} \
-             --http-port {HTTP_PORT} --set mail_url=http://127.0.0.1:1 --set-file admin_token=token --set-env mail_key=KEY"
+            "cluster . --machines machines {options} --memory 128MiB --first-port {PEER_PORT} --http-port {HTTP_PORT}"
         ));
         fleet.ok("certs .");
         fleet
@@ -190,6 +203,16 @@ impl Fleet {
     #[track_caller]
     pub fn await_health(&self) {
         self.ok("status . --wait 60");
+    }
+
+    /// Resumes the shards that a forced recovery has held, with nothing reconciled.
+    #[track_caller]
+    pub fn resume(&self) {
+        self.ok("status . --ready --wait 60");
+        assert!(self.fails("status .").contains("`becalm resume`"));
+        let status = self.status();
+        let foundings = status["shards"].as_array().unwrap().iter().filter_map(|shard| shard["held"].as_str());
+        self.ok(&format!("resume . {}", Vec::from_iter(foundings).join(" ")));
     }
 
     pub fn status(&self) -> Value {

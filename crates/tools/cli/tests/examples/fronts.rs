@@ -94,6 +94,7 @@ fn every_group_is_recovered_from_the_last_front() {
     wait_for(|| (fleet.status()["shards"][0]["recover_from"] == "desk-3").then_some(()));
     assert_eq!(["GET /healthz", "GET /desks/d0/notes"].map(|request| fleet.client(1).attempt(request).0), [503; 2]);
     fleet.ok("force-recover . desk-3 --accept-loss");
+    fleet.resume();
     fleet.await_health();
 
     fleet.stop(3);

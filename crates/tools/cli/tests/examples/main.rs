@@ -27,6 +27,8 @@ mod on_the_path;
 mod operations;
 mod poll;
 mod reach;
+#[cfg(target_os = "linux")]
+mod runbook;
 mod seats;
 mod service;
 mod settings;

@@ -122,6 +122,7 @@ fn a_shard_that_lost_two_machines_is_recovered_from_the_third() {
     fleet.fails("force-recover . desk-3");
     assert!(fleet.fails("force-recover . desk-1 --accept-loss").contains("recover from `desk-3`"));
     fleet.ok("force-recover . desk-3 --accept-loss");
+    fleet.resume();
     fleet.await_health();
 
     fleet.stop(3);

@@ -224,6 +224,7 @@ fn shard_starts_again(role: &str) {
     let refusal = fleet.fails("init .");
     assert!(refusal.contains("is not new") && !refusal.contains("was told to found"), "{refusal}");
     fleet.ok(&format!("force-recover . {role}-1 --accept-loss"));
+    fleet.resume();
     fleet.await_health();
     draw_at_every_gateway("new");
 }

@@ -51,6 +51,11 @@ pub fn shards(answers: &[Answer]) -> BTreeSet<&[NodeId]> {
     answers.iter().flatten().map(|status| &status.shard[..]).filter(is_shard).collect()
 }
 
+/// What operators call the founding with this nonce.
+pub fn name(nonce: u64) -> String {
+    format!("{nonce:016x}")
+}
+
 /// The founding of every blank shard.
 pub struct Init<'a> {
     admin: &'a Admin<'a>,

@@ -112,6 +112,8 @@ pub struct Shard {
     pub needs_init: bool,
     /// If all its replicas run, and no majority has its data: the replica from which forced recovery would lose least.
     pub recover_from: Option<String>,
+    /// If it is held after a forced recovery: the name of that founding, which `becalm resume` asks for.
+    pub held: Option<String>,
     /// The replicas that answer us, but that a peer finds silent or far behind.
     pub lagging: Vec<String>,
 }
@@ -268,6 +270,7 @@ impl Shard {
             leaders: (0..statuses().map(|status| status.groups).max().unwrap_or(0)).map(leader).collect(),
             needs_init: stall.is_some_and(|it| it.is_new()),
             recover_from: stall.filter(|it| !it.is_new()).map(|it| nodes[it.founder as usize].name.clone()),
+            held: statuses().find_map(|it| it.held).map(founding::name),
             lagging: replicas().filter(lags).map(name).collect(),
         }
     }

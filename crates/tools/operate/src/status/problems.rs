@@ -53,6 +53,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Either may be the real one: `founded_at_seconds` in `--json` tells them apart. For each replica that has the \
              wrong one, stop it, and mount the right volume, or move its data folder away and run `becalm prepare`.",
         ),
+        "held" => (
+            "A shard is held after a forced recovery, and starts no `once` request",
+            "It may have forgotten payments and sales. Reconcile it by the steps in docs/operations/recovery.md, beginning \
+             with `becalm reconcile list`, and end with `becalm resume`.",
+        ),
         "snapshot_restarts" => (
             "A node that is catching up has had to begin again, because it fell behind the writes",
             "Give it a faster disk or link, or lessen the load. Its shard is a replica short until it has finished.",
@@ -79,8 +84,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "forgotten_takes" => (
             "Units are held for requests that a forced recovery has forgotten",
-            "`becalm workflows` lists them. Find out whether they were sold, as the manual says, since any that you release \
-             with `becalm cancel` can be sold again.",
+            "`becalm workflows` lists them. Nothing shows whether they were sold, so count them as sold with `becalm reconcile \
+             takes`, and then recount as the manual says.",
         ),
         "rules_stopped" => (
             "A rule is over its budget, so some derived facts are missing",
@@ -149,6 +154,7 @@ mod tests {
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),
             (Status { another_history: true, ..well() }, "move its data folder away"),
+            (Status { held: Some(7), ..well() }, "`becalm resume`"),
             (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),

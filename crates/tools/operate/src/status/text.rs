@@ -58,6 +58,8 @@ impl Display for Report {
             Some(format!("{}, of which {} has the most", it.replicas.join(", "), it.recover_from.as_ref()?))
         });
         advise(out, "Shards that wait for the data of a majority", short, IF_SHORT)?;
+        let held = shards().filter_map(|it| Some(format!("{}, by {}", it.replicas.join(", "), it.held.as_ref()?)));
+        list(out, "Held shards, with their foundings", held)?;
         advise(
             out,
             "Clocks that are far from the others",

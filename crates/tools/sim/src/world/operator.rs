@@ -95,6 +95,19 @@ impl World<'_> {
         }
     }
 
+    /// Resumes each shard that is held. No recovery here forgets anything, so there is nothing to reconcile.
+    pub(super) fn resume_shards(&mut self) {
+        for node in self.nodes() {
+            let machine = &self.machines[node as usize];
+            let held = machine.node.as_ref().filter(|_| machine.paused_until <= self.now).and_then(|it| it.held());
+            if let Some(founding) = held {
+                self.remark(format!("the operator resumes the shard of node {node}"));
+                self.counts.add("operator: resumed a held shard", 1);
+                self.handle(node, Input::Resume { founding });
+            }
+        }
+    }
+
     /// Takes away a backup that is older than a forced recovery. Any other data that waits for this is left waiting, and
     /// so fails the run.
     pub(super) fn replace_old_histories(&mut self) {

@@ -126,6 +126,7 @@ impl World<'_> {
     fn poll_after(&mut self, after: Micros) -> Result<(), Violation> {
         self.advance(after)?;
         self.found_shards();
+        self.resume_shards();
         self.replace_old_histories();
         let recovered: Vec<_> =
             self.recovery.keys().copied().filter(|&shard| self.not_quiescent(shard).is_none()).collect();

@@ -51,6 +51,7 @@ pub enum Step {
     Called(CallId, Option<(u16, Vec<u8>)>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
+    Resume(u64),
     Abandon(u64, becalm_node::Abandonment),
     LeaveNumbers(u64),
 }
@@ -153,6 +154,7 @@ impl Step {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
             }
             Input::Cancel { workflow } => Step::Cancel(*workflow),
+            Input::Resume { founding } => Step::Resume(*founding),
             Input::Abandon { workflow, abandonment } => Step::Abandon(*workflow, abandonment.clone()),
             _ => unreachable!("the world gives a replica no other input"),
         }
@@ -185,6 +187,7 @@ impl Step {
                 node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })
             }
             Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
+            Step::Resume(founding) => node.handle(now, Input::Resume { founding }),
             Step::Abandon(workflow, abandonment) => node.handle(now, Input::Abandon { workflow, abandonment }),
             Step::LeaveNumbers(left) => node.leave_numbers(left),
         }

@@ -1,7 +1,7 @@
 //! Units that are held for a workflow which will never settle them, because a forced recovery has forgotten either the
 //! workflow's take or the counter's settlement.
 //!
-//! They may have been sold, so only an operator releases them. After a recovery of either group, this one *audits* the
+//! They may have been sold, so only an operator settles them. After a recovery of either group, this one *audits* the
 //! counters' group: it asks for its older holds there, round after round, until none is left. A hold whose workflow lacks
 //! the take may only just have been settled. So it is listed once the next round has found it too.
 
@@ -87,6 +87,7 @@ impl WorkflowSummary {
             waits_for: WaitsFor::Operator,
             holds: 1,
             units: Vec::new(),
+            open_takes: Vec::new(),
             suspended: false,
             calls: Vec::new(),
             effects: Vec::new(),
@@ -141,7 +142,7 @@ impl Scheduler {
         }
     }
 
-    /// Handles a page of the audit with this number, or the release of the take with this number.
+    /// Handles a page of the audit with this number, or the settlement of the take with this number.
     pub(super) fn audit_answered(&mut self, cx: &mut Context, number: WorkflowId, outcome: Outcome) {
         let Outcome::Holds { mut holds, next } = outcome else {
             for Audit { found, found_before, listed, .. } in self.forgotten_takes.audits.values_mut() {
@@ -173,15 +174,23 @@ impl Scheduler {
             || self.shared.suspended.journal(cx, id).is_some_and(|journal| decode_each(&journal.bytes).any(is_the_take))
     }
 
-    /// Releases the take that is listed under this number, if any.
     pub(super) fn release_forgotten_take(&mut self, cx: &mut Context, number: WorkflowId) {
+        self.settle_forgotten_take(cx, number, false);
+    }
+
+    /// Commits or releases the take that is listed under this number, if any.
+    pub fn settle_forgotten_take(&mut self, cx: &mut Context, number: WorkflowId, commit: bool) {
         let parts =
             Vec::from_iter(self.forgotten_takes.audits.values().filter_map(|audit| audit.listed.get(&number.0)));
         let Some(table) = parts.first().map(|hold| hold.table) else { return };
-        covered("forgotten take released by an operator");
+        covered(if commit {
+            "forgotten take committed by an operator"
+        } else {
+            "forgotten take released by an operator"
+        });
         let keys = parts.iter().flat_map(|hold| &hold.amounts).map(|(key, _)| key.clone()).collect();
         let operation_id = OperationId { sender: self.shared.group, number: OperationNumber(number.0) };
-        cx.caller.begin(cx.env, Owner::Audit(number), Work::settle(cx.env, operation_id, table, keys, false));
+        cx.caller.begin(cx.env, Owner::Audit(number), Work::settle(cx.env, operation_id, table, keys, commit));
     }
 }
 

@@ -188,6 +188,11 @@ impl Workflow {
             return self.take_up(cx, shared, Some(Next::Perform(step, *op)));
         }
         covered("hold lost in a forced recovery");
+        self.leave_to_operator(cx, shared);
+    }
+
+    /// Stops the workflow for good. It keeps its holds until an operator ends it.
+    pub(super) fn leave_to_operator(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         self.unsuspend(cx, shared);
         self.obligations.withdraw_settlement(&mut shared.locks);
         (self.body, self.has_lost_a_hold) = (Body::Errored, true);

@@ -43,6 +43,12 @@ pub(super) enum State {
     Doubting {
         until: Time,
     },
+    /// Waiting for the workflow's shard to be resumed after a forced recovery, before it begins this operation.
+    Held {
+        step: StepId,
+        op: Box<Op>,
+        until: Time,
+    },
     /// Waiting for a key that another workflow has locked.
     Queued {
         step: StepId,

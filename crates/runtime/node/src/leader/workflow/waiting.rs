@@ -57,6 +57,7 @@ impl Workflow {
             State::Checking { .. }
             | State::Confirming { .. }
             | State::Doubting { .. }
+            | State::Held { .. }
             | State::Watching { .. }
             | State::Blocked
             | State::Answering(_)
@@ -148,7 +149,9 @@ impl Workflow {
     pub fn is_idle(&self) -> bool {
         let between_attempts = match &self.state {
             State::Calling(_, calling) => matches!(calling.attempt, Attempt::BackingOff { .. }),
-            state => matches!(state, State::Watching { .. } | State::Doubting { .. } | State::Blocked),
+            state => {
+                matches!(state, State::Watching { .. } | State::Doubting { .. } | State::Held { .. } | State::Blocked)
+            }
         };
         between_attempts && self.waiters.is_empty() && self.has_no_settlements()
     }
@@ -222,7 +225,8 @@ impl Workflow {
                 | State::Watching { .. }
                 | State::Blocked
         );
-        is_waiting && self.has_nothing_to_finish()
+        let is_held = matches!(self.state, State::Held { .. }) && self.obligations.unsent.is_empty();
+        (is_waiting || is_held) && self.has_nothing_to_finish()
     }
 
     fn has_nothing_to_finish(&self) -> bool {
@@ -269,6 +273,7 @@ impl Workflow {
             waits_for,
             holds: self.obligations.holds().count(),
             units: Vec::new(),
+            open_takes: self.open_takes(env),
             calls: self
                 .obligations
                 .calls

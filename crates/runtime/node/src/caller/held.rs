@@ -1,0 +1,89 @@
+//! How callers deal with a shard that is held after a forced recovery. See [`crate::incarnation`].
+//!
+//! Each of its packets says that it is held. So a workflow's step is never ended by what such a shard has said, whichever
+//! replica said it, and however old the caller's own news was.
+
+use super::work::{Exchange, SubRequest};
+use super::{Caller, RpcId, Work};
+use crate::bytes::decode;
+use crate::env::Env;
+use crate::sim_hooks::covered;
+use crate::wire::{CorrelationId, LeaderRequest};
+use crate::{Correction, Corrections, GroupId, Op, Outcome, RoleId, TableKind};
+
+/// What a piece of work does when it is answered by a held shard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WhenHeld {
+    GoesOn,
+    Waits,
+    /// It ends at once, with `Unavailable`.
+    GivesUp,
+}
+
+impl Work {
+    pub fn when_held(mut self, when_held: WhenHeld) -> Work {
+        self.when_held = when_held;
+        self
+    }
+
+    /// If this is a `once` at a held shard, the work that only asks for its answer. No copy of that can start a workflow,
+    /// however late it comes, so the request can still be refused afterwards.
+    pub fn as_inquiry(&self, env: &Env, caller: &Caller) -> Option<Work> {
+        let [SubRequest { exchange: Exchange::Leader(exchange), .. }] = &self.sub_requests[..] else { return None };
+        if !caller.peers.is_held(env, exchange.group().shard) {
+            return None;
+        }
+        let LeaderRequest::Perform { step, op: Op::Once { key, identity, .. }, .. } = decode(exchange.request()) else {
+            return None;
+        };
+        Some(Work::for_leaders(env, [(exchange.group(), LeaderRequest::Inquire { step, key, identity })]))
+    }
+
+    /// Takes each correction to its leader. Gives `Values`, each of which is an encoded [`crate::Finding`].
+    pub fn reconcile(env: &Env, Corrections { held, items, .. }: Corrections) -> Option<Work> {
+        let request = |correction: Correction| {
+            let group = correction.group(env)?;
+            let founding = held.iter().find(|(node, _)| env.replicas(group.shard).contains(node)).map(|it| it.1);
+            Some((group, LeaderRequest::Reconcile { correction, founding }))
+        };
+        let requests = items.into_iter().map(request).collect::<Option<Vec<_>>>()?;
+        (!requests.is_empty()).then(|| Work::for_leaders(env, requests))
+    }
+}
+
+impl Correction {
+    /// The group that carries the correction out, or `None` if it does not fit the program.
+    pub(crate) fn group(&self, env: &Env) -> Option<GroupId> {
+        let of_counter = |table, key| (env.table(table)?.kind == TableKind::Bounded).then(|| env.group_of(table, key));
+        let of_workflow = |role: RoleId, key| {
+            env.schema.roles.get(usize::from(role))?.coordinated.then(|| env.config.layout.group_of(role, key))
+        };
+        match self {
+            Correction::Lower { table, key, .. } => of_counter(*table, key),
+            Correction::LookFor(take) => of_counter(take.table, &take.key),
+            Correction::MarkSealed { role, home, table, .. } => env.table(*table).and(of_workflow(*role, home)),
+            Correction::Bar { role, key, .. } => of_workflow(*role, key),
+        }
+    }
+}
+
+impl Caller {
+    /// Handles an answer from a held shard, to work that cannot go on with it.
+    pub(super) fn meet_hold(&mut self, env: &mut Env, id: CorrelationId) {
+        let rpc = self.rpcs.get(id.rpc).expect("it is in flight");
+        let sub_request = &rpc.work.sub_requests[id.sub_request as usize];
+        if matches!(sub_request.exchange, Exchange::Done(_)) {
+            return;
+        }
+        covered("step met a held shard");
+        rpc.has_met_a_hold = true;
+        match rpc.work.when_held {
+            WhenHeld::GivesUp => self.end_early(env, id.rpc, Outcome::Unavailable),
+            _ => self.park(env.now, id),
+        }
+    }
+
+    pub fn has_met_a_hold(&mut self, rpc: RpcId) -> bool {
+        self.rpcs.get(rpc).is_some_and(|rpc| rpc.has_met_a_hold)
+    }
+}

@@ -1,0 +1,64 @@
+//! A held group's workflows: it starts none, and an operator tells it of those that it has forgotten.
+
+use super::{Scheduler, stored_answer};
+use crate::consensus::{Answer, Name};
+use crate::leader::Context;
+use crate::leader::workflow::{bar_of, is_barred, was_sealed};
+use crate::sim_hooks::covered;
+use crate::storage::key::Key;
+use crate::wire::{CorrelationId, FromReplica, Message};
+use crate::{Bytes, Finding, NodeId, Outcome, Reply, TableId};
+
+/// An operator is shown this much of an answer.
+const MOST_BYTES_SHOWN: usize = 200;
+
+impl Scheduler {
+    /// Handles a request that has no workflow and no answer. Its caller may not know of the hold, and so cannot refuse it
+    /// any more. It asks again when its lease is over.
+    pub(super) fn hold_back(&mut self, cx: &mut Context, from: NodeId, correlation_id: CorrelationId) {
+        covered("held shard started no workflow");
+        cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
+    }
+
+    /// Like [`Scheduler::admit`], but gives `Unavailable` where that would start a workflow.
+    pub fn inquire(&mut self, cx: &mut Context, from: NodeId, id: CorrelationId, name: Key) -> Option<Outcome> {
+        self.join(cx, from, id, &name).unwrap_or(Some(Outcome::Unavailable))
+    }
+
+    pub fn mark_sealed(&mut self, cx: &mut Context, home: &Bytes, table: TableId, key: &Bytes) -> Finding {
+        let partition = cx.disk.keys.partition(home);
+        if was_sealed(cx, partition, table, key) {
+            Finding::AlreadyDone
+        } else if self.shared.was_ever_recovered() {
+            covered("key marked as sealed");
+            cx.proposer.put(Name::Sealed(partition, key).key(cx.disk, table), &true);
+            Finding::Done
+        } else {
+            Finding::NothingForgotten
+        }
+    }
+
+    /// Bars a request. If it has a workflow that has made no call, that goes no further than its present step.
+    pub fn bar(&mut self, cx: &mut Context, name: Key) -> Finding {
+        let suspended = match stored_answer(cx, &name) {
+            Some(Answer::Given(Reply { status, body }, _) | Answer::Withheld(_, Reply { status, body })) => {
+                let body = String::from_utf8_lossy(&body[..body.len().min(MOST_BYTES_SHOWN)]).into();
+                return Finding::Answered { status, body };
+            }
+            Some(Answer::Suspended(id)) => Some(id),
+            None => None,
+        };
+        let (id, mut has_called) = (self.by_name.get(&name).copied().or(suspended), false);
+        id.into_iter().for_each(|id| self.with_any(cx, id, |workflow, _, _| has_called = workflow.has_called()));
+        match id {
+            Some(id) if has_called => Finding::HasCalled { workflow: id.0 },
+            _ if !self.shared.was_ever_recovered() => Finding::NothingForgotten,
+            _ if is_barred(cx, &self.shared, &name) => Finding::AlreadyDone,
+            _ => {
+                covered("request barred");
+                cx.proposer.put(bar_of(cx, &name), &true);
+                Finding::Done
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What a workflow does about holds after forced recoveries, and about what an operator has said during one.
+//!
+//! A workflow of a held shard only finishes what it has begun, releases, and commits what a call has paid for. Anything else
+//! may repeat or contradict something that was forgotten, so it waits until the shard is resumed. By then an operator may
+//! have barred the request, or marked its key as sealed, and it is then left for an operator to cancel.
+//!
+//! A held shard also gives no workflow a seal, a take, a fold or a read. A step that may give up does so at once, so that
+//! its own holds are not kept for hours. But one whose request may have paid already must not say that it has not.
+
+use std::collections::BTreeMap;
+
+use super::{SchedulerState, State, Workflow, was_sealed};
+use crate::bytes::encode;
+use crate::caller::{WAIT_LEASE, WhenHeld};
+use crate::consensus::Name;
+use crate::consensus::journal::JournalEntry;
+use crate::env::Env;
+use crate::leader::Context;
+use crate::leader::proposer::Then;
+use crate::sim_hooks::covered;
+use crate::storage::key::{Key, partition_of};
+use crate::wire::OperationId;
+use crate::{GroupId, Next, Op, OpenTake, StepId, Verdict};
+
+/// Whether an operator has barred the request whose answer would be stored under this name.
+pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
+    shared.was_ever_recovered() && cx.proposer.read_once(cx.disk, &bar_of(cx, name)).unwrap_or(false)
+}
+
+pub fn bar_of(cx: &Context, name: &Key) -> Key {
+    Name::Barred(partition_of(name), &name[..].into()).key(cx.disk, 0)
+}
+
+impl SchedulerState {
+    pub fn was_ever_recovered(&self) -> bool {
+        self.doubted_below.0 > 0
+    }
+}
+
+impl Workflow {
+    /// Whether this operation only ends what the workflow has been authorised to do.
+    fn only_settles(&self, op: &Op) -> bool {
+        let Op::Settle { holds } = op else { return false };
+        self.has_called() || self.obligations.is_cancelled || holds.iter().all(|hold| hold.1 == Verdict::Release)
+    }
+
+    pub fn has_called(&self) -> bool {
+        !self.obligations.calls.is_empty()
+    }
+
+    /// Whether an operator has said that the request, or another for one of its keys, has been paid for. A workflow that has
+    /// made a call may be the one that paid, so it is kept only from further calls.
+    fn is_forbidden(&self, cx: &Context, shared: &SchedulerState, op: &Op) -> bool {
+        let is_subject = match op {
+            Op::Read { .. } | Op::LeaderRead { .. } | Op::Poll => false,
+            Op::Call { .. } => true,
+            _ => !self.has_called() && !self.only_settles(op),
+        };
+        let is_marked = |table, key| was_sealed(cx, partition_of(&self.name), table, key);
+        is_subject
+            && shared.was_ever_recovered()
+            && (is_barred(cx, shared, &self.name) || self.obligations.frozen().any(|it| is_marked(it.table, &it.key)))
+    }
+
+    /// Whether the workflow may not begin this operation now, and must [stand still](Workflow::stand_still).
+    pub(super) fn may_not_begin(&self, cx: &Context, shared: &SchedulerState, op: &Op) -> bool {
+        cx.env.held.is_some() && !self.only_settles(op) || self.is_forbidden(cx, shared, op)
+    }
+
+    pub(super) fn stand_still(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, op: Op) {
+        if self.is_forbidden(cx, shared, &op) {
+            covered("workflow stopped by a reconciliation");
+            return self.leave_to_operator(cx, shared);
+        }
+        covered("workflow waited for its shard to be resumed");
+        self.state = State::Held { step, op: Box::new(op), until: cx.env.now + WAIT_LEASE };
+        if !self.obligations.unsent.is_empty() {
+            cx.proposer.then(Then::Committed(self.id));
+        }
+    }
+
+    /// Tries the step again that waits for the shard to be resumed. It may await only one commit at a time.
+    pub(super) fn try_held_step(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        let State::Held { step, op, .. } = std::mem::replace(&mut self.state, State::Running) else {
+            unreachable!("only a held workflow has this timer")
+        };
+        match self.obligations.unsent.is_empty() {
+            true => self.perform(cx, shared, Some(Next::Perform(step, *op))),
+            false => self.state = State::Held { step, op, until: cx.env.now + WAIT_LEASE },
+        }
+    }
+
+    /// Halts the workflow if its pending call is a forced intent, and its shard is held. A deposed leader may have logged the
+    /// call in vain, and all that would show it may be forgotten.
+    pub(super) fn halt_at_a_forced_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        let is_forced = self.has_forced_intent && cx.env.held.is_some() && self.is_at_a_call();
+        if is_forced && !std::mem::replace(&mut self.obligations.is_halted, true) {
+            covered("forced call halted in a held shard");
+            self.log(cx, shared, &encode(&JournalEntry::Halted));
+        }
+    }
+
+    /// What this step does if the shard that it asks is held.
+    pub(super) fn when_held(&self, shared: &SchedulerState, op: &Op) -> WhenHeld {
+        match op {
+            Op::Merge { .. } | Op::Increment { .. } => WhenHeld::GoesOn,
+            _ if op.may_give_up() && !self.may_have_forgotten_effects(shared) => WhenHeld::GivesUp,
+            _ => WhenHeld::Waits,
+        }
+    }
+
+    /// The takes that the workflow holds, with one key in each of their groups.
+    pub(super) fn open_takes(&self, env: &Env) -> Vec<OpenTake> {
+        let (shard, _) = env.shard_and_index(env.config.node).expect("a leader is in a shard");
+        let sender = GroupId { shard, index: self.id.group() };
+        let mut takes = Vec::new();
+        for (number, table, amounts) in self.obligations.numbered_takes() {
+            let by_group = BTreeMap::from_iter(amounts.iter().map(|(key, _)| (env.group_of(table, key), key)));
+            let id = OperationId { sender, number };
+            takes.extend(by_group.into_values().map(|key| OpenTake { id, table, key: key.clone() }));
+        }
+        takes
+    }
+}

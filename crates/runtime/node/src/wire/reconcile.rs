@@ -1,0 +1,70 @@
+//! What an operator tells a cluster of the things that a forced recovery may have forgotten, and what comes of each.
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::OperationId;
+use crate::{Bytes, NodeId, RoleId, StepId, TableId};
+
+/// Corrections that are sent together. Each is carried out by the leader of its key's group, and may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Corrections {
+    /// What tells this batch from others.
+    pub id: u64,
+    /// A replica of each shard that the operator knows to be held, with the founding of that hold.
+    pub held: Vec<(NodeId, u64)>,
+    pub items: Vec<Correction>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Correction {
+    /// Lowers a counter of a held shard to so many units, among which are those that takes hold.
+    Lower { table: TableId, key: Bytes, to: u64 },
+    /// Records that a key has been sealed. Its seals are decided by the workflows of `role` at the key `home`.
+    MarkSealed { role: RoleId, home: Bytes, table: TableId, key: Bytes },
+    /// Keeps the request with this identity at a `once` step from running.
+    Bar { role: RoleId, step: StepId, key: Bytes, identity: Bytes },
+    /// Changes nothing, and asks whether a held shard has forgotten this take.
+    LookFor(OpenTake),
+}
+
+/// One group's part of a take that has yet to be settled, with one of its keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenTake {
+    pub(crate) id: OperationId,
+    pub(crate) table: TableId,
+    pub(crate) key: Bytes,
+}
+
+/// What has come of a [`Correction`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    Done,
+    /// It had been done before, by an operator or by the program.
+    AlreadyDone,
+    /// The shard has forgotten nothing of this, and nothing was changed.
+    NothingForgotten,
+    /// The counter's shard is not held, or not by the founding that was named, and nothing was changed.
+    NotHeld,
+    /// The counter had so many units.
+    Lowered {
+        from: u64,
+    },
+    /// The counter has no more than so many units already.
+    NotLowered {
+        units: u64,
+    },
+    /// Takes hold so many units, which is more than there should be. The counter has been lowered to those.
+    TooManyHeld {
+        held: u64,
+    },
+    /// The request is remembered, with this answer, whose body is cut short if it is long.
+    Answered {
+        status: u16,
+        body: String,
+    },
+    /// The request's workflow has begun a call, so it is too late to bar it.
+    HasCalled {
+        workflow: u64,
+    },
+    Forgotten,
+}

@@ -1,0 +1,175 @@
+//! Turns the lines of an operator's file into corrections, by what the program says of a request or a state.
+
+use super::sheet::{self, Column, Row};
+use crate::load::Loaded;
+use anyhow::{Context, Result, ensure};
+use becalm_interpret::{Scope, Value};
+use becalm_ir::{Expr, ExprKind, Flow, Op, Program, RoleId, State, StateId, StateKind, Step, Type};
+use becalm_operate::key::encode;
+use becalm_operate::reconcile::Correction;
+use std::collections::HashMap;
+use std::path::Path;
+
+pub struct Line {
+    pub number: usize,
+    /// The line's values, as JSON.
+    pub shown: String,
+    pub correction: Correction,
+}
+
+/// A `once` step, with all the steps that can follow it.
+struct Once<'p> {
+    step: &'p Step,
+    role: RoleId,
+    key: &'p Expr,
+    identity: &'p [Expr],
+    later: Vec<&'p Step>,
+}
+
+/// Bars each line's identity at every `once` of the request.
+pub fn bars(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+    let program = &loaded.program;
+    let requests = || program.requests.iter().filter(|request| !onces(&request.flow).is_empty());
+    let request = requests().find(|request| request.name == name);
+    let request = request.with_context(|| no_such("request with a `once`", name, requests().map(|it| &*it.name)))?;
+    let mut lines = Vec::new();
+    for Once { step, role, key, identity, .. } in onces(&request.flow) {
+        let parts = Vec::from_iter([key].into_iter().chain(identity).map(|part| (part, constant(program, part))));
+        let columns = Vec::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| column(loaded, it.0)));
+        for row in sheet::read(program, file, &columns)? {
+            let mut given = row.values.iter();
+            let mut encoded = parts.iter().map(|(part, constant)| {
+                bytes(program, &part.ty, constant.as_ref().or_else(|| given.next()).expect("each part has its column"))
+            });
+            let (key, identity) = (encoded.next().expect("the key is first"), Vec::from_iter(encoded.flatten()));
+            let correction =
+                Correction::Bar { role: role as u16, step: step.id, key: key.into(), identity: identity.into() };
+            lines.push(line(program, &columns, &row, correction));
+        }
+    }
+    lines.sort_by_key(|line| line.number);
+    Ok(lines)
+}
+
+pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+    let program = &loaded.program;
+    let all = Vec::from_iter(program.requests.iter().flat_map(|request| onces(&request.flow)));
+    let sealer = |id: StateId| {
+        all.iter().find(|once| once.later.iter().any(|step| matches!(step.op, Op::Seal { state, .. } if state == id)))
+    };
+    let (id, state) = state(program, "state that is sealed", name, |id, _| sealer(id).is_some())?;
+    let sealer = sealer(id).expect("the state is sealed");
+    // Unless each key's own group decides its seal, one group decides them all.
+    let home = match loaded.checked.sealed_at.contains_key(&id) {
+        true => None,
+        false => {
+            Some(constant(program, sealer.key).context("the key of the `once` that seals it depends on a setting")?)
+        }
+    };
+    let columns = [key_column(program, state)];
+    let mark = |row: &Row| {
+        let key = bytes(program, &columns[0].ty, &row.values[0]);
+        let home = home.as_ref().map_or(key.clone(), |home| bytes(program, &sealer.key.ty, home)).into();
+        let correction = Correction::MarkSealed { role: sealer.role as u16, home, table: state.table, key: key.into() };
+        line(program, &columns, row, correction)
+    };
+    Ok(sheet::read(program, file, &columns)?.iter().map(mark).collect())
+}
+
+pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+    let program = &loaded.program;
+    let (_, state) = state(program, "`Bounded` state", name, |_, state| matches!(state.kind, StateKind::Bounded))?;
+    let columns = [key_column(program, state), Column { name: "unsold".into(), ty: Type::Int(Some((0, i64::MAX))) }];
+    let (rows, mut first) = (sheet::read(program, file, &columns)?, HashMap::new());
+    let mut lines = Vec::new();
+    for row in &rows {
+        let first: &Row = first.entry(&row.values[0]).or_insert(row);
+        ensure!(
+            first.values == row.values,
+            "nothing was changed, because lines {} and {} of {} give one counter two numbers",
+            first.line,
+            row.line,
+            file.display()
+        );
+        let (key, to) = (bytes(program, &columns[0].ty, &row.values[0]).into(), row.values[1].int() as u64);
+        lines.push(line(program, &columns, row, Correction::Lower { table: state.table, key, to }));
+    }
+    Ok(lines)
+}
+
+fn line(program: &Program, columns: &[Column], row: &Row, correction: Correction) -> Line {
+    let shown = columns.iter().zip(&row.values).map(|(column, value)| value.to_json(&column.ty, program).to_string());
+    Line { number: row.line, shown: Vec::from_iter(shown).join(" "), correction }
+}
+
+fn bytes(program: &Program, ty: &Type, value: &Value) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(program, ty, value, &mut bytes);
+    bytes
+}
+
+fn state<'p>(
+    program: &'p Program,
+    kind: &str,
+    name: &str,
+    fits: impl Fn(StateId, &State) -> bool,
+) -> Result<(StateId, &'p State)> {
+    let states = || program.states.iter().enumerate().filter(|&(id, state)| fits(id, state));
+    states().find(|(_, state)| state.name == name).with_context(|| no_such(kind, name, states().map(|it| &*it.1.name)))
+}
+
+fn no_such<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a str>) -> String {
+    let names = Vec::from_iter(names.map(|name| format!("`{name}`"))).join(", ");
+    format!("the program has no {kind} named `{name}`. It has {}", if names.is_empty() { "none" } else { &names })
+}
+
+fn key_column(program: &Program, state: &State) -> Column {
+    let role = &program.roles[state.role];
+    Column { name: role.key_name.clone(), ty: role.key.clone() }
+}
+
+/// The column for a part of a `once`, which is named as the program spells that.
+fn column(Loaded { program, source, .. }: &Loaded, part: &Expr) -> Column {
+    match part.kind {
+        ExprKind::Var(id) => Column { name: program.variables[id].name.clone(), ty: program.variables[id].ty.clone() },
+        _ => Column { name: source.text[part.span.start..part.span.end].into(), ty: part.ty.clone() },
+    }
+}
+
+/// The value of an expression that depends on no request and no setting.
+fn constant(program: &Program, expr: &Expr) -> Option<Value> {
+    let mut scope = Scope::strict(becalm_interpret::Context { program, settings: &[] });
+    let uses_a_setting = |expr: &Expr| expr.subexpressions().any(|it| matches!(it.kind, ExprKind::Setting(_)));
+    let calls = expr.subexpressions().any(|it| matches!(it.kind, ExprKind::Call(..)));
+    if uses_a_setting(expr) || calls && program.functions.iter().any(|function| uses_a_setting(&function.body)) {
+        return None;
+    }
+    for variable in expr.variables() {
+        let mut steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+        let definition = steps.find_map(|step| match &step.op {
+            Op::Let { name, value } if *name == variable => Some(value),
+            _ => None,
+        });
+        scope.bind(variable, constant(program, definition?)?);
+    }
+    scope.eval(expr).ok()
+}
+
+fn onces(flow: &Flow) -> Vec<Once<'_>> {
+    let mut found = Vec::new();
+    for (index, step) in flow.steps.iter().enumerate() {
+        if let Op::Once { identity, role, key } = &step.op {
+            let rest = &flow.steps[index + 1..];
+            let in_arms = rest.iter().flat_map(|step| &step.arms).flat_map(|arm| arm.flow.all_steps());
+            found.push(Once {
+                step,
+                role: *role,
+                key: &key.value,
+                identity,
+                later: rest.iter().chain(in_arms).collect(),
+            });
+        }
+        found.extend(step.arms.iter().flat_map(|arm| onces(&arm.flow)));
+    }
+    found
+}

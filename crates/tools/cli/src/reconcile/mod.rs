@@ -1,0 +1,179 @@
+//! `becalm reconcile`: tells a cluster of what a forced recovery may have forgotten, line by line from a CSV file.
+
+mod corrections;
+mod sheet;
+
+use crate::cluster::Existing;
+use crate::load::{Loaded, load};
+use crate::terminal::printable;
+use anyhow::{Result, ensure};
+use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::reconcile::{Correction, Finding};
+use becalm_operate::{founding, key};
+use corrections::Line;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[command(after_help = "Each command can be run again, with the same file. See docs/operations/recovery.md.")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Name the held shards' foundings, and what must be finished before counters are recounted
+    List(Existing),
+    /// Count the units of every forgotten take as sold
+    Takes {
+        #[command(flatten)]
+        cluster: Existing,
+        /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]
+        #[arg(long, value_name = "PATH")]
+        program: Option<PathBuf>,
+    },
+    /// Keep `once` requests from running again. NAME is the request, and the columns are its key and its identity
+    Bar(Bulk),
+    /// Mark keys as sealed before, so that none is paid for again. NAME is the state, and the column is its key
+    Sealed(Bulk),
+    /// Lower counters of a held shard. NAME is the state, and the columns are its key and `unsold`
+    Lower {
+        #[command(flatten)]
+        bulk: Bulk,
+        #[command(flatten)]
+        takes: OpenTakes,
+    },
+}
+
+#[derive(clap::Args, Default)]
+pub struct OpenTakes {
+    /// Go on although workflows hold takes that their counters have forgotten, since you have counted their units as sold
+    // This lets a recovery end when such a workflow can neither finish nor be cancelled while a shard is held. It is off
+    // because its commit takes nothing from the counter, so its units are sold twice unless the recount has left them out.
+    // There is no gain to measure. See `journal/the-hold.md`.
+    #[arg(long)]
+    pub open_takes_are_sold: bool,
+}
+
+#[derive(clap::Args)]
+struct Bulk {
+    #[command(flatten)]
+    cluster: Existing,
+    /// The request or the state, as the program names it
+    name: String,
+    /// A CSV file whose first line names the columns as the program does. Other columns are ignored
+    file: PathBuf,
+    /// The program that the cluster runs [default: the one in CLUSTER, if that is a folder]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.command {
+        Command::List(cluster) => list(&cluster),
+        Command::Takes { cluster, program } => takes(&cluster, program),
+        Command::Bar(bulk) => correct(&bulk, OpenTakes::default(), corrections::bars),
+        Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
+        Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
+    }
+}
+
+fn list(existing: &Existing) -> Result<()> {
+    let (cluster, given) = (existing.load()?, existing.given.display());
+    let (admin, mut out) = (Admin::new(&cluster, TIMEOUT)?, std::io::stdout().lock());
+    let obstacles = admin.obstacles()?;
+    for shard in &obstacles.held {
+        writeln!(
+            out,
+            "The shard of {} is held by the founding {}.",
+            admin.names(&shard.replicas),
+            founding::name(shard.founding)
+        )?;
+    }
+    obstacles.all.iter().try_for_each(|obstacle| writeln!(out, "{obstacle}"))?;
+    ensure!(obstacles.all.is_empty(), "finish what is listed, and run this again");
+    let foundings = Vec::from_iter(obstacles.held.iter().map(|shard| founding::name(shard.founding))).join(" ");
+    match foundings.is_empty() {
+        true => writeln!(out, "No shard is held.")?,
+        false => writeln!(
+            out,
+            "Nothing is left to finish. When you have reconciled, run: becalm resume {given} {foundings}"
+        )?,
+    }
+    Ok(())
+}
+
+fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
+    let (cluster, program) = (existing.load()?, existing.program(program.as_deref())?);
+    let count = Admin::new(&cluster, TIMEOUT)?.commit_forgotten_takes(|take, units| {
+        let shown = |(state, hex, units): &(String, String, u64)| {
+            format!("{units} of {state}[{}]", key::show(program.as_ref(), key::Of::State(state), hex))
+        };
+        println!("{}", printable(&format!("{take}\t{}", Vec::from_iter(units.iter().map(shown)).join(", "))));
+    })?;
+    println!("Forgotten takes that now count as sold: {count}.");
+    Ok(())
+}
+
+/// Reads the whole file before it sends anything, and then prints a row for each line.
+fn correct(
+    bulk: &Bulk,
+    takes: OpenTakes,
+    read: fn(&Loaded, &str, &std::path::Path) -> Result<Vec<Line>>,
+) -> Result<()> {
+    let given = &bulk.cluster.given;
+    ensure!(bulk.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
+    let loaded = load(bulk.program.as_ref().unwrap_or(given))?;
+    let (lines, cluster) = (read(&loaded, &bulk.name, &bulk.file)?, bulk.cluster.load()?);
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
+    let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
+    let mut held = Vec::new();
+    if let Some(Correction::Lower { .. }) = corrections.first() {
+        let obstacles = admin.obstacles()?.but_for_takes(takes.open_takes_are_sold);
+        obstacles.refuse("nothing was lowered, since more units may yet be sold or given back")?;
+        held = obstacles.held;
+    }
+    let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
+    writeln!(out, "line\tvalues\tresult\tdetail")?;
+    admin.correct(&held, &corrections, |index, finding| {
+        let Line { number, shown, correction } = &lines[index];
+        failed +=
+            usize::from(matches!(finding, Finding::TooManyHeld { .. } | Finding::HasCalled { .. } | Finding::NotHeld));
+        let (result, detail) = describe(correction, finding);
+        *totals.entry(result).or_default() += 1;
+        Ok(writeln!(out, "{number}\t{}\t{result}\t{}", printable(shown), printable(&detail))?)
+    })?;
+    let totals = Vec::from_iter(totals.iter().map(|(result, count)| format!("{count} {result}")));
+    eprintln!("Lines: {}.", totals.join(", "));
+    ensure!(failed == 0, "some lines could not be carried out ({failed}). Each says why, and all others are done");
+    Ok(())
+}
+
+/// One word for a finding, and what it means.
+fn describe(correction: &Correction, finding: Finding) -> (&'static str, String) {
+    match (finding, correction) {
+        (Finding::Done, Correction::Bar { .. }) => ("barred", "a repeat is answered with 500 `abandoned`".into()),
+        (Finding::AlreadyDone, Correction::Bar { .. }) => ("barred", "it had been barred before".into()),
+        (Finding::Done, _) => ("marked", "it will not be sealed again".into()),
+        (Finding::AlreadyDone, Correction::MarkSealed { .. }) => {
+            ("known", "it had been sealed or marked before".into())
+        }
+        (Finding::AlreadyDone, _) => ("unchanged", "this line had been carried out before".into()),
+        (Finding::NothingForgotten | Finding::Forgotten, _) => {
+            ("unchanged", "the shard that decides this was never recovered, so it has forgotten nothing".into())
+        }
+        (Finding::Answered { status, body }, _) => ("answered", format!("it keeps its answer: {status} {body}")),
+        (Finding::HasCalled { workflow }, _) => {
+            ("running", format!("workflow {workflow} has made its call: let it end, and run this again"))
+        }
+        (Finding::Lowered { from }, _) => ("lowered", format!("it had {from}")),
+        (Finding::NotLowered { units }, _) => ("unchanged", format!("it has {units}")),
+        (Finding::TooManyHeld { held }, _) => {
+            ("too_many_held", format!("workflows hold {held}, and nothing else is left: end some, and run this again"))
+        }
+        (Finding::NotHeld, _) => ("not_held", "its shard is not held, and only a held counter can be lowered".into()),
+    }
+}

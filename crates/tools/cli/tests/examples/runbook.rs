@@ -1,0 +1,115 @@
+//! The manual's steps for two lost replicas, followed to the end with Quillmart.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+use crate::fleet::{Fleet, MACHINES};
+use crate::operations::wait_for;
+
+/// The cart and the checkout of each charge, by its idempotency key.
+type Charges = Arc<Mutex<BTreeMap<String, String>>>;
+
+/// Serves a provider that charges once for each idempotency key. Returns its address.
+fn provider(charges: Charges) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| _ = charge(stream, &charges)));
+    address
+}
+
+fn charge(stream: TcpStream, charges: &Charges) -> Option<()> {
+    let mut reader = BufReader::new(&stream);
+    let head = Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    let header = |name: &str| head.iter().find_map(|line| Some(line.to_lowercase().strip_prefix(name)?.to_owned()));
+    let mut body = String::new();
+    reader.take(header("content-length: ")?.parse().ok()?).read_to_string(&mut body).ok()?;
+    let description = body.split('&').find_map(|field| field.strip_prefix("description="))?;
+    charges.lock().unwrap().insert(header("idempotency-key: ")?, description.replace("%2F", ","));
+    let answer = r#"{"id": "pi_1", "status": "succeeded"}"#;
+    write!(&stream, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{answer}", answer.len()).ok()
+}
+
+fn checkout(cart: &str, id: &str) -> String {
+    format!(r#"POST /carts/{cart}/checkouts {{"id": "{id}", "payment_method": "card"}}"#)
+}
+
+#[test]
+fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_twice_and_oversells_nothing() {
+    let charges = Charges::default();
+    let fleet = Fleet::plan_quillmart(&provider(charges.clone()));
+    fleet.launch();
+    let shop = fleet.client(1);
+    let fill = |cart: &str| shop.ok(&format!(r#"POST /carts/{cart}/lines {{"id": "a", "sku": "vase", "qty": 1}}"#));
+    let restock = |id: &str, qty: u32| shop.ok(&format!(r#"POST /items/vase/restocks {{"id": "{id}", "qty": {qty}}}"#));
+    // Just after a change of leader, a checkout may be rejected as unavailable.
+    let buy = |cart: &str| {
+        let mut answers = (0..20).map(|attempt| shop.ok(&checkout(cart, &format!("{cart}-{attempt}"))));
+        answers.find(|answer| answer["reason"] != "unavailable").unwrap()
+    };
+    shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
+    restock("first", 3);
+    ["early", "kept", "refunded"].into_iter().for_each(|cart| _ = fill(cart));
+    assert_eq!(buy("early")["status"], "confirmed");
+    wait_for(|| (fleet.status()["totals"]["gauges"]["workflows_in_flight"] == 0).then_some(()));
+
+    fleet.stop(3);
+    restock("late", 2);
+    let orders = ["kept", "refunded"].map(buy);
+    assert!(orders.iter().all(|order| order["status"] == "confirmed"), "{orders:?}");
+    for machine in [1, 2] {
+        fleet.stop(machine);
+        fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+    }
+
+    MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+    for shard in 0..3 {
+        let founder = wait_for(|| fleet.status()["shards"][shard]["recover_from"].as_str().map(String::from));
+        fleet.ok(&format!("force-recover cluster.toml {founder} --accept-loss"));
+    }
+    fleet.ok("status cluster.toml --ready --wait 600");
+    assert!(fleet.fails("status cluster.toml").contains("`becalm reconcile list`"));
+    assert_eq!(shop.attempt(&checkout("kept", "again")).0, 503);
+
+    let reconcile = |words: &str| fleet.ok(&format!("reconcile {words} --program program.calm"));
+    reconcile("takes cluster.toml");
+    let listed = fleet.ok("reconcile list cluster.toml");
+    let resume = listed.split_once("run: becalm ").unwrap().1.to_owned();
+
+    // The file is as a spreadsheet saves it, and as long as that of a busy shop.
+    let paid = Vec::from_iter(charges.lock().unwrap().values().cloned());
+    let lines = paid.into_iter().chain((0..20_000).map(|n| format!("other-{n},1")));
+    let payments = String::from_iter(lines.map(|line| line + ",1.00\r\n"));
+    fs::write(fleet.path("payments.csv"), format!("\u{feff}Cart,ID,Amount\r\n{payments}\r\n")).unwrap();
+    for _ in 0..2 {
+        assert!(reconcile("bar cluster.toml checkout payments.csv").contains("Lines: 1 answered, 20002 barred."));
+    }
+    fs::write(fleet.path("kept.csv"), "cart\nearly\nkept\n").unwrap();
+    assert!(reconcile("sealed cluster.toml contents kept.csv").contains("Lines: 1 known, 1 marked."));
+    assert_eq!(shop.ok("GET /carts/refunded")["state"], "open");
+    charges.lock().unwrap().retain(|_, paid| !paid.starts_with("refunded,"));
+
+    restock("first", 3);
+    restock("late", 2);
+    fs::write(fleet.path("counts.csv"), "sku,unsold\nvase,3\n").unwrap();
+    assert!(reconcile("lower cluster.toml units counts.csv").contains("\"vase\" 3\tlowered\tit had 4"));
+
+    let (all_but_one, _) = resume.trim().rsplit_once(' ').unwrap();
+    assert!(fleet.fails(all_but_one).contains("which you have not named"));
+    fleet.ok(&resume);
+    fleet.await_health();
+
+    assert_eq!(shop.send(&checkout("kept", "again")).1["code"], "cart_sealed");
+    assert_eq!(shop.send(&checkout("refunded", orders[1]["id"].as_str().unwrap())).1["code"], "abandoned");
+    assert_eq!(shop.ok(&checkout("refunded", "again"))["status"], "confirmed");
+    for (cart, outcome) in [("a", "confirmed"), ("b", "confirmed"), ("c", "rejected")] {
+        fill(cart);
+        assert_eq!(buy(cart)["status"], outcome);
+    }
+    let mut carts = Vec::from_iter(charges.lock().unwrap().values().map(|it| it.split(',').next().unwrap().to_owned()));
+    carts.sort();
+    assert_eq!(carts, ["a", "b", "early", "kept", "refunded"], "five units are sold, each for one charge");
+    assert!(fleet.fails("reconcile lower . units counts.csv").contains("not_held"));
+}

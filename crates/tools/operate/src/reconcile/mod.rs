@@ -1,0 +1,161 @@
+//! Reconciles a cluster after a forced recovery, and resumes its held shards.
+
+mod obstacles;
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::Node;
+pub use becalm_node::{Correction, Finding};
+use becalm_node::{Corrections, MAX_BODY, NodeId, Version};
+pub use obstacles::{Obstacle, Obstacles};
+
+use crate::admin::{Admin, Answer};
+use crate::founding;
+
+/// How long a batch of corrections, or a shard that is told to resume, may take. That is enough for an election.
+const TIME_LIMIT: Duration = Duration::from_secs(20);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+/// The most corrections in a batch, so that its findings are short too.
+const MOST_IN_A_BATCH: usize = 400;
+
+#[derive(Clone)]
+pub struct HeldShard {
+    pub replicas: Vec<NodeId>,
+    pub founding: u64,
+    runs_workflows: bool,
+}
+
+/// The shards of which some replica says that it is held.
+pub fn held_shards(answers: &[Answer]) -> Vec<HeldShard> {
+    let held = |replicas: &[NodeId]| {
+        let mut statuses = replicas.iter().filter_map(|&id| answers[id as usize].as_ref().ok());
+        statuses.find_map(|it| {
+            Some(HeldShard { replicas: replicas.into(), founding: it.held?, runs_workflows: it.runs_workflows })
+        })
+    };
+    founding::shards(answers).into_iter().filter_map(held).collect()
+}
+
+impl Admin<'_> {
+    /// Has each correction carried out, and gives `report` its index and what came of it, in order.
+    pub fn correct(
+        &self,
+        held: &[HeldShard],
+        corrections: &[Correction],
+        mut report: impl FnMut(usize, Finding) -> Result<()>,
+    ) -> Result<()> {
+        let mut replicas = self.cluster.nodes.iter().filter(|node| node.keeps_data());
+        let through = replicas.find(|node| self.ask(node).is_ok_and(|it| it.ready)).context("no replica is ready")?;
+        let held = Vec::from_iter(held.iter().map(|shard| (shard.replicas[0], shard.founding)));
+        let room = MAX_BODY - serde_json::to_vec(&held)?.len() - 100;
+        let mut done = 0;
+        while done < corrections.len() {
+            let (mut items, mut bytes) = (Vec::new(), 0);
+            for correction in corrections[done..].iter().take(MOST_IN_A_BATCH) {
+                bytes += serde_json::to_vec(correction)?.len() + 1;
+                if bytes > room {
+                    break;
+                }
+                items.push(correction.clone());
+            }
+            ensure!(!items.is_empty(), "the next line has a key or an identity that is too long to send");
+            let batch = Corrections { id: RandomState::new().hash_one(done), held: held.clone(), items };
+            let findings = self.findings(through, &batch).context("it is safe to run this again")?;
+            (done..).zip(findings).try_for_each(|(index, finding)| report(index, finding))?;
+            done += batch.items.len();
+        }
+        Ok(())
+    }
+
+    fn findings(&self, through: &Node, batch: &Corrections) -> Result<Vec<Finding>> {
+        self.tell(through, "/corrections", &serde_json::to_string(batch)?)?;
+        let deadline = Instant::now() + TIME_LIMIT;
+        loop {
+            std::thread::sleep(BETWEEN_LOOKS);
+            if let Some(findings) = self.get(through, &format!("/findings?of={}", batch.id))? {
+                return Ok(findings);
+            }
+            ensure!(Instant::now() < deadline, "some shard's leader does not answer: see `becalm status`");
+        }
+    }
+
+    /// Commits every take that is listed as forgotten, so that its units count as sold. `report` is given each take's number, and the
+    /// state, the key as hex and the units of its counters. Returns how many there were.
+    pub fn commit_forgotten_takes(&self, mut report: impl FnMut(u64, &[(String, String, u64)])) -> Result<usize> {
+        let (mut told, mut deadline) = (BTreeSet::new(), Instant::now() + TIME_LIMIT);
+        loop {
+            let (answers, mut is_over) = (self.ask_all(), self.leaders().leaderless.is_empty());
+            for (leader, status) in self.cluster.nodes.iter().zip(answers).filter_map(|it| Some((it.0, it.1.ok()?))) {
+                is_over &= status.forgotten_takes.is_empty() && !status.workflows_unexamined;
+                if status.forgotten_takes.is_empty() {
+                    continue;
+                }
+                let listed = self.workflows(leader, &status.leads)?;
+                self.tell(leader, "/commit-takes", &serde_json::to_string(&status.forgotten_takes)?)?;
+                for take in status.forgotten_takes.iter().filter_map(|number| listed.get(number)) {
+                    if told.insert((status.shard.clone(), take.workflow)) {
+                        report(take.workflow, &take.units);
+                        deadline = Instant::now() + TIME_LIMIT;
+                    }
+                }
+            }
+            if is_over {
+                return Ok(told.len());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "some takes are still listed, or may yet be. It is safe to run this again"
+            );
+            std::thread::sleep(20 * BETWEEN_LOOKS);
+        }
+    }
+
+    /// Resumes the held shards, all of which these foundings must name. Returns those shards.
+    ///
+    /// Those with workflows come last. Otherwise a request that has paid, and is sent again, could be told for ever that
+    /// another shard was unavailable.
+    pub fn resume(&self, foundings: &[String], open_takes_are_sold: bool) -> Result<Vec<HeldShard>> {
+        let mut held = held_shards(&self.ask_all());
+        let is_named = |shard: &&HeldShard| foundings.contains(&founding::name(shard.founding));
+        if let Some(shard) = held.iter().find(|shard| !is_named(shard)) {
+            bail!(
+                "nothing was resumed, since the shard of {} is held by the founding {}, which you have not named. If that \
+                 recovery came after you had begun to reconcile, begin again. `becalm reconcile list` names all foundings",
+                self.names(&shard.replicas),
+                founding::name(shard.founding)
+            );
+        }
+        let mut obstacles = self.obstacles()?.but_for_takes(open_takes_are_sold);
+        // Their units stay held, and cannot be sold again until an operator says so.
+        obstacles.all.retain(|it| !matches!(it, Obstacle::ForgottenTakes { .. }));
+        obstacles.refuse("nothing was resumed")?;
+        held.sort_by_key(|shard| shard.runs_workflows);
+        for HeldShard { replicas, founding, .. } in &held {
+            for replica in replicas.iter().map(|&id| &self.cluster.nodes[id as usize]) {
+                self.tell(replica, "/resume", &founding.to_string()).context("it is safe to run this again")?;
+            }
+        }
+        let still = held_shards(&self.ask_all());
+        ensure!(still.is_empty(), "the shard of {} is held again: see `becalm status`", self.names(&still[0].replicas));
+        Ok(held)
+    }
+
+    /// Fails unless some replica has been built from the program with this version. Corrections for any other would name
+    /// other keys, and seem to succeed.
+    pub fn expect_program(&self, version: Version) -> Result<()> {
+        let answers = self.ask_all();
+        ensure!(answers.iter().any(Result::is_ok), "no node answers: see `becalm status`");
+        ensure!(
+            answers.iter().flatten().any(|status| status.carries.contains(&version)),
+            "the cluster does not run this program. Give `--program` the very file that its nodes were built from"
+        );
+        Ok(())
+    }
+
+    pub fn names(&self, ids: &[NodeId]) -> String {
+        Vec::from_iter(ids.iter().map(|&id| &*self.cluster.nodes[id as usize].name)).join(", ")
+    }
+}

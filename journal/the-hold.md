@@ -1,0 +1,35 @@
+# The hold after a forced recovery
+
+## The problem
+A recovered shard served at once, and `status` was healthy. On real processes a cart was charged twice ([22](bugs/22-forced-recovery-reopens-a-paid-cart.md)), and a unit was sold twice ([320](bugs/320-recovered-stock-is-sold-twice.md)).
+Bugs 22 and [131](bugs/131-forced-recovery-forgets-a-resolve.md) had been closed as impossible, since what remains is just what would remain had there been no checkout. That is true of the nodes. But the service and the operator have records of their own, and the nodes can wait for those.
+
+## The rule
+Every founding but a shard's first is held. A held shard starts no workflow, gives no workflow a seal, a take, a fold or a read, and lets its own workflows only finish what they have begun. The operator bars requests, marks keys and lowers counters, and then names the founding to resume it.
+
+## Choices
+Each of these is reasoned, and only the chosen one was built.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Where the hold is kept | A record beside the identity, in the same batch, and a flag in heartbeats. It only ever ends, so any peer of the same founding can end it. | In Raft: a shard of lattices has no group. Derived from `forced_in`: a shard that format 18 had recovered long ago would be held by the upgrade. |
+| Who enforces it for lattices | The caller, by a flag in the header of every reply. | The replica: it cannot tell a workflow's read from a client's. The caller's earlier news alone: that may be from before the recovery. |
+| How a new request is refused | A gateway that knows of the hold sends an inquiry, which can find an answer or a workflow but start none, and then says 503. | The leader refuses an ordinary `once`: a late copy could start it after the resume, against what 503 promises. The gateway refuses alone: stored answers would be lost too. A stored `unavailable` tells a forgotten payer to pay again. |
+| What `lower` takes | The units that are unsold, held ones included, with a receipt for each line. | An amount to subtract: the operator knows the totals, and not which sales were forgotten. The units that are free: a hold that is counted as unsold, and then committed, would be sold twice. No receipt: running the file again would undo later restocks. |
+| Takes that a counter has forgotten | The tool asks each counter about every open take, and refuses to lower or resume while one is unknown. | Deducting at the commit: the units are on sale until then. Restoring the hold: it races with the settlement, and may need units that were forgotten too. |
+| Takes that a workflow has forgotten | All are committed, and the recount gives back what was not sold. | Releasing them: if the counter's shard is not held, a sold unit is on sale at once. |
+| How a request is barred | A key of its own, which admission and each step with an effect look at, in groups that were ever recovered. | Storing `abandoned` as its answer: that cannot stop a repeat which already waits for a key in doubt. |
+| How corrections reach leaders | As one RPC of any replica, with a sub-request for each line. | The tool routes them: it would need the layout, elections and retries a second time. |
+| Which shards `resume` names | All that are held. Those with workflows are resumed last. | One at a time: a forgotten payer's repeat would then be told for ever that the stock was unavailable. |
+
+## Wrong guesses
+- At first only a workflow's steps at the held shard were to wait. But an inherited workflow that has its seal and its take needs nothing more from any shard before it calls, and another request may have paid for that key in what was forgotten. So a held shard's own workflows stand still too, and a mark is looked at before each call.
+- A call that only a deposed leader had logged counts as begun, and its confirmation passes if the key's shard has forgotten the release too. It is halted.
+- `resume` at first waited for gateways, which an operator may well have stopped, and for forgotten takes, whose units stay held anyway.
+- Waiting for every forgotten take can be a deadlock: its workflow may wait for a fold at the held shard, and a pending fold cannot be cancelled. `--open-takes-are-sold` is the way out.
+
+## What is left
+- Whatever the operator leaves out can happen again. No node can know.
+- A commit with no call before it, which only a deposed leader had logged, is confirmed with the key's replicas as before, and goes on while held. If those have forgotten its release too, two requests can be told that they sealed one key. No money moves.
+- No command corrects an `Ordered` value, or seals a marked key with a note, so such a key reads as open.
+- A take that is still pending is not among the open takes. It matters only if a workflow from before one recovery waits at one held shard, while another shard that has granted its part is recovered too.
