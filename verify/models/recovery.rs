@@ -1,18 +1,20 @@
 //! Exhaustive model of paying for one key while its workflows' shard is forced to recover, with an operator who follows the manual.
 //!
 //!     rustc -O --edition 2021 recovery.rs
-//!     ./recovery          # every case (about a minute); exits 1 on an unexpected result
+//!     ./recovery          # every case (about two minutes); exits 1 on an unexpected result
 //!     ./recovery NAME     # one case, with its shortest counterexample
 //!
-//! The case `safe` is the protocol that the runtime has. Every other case is a mistake that must be found.
+//! The cases whose names begin with `safe` are the protocol that the runtime has. Every other is a mistake that must be found.
 //!
 //! Scope: the key's 3 replicas, one add, two requests that each seal, may call a service, and commit or release, and one
-//! recovery. That goes back to any earlier log, which is an intact replica's or a backup's.
+//! recovery. That goes back to any earlier log, which is an intact replica's or a backup's, or to none. In the cases that
+//! *lose everything*, one shard has the key too, which goes back to what one replica had at that moment.
+//! The shard is then held, until the operator has kept or refunded each payment that it has forgotten.
 //!
 //! It builds on `seal.rs`, which goes reply by reply. Here a quorum is read at one moment. A phase that has been sent
 //! can reach any replica at any time, until a recovery. From then on it spreads only from a replica that has it.
 //!
-//! Not modelled: entries that were never committed, a recovery of the key's own shard, takes, a second call, liveness.
+//! Not modelled: entries that were never committed, a recovery of the key's shard alone, takes, a second call, liveness.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -49,6 +51,14 @@ enum Mistake {
     CallAfterABackup,
     /// A workflow from before a recovery is answered 409 if its journal has no call.
     CancelledMeansNoCall,
+    /// A recovered shard serves at once.
+    NoHold,
+    /// A held shard starts no workflow, but lets those that it has inherited begin their calls.
+    CallWhileHeld,
+    /// A mark stops new seals, but not a workflow that has its seal already.
+    MarkSparesHolders,
+    KeepWithoutMarking,
+    RefundWithoutBarring,
 }
 use Mistake::*;
 
@@ -80,6 +90,9 @@ struct Log {
     journals: [Journal; 2],
     /// The tokens up to this are from before a recovery from a backup.
     decisions_doubted: Token,
+    /// Whether a commit has ended, or an operator has marked the key as sealed.
+    is_marked: bool,
+    is_barred: [bool; 2],
 }
 
 /// What the next recovery will go on from.
@@ -87,6 +100,8 @@ struct Log {
 struct Survivor {
     log: Log,
     is_backup: bool,
+    /// The phase of the key's one surviving replica, and whether that has the add, if the recovery loses everything.
+    key: Option<(Phase, bool)>,
 }
 
 /// What the service's books say of a request's idempotency key.
@@ -110,6 +125,8 @@ enum Violation {
     /// The request that the key is sealed for has had its money back.
     RefundedOrder,
     CancelledAfterPaying,
+    /// A request is told that it has paid, after its refund.
+    ConfirmedWithNoMoney,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -130,6 +147,7 @@ struct State {
     has_confirmed: [bool; 2],
     survivor: Option<Survivor>,
     recoveries: u8,
+    is_held: bool,
     payments: [Payment; 2],
     violation: Option<Violation>,
 }
@@ -168,6 +186,14 @@ impl State {
         if self.payments[request] == Payment::Charged { self.paying(request, Payment::Refunded) } else { self }
     }
 
+    /// Whether the request's journal shows that it has begun its call, or its answer that it has paid.
+    fn remembers_call(&self, request: usize) -> bool {
+        match self.log.journals[request].stage {
+            Stage::Calling | Stage::Paid | Stage::Committing => true,
+            stage => stage == Stage::Ended && self.log.is_marked,
+        }
+    }
+
     /// The workflow that has the key's lock.
     fn owner(&self) -> Option<Journal> {
         self.log.journals.into_iter().find(|it| !matches!(it.stage, Stage::Absent | Stage::Ended))
@@ -182,11 +208,14 @@ impl State {
     }
 }
 
-struct Model(Option<Mistake>);
+struct Model {
+    mistake: Option<Mistake>,
+    loses_everything: bool,
+}
 
 impl Model {
     fn has(&self, mistake: Mistake) -> bool {
-        self.0 == Some(mistake)
+        self.mistake == Some(mistake)
     }
 
     /// The sets of replicas that may answer a probe which is meant to hear from all.
@@ -216,7 +245,10 @@ impl Model {
         if must_confirm && matches!(stage, Stage::Holding | Stage::Calling | Stage::Paid) {
             self.confirm(s, request, out);
         }
+        let is_forbidden = s.log.is_barred[request] || s.log.is_marked && !self.has(MarkSparesHolders);
+        let may_go_on = !is_forbidden && (!s.is_held || self.has(CallWhileHeld));
         match stage {
+            Stage::Absent if s.is_held || s.log.is_barred[request] => {}
             Stage::Absent if s.owner().is_none() && s.last_token < TOKENS => {
                 let mut n = State { last_token: s.last_token + 1, ..s.at(request, Stage::Sealing) };
                 n.log.journals[request].token = n.last_token;
@@ -225,10 +257,10 @@ impl Model {
             Stage::Sealing => self.seal(s, request, out),
             Stage::Holding if !is_halted => {
                 out.push(("it releases", s.at(request, Stage::Releasing)));
-                if !must_confirm || self.has(CallWithoutConfirming) {
+                if may_go_on && (!must_confirm || self.has(CallWithoutConfirming)) {
                     out.push(("it logs its call", s.at(request, Stage::Calling)));
                 }
-                if !must_confirm || self.has(CommitWithoutConfirming) {
+                if may_go_on && (!must_confirm || self.has(CommitWithoutConfirming)) {
                     out.push(("it commits with no call", s.at(request, Stage::Committing)));
                 }
             }
@@ -247,8 +279,11 @@ impl Model {
                     n.phases[i] = SEALED;
                     out.push(("a replica takes the commit", n));
                 }
-                if s.phases.iter().filter(|&&it| it == SEALED).count() >= 2 {
-                    out.push(("the commit ends", s.at(request, Stage::Ended)));
+                let is_forgotten = s.phases.iter().all(|&it| it != frozen(token) && it != SEALED);
+                if s.phases.iter().filter(|&&it| it == SEALED).count() >= 2 || is_forgotten && self.loses_everything {
+                    let mut n = s.at(request, Stage::Ended);
+                    n.log.is_marked = true;
+                    out.push(("the commit ends", n));
                 }
             }
             Stage::Releasing => {
@@ -275,7 +310,8 @@ impl Model {
             if s.recoveries == 0 || !is_in_doubt && !is_sealed {
                 out.push(("it sends its fence", s.sending(frozen(token))));
             }
-            if replicas.iter().all(|&i| s.phases[i] == frozen(token)) {
+            let may_hold = !s.log.is_marked && !(s.is_held && self.loses_everything);
+            if may_hold && replicas.iter().all(|&i| s.phases[i] == frozen(token)) {
                 let mut n = s.at(request, Stage::Holding);
                 n.log.journals[request].has_add = replicas.iter().any(|&i| s.has_add[i]);
                 out.push(("it has the sealed value", n));
@@ -307,7 +343,10 @@ impl Model {
                 out.push(("it calls", State { violation: Some(Violation::CalledAgainstTheOperator), ..*s }));
             }
             Payment::Declined => out.push(("it is declined", s.at(request, Stage::Releasing))),
-            Payment::Charged | Payment::Refunded => out.push(("it has paid", s.at(request, Stage::Paid))),
+            Payment::Charged => out.push(("it has paid", s.at(request, Stage::Paid))),
+            Payment::Refunded => {
+                out.push(("the service repeats itself", State { violation: Some(Violation::ConfirmedWithNoMoney), ..*s }));
+            }
         }
     }
 
@@ -349,7 +388,36 @@ impl Model {
         out.push(("the operator decides", n.at(request, next)));
     }
 
-    /// The operator refunds whatever was paid for a key in doubt, and reopens it.
+    /// The operator bars a request whose payment the shard has forgotten, and refunds it.
+    fn refund(&self, s: State, request: usize) -> State {
+        if s.payments[request] != Payment::Charged {
+            return s;
+        }
+        let mut n = s.refunding(request);
+        n.log.is_barred[request] = !self.has(RefundWithoutBarring);
+        n
+    }
+
+    /// The operator keeps or refunds each payment that the shard has forgotten, and then resumes it.
+    fn reconcile(&self, s: &State, out: &mut Out) {
+        let is_open = |&request: &usize| {
+            s.payments[request] == Payment::Charged && !s.remembers_call(request) && !s.log.is_barred[request]
+        };
+        for request in (0..2).filter(|_| s.is_held).filter(is_open) {
+            let mut n = *s;
+            (n.log.is_barred[request], n.log.is_marked) = (true, s.log.is_marked || !self.has(KeepWithoutMarking));
+            out.push(("the operator keeps a payment", n));
+            if s.greatest(EVERY_REPLICA) != SEALED {
+                out.push(("the operator refunds a payment", self.refund(*s, request)));
+            }
+        }
+        // While the key's replicas remember, nothing may go wrong even if the operator reconciles nothing.
+        if s.is_held && !(self.loses_everything && (0..2).any(|request| is_open(&request))) {
+            out.push(("the operator resumes the shard", State { is_held: false, ..*s }));
+        }
+    }
+
+    /// The operator refunds whatever was paid for a key in doubt, unless that is marked, and reopens it.
     fn end_doubt(&self, s: &State, out: &mut Out) {
         let up_to = match s.owner() {
             None => TOKENS,
@@ -360,17 +428,19 @@ impl Model {
         for token in MAJORITIES.into_iter().filter_map(|replicas| s.doubt(replicas, up_to)) {
             if self.all_unless(EndDoubtWithAMajority).iter().any(|replicas| s.greatest(replicas) != SEALED) {
                 let violation = s.seal.map(|_| Violation::RefundedOrder);
-                let n = State { violation, ..s.refunding(0).refunding(1) };
+                let n = State { violation, ..if s.log.is_marked { *s } else { self.refund(self.refund(*s, 0), 1) } };
                 out.push(("the operator reopens the key", n.sending(reopened(token))));
             }
         }
     }
 
     fn recover(&self, s: &State, out: &mut Out) {
-        let Some(Survivor { mut log, is_backup }) = s.survivor else {
+        let Some(Survivor { mut log, is_backup, key }) = s.survivor else {
             for is_backup in [false, true].into_iter().filter(|_| s.recoveries < RECOVERIES) {
                 let step = if is_backup { "a backup is taken" } else { "the survivor falls behind" };
-                out.push((step, State { survivor: Some(Survivor { log: s.log, is_backup }), ..*s }));
+                for key in (0..3).map(|i| self.loses_everything.then_some((s.phases[i], s.has_add[i]))) {
+                    out.push((step, State { survivor: Some(Survivor { log: s.log, is_backup, key }), ..*s }));
+                }
             }
             return;
         };
@@ -379,6 +449,11 @@ impl Model {
         }
         let (doubted, recoveries) = (s.last_token, s.recoveries + 1);
         let mut n = State { log, doubted, recoveries, sent: 0, has_confirmed: [false; 2], survivor: None, ..*s };
+        n.is_held = !self.has(NoHold);
+        if let Some((phase, has_add)) = key {
+            (n.phases, n.has_add, n.is_acknowledged) = ([phase; 3], [has_add; 3], false);
+            n.seal = s.seal.filter(|_| phase == SEALED);
+        }
         // The repeat of a request that was forgotten whole is a new one, which no earlier decision is about.
         for request in (0..2).filter(|&it| is_backup && log.journals[it].stage == Stage::Absent) {
             if n.payments[request] == Payment::Forbidden {
@@ -397,6 +472,7 @@ impl Model {
         }
         self.thaw(s, &mut out);
         self.end_doubt(s, &mut out);
+        self.reconcile(s, &mut out);
         self.recover(s, &mut out);
         out
     }
@@ -449,13 +525,23 @@ const CASES: &[(&str, Option<Mistake>)] = &[
     ("decide-without-every-replica", Some(DecideWithoutEveryReplica)),
     ("call-after-a-backup", Some(CallAfterABackup)),
     ("cancelled-means-no-call", Some(CancelledMeansNoCall)),
+    ("refund-without-barring", Some(RefundWithoutBarring)),
+];
+
+const CASES_THAT_LOSE_EVERYTHING: &[(&str, Option<Mistake>)] = &[
+    ("safe-losing-everything", None),
+    ("no-hold", Some(NoHold)),
+    ("call-while-held", Some(CallWhileHeld)),
+    ("mark-spares-holders", Some(MarkSparesHolders)),
+    ("keep-without-marking", Some(KeepWithoutMarking)),
 ];
 
 fn main() {
     let filter = std::env::args().nth(1);
     let mut surprises = 0;
-    for &(name, mistake) in CASES.iter().filter(|it| filter.as_ref().is_none_or(|name| name == it.0)) {
-        let (states, trace) = Model(mistake).check();
+    let cases = CASES.iter().map(|it| (it, false)).chain(CASES_THAT_LOSE_EVERYTHING.iter().map(|it| (it, true)));
+    for (&(name, mistake), loses_everything) in cases.filter(|it| filter.as_ref().is_none_or(|name| name == it.0 .0)) {
+        let (states, trace) = Model { mistake, loses_everything }.check();
         let violation = trace.last().and_then(|it| it.1.violation());
         let verdict = violation.map_or("holds".to_string(), |it| format!("{it:?}"));
         let expected = violation.is_some() == mistake.is_some();
