@@ -193,6 +193,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
 | 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
 | 342 | [`cancel` abandoned a workflow that had paid since it was listed](342-cancel-ends-what-was-not-listed.md) | Fixed |
+| 300 | [Stored data that did not decode was skipped](300-stored-data-that-does-not-decode-is-skipped.md) | Fixed |
 | 360 | [A secret of another account paid again](360-secret-of-another-account-pays-again.md) | Fixed |
 | 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
 | 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |

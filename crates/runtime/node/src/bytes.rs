@@ -1,5 +1,6 @@
 //! An encoded value.
 
+use std::any::type_name;
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
@@ -96,26 +97,43 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     out
 }
 
+/// Decodes bytes that may be anything, such as a peer's. They must be one value, with nothing after it.
+pub(crate) fn try_decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
+}
+
 /// Decodes what this cluster itself stored, under a checksum.
+#[track_caller]
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
-    postcard::from_bytes(bytes).expect("stored data is well formed")
+    let Some(value) = try_decode(bytes) else { undecodable(type_name::<T>()) };
+    value
+}
+
+/// Decodes what the store has under a key. No bytes stand for no value.
+#[track_caller]
+pub(crate) fn decode_if_any<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    if bytes.is_empty() { None } else { Some(decode(bytes)) }
 }
 
 /// The values that this cluster itself stored one after another. To stop at one that is malformed would lose the rest.
 pub(crate) fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {
-        let (value, rest) =
-            (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?.expect("stored data is well formed");
+        let taken = (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?;
+        let (value, rest) = taken.unwrap_or_else(|_| undecodable(type_name::<T>()));
         bytes = rest;
         Some(value)
     })
 }
 
-/// The values encoded one after another in `bytes`, up to the first that is malformed.
-pub(crate) fn decode_each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
-    std::iter::from_fn(move || {
-        let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-        bytes = rest;
-        Some(value)
-    })
+/// Stops the node, because bytes that passed their checksum make no sense to it.
+///
+/// To skip them could lose a lock or an answer, and charge twice. Nor is this damage, for which a node sets its data aside
+/// and copies a peer's: the fault is in some release, so every replica would do the same, and nothing would be left.
+#[cold]
+#[track_caller]
+pub(crate) fn undecodable(what: &str) -> ! {
+    panic!(
+        "stored data does not decode as {what}, although its checksum is right. Keep the data folder as it is, \
+         and see `Data that does not decode` in the manual's page on upgrades"
+    )
 }

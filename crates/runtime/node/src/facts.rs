@@ -9,7 +9,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::bytes::{put_varint, take_varint};
+use crate::bytes::{put_varint, take_varint, undecodable};
 
 /// Facts in one buffer, in the order of their paths. Equal values have equal bytes.
 ///
@@ -113,7 +113,7 @@ impl<'a> FactsRef<'a> {
 
     pub fn iter(self) -> impl Iterator<Item = Fact<'a>> {
         let mut rest = self.0;
-        std::iter::from_fn(move || take_fact(&mut rest))
+        std::iter::from_fn(move || next_fact(&mut rest))
     }
 
     /// Each fact by itself.
@@ -121,7 +121,7 @@ impl<'a> FactsRef<'a> {
         let mut rest = self.0;
         std::iter::from_fn(move || {
             let from = rest;
-            take_fact(&mut rest).map(|_| FactsRef(&from[..from.len() - rest.len()]))
+            next_fact(&mut rest).map(|_| FactsRef(&from[..from.len() - rest.len()]))
         })
     }
 
@@ -165,7 +165,7 @@ impl<'a> FactsRef<'a> {
         for fact in other.iter() {
             let (order, mine, after) = loop {
                 let mut after = rest;
-                let Some(mine) = take_fact(&mut after) else { break (Ordering::Greater, fact, after) };
+                let Some(mine) = next_fact(&mut after) else { break (Ordering::Greater, fact, after) };
                 match mine.0.cmp(fact.0) {
                     Ordering::Less => rest = after,
                     order => break (order, mine, after),
@@ -196,6 +196,12 @@ fn put_fact(out: &mut Vec<u8>, (path, value): Fact) {
         put_varint(out, value.len() as u64);
         out.extend_from_slice(value);
     }
+}
+
+/// The next of some facts that have been checked, or that this node stored. `None` only at their end.
+#[inline]
+fn next_fact<'a>(input: &mut &'a [u8]) -> Option<Fact<'a>> {
+    (!input.is_empty()).then(|| take_fact(input).unwrap_or_else(|| undecodable("facts")))
 }
 
 #[inline]

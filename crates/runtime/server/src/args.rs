@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use becalm_cluster::Size;
+use becalm_node::Release;
 use lexopt::prelude::*;
 
 pub const USAGE: &str = "\
@@ -13,6 +14,7 @@ Runs one node of a Becalm cluster.
   --data DIR       where the node keeps its data (not for gateways or hubs)
   --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
   --memory SIZE    the memory budget, such as 512MiB
+  --version        print the release of Becalm, with its disk format and its wire format
 
 A node does not start without DIR and its anchor, and makes neither: `becalm prepare` does.
 Logs go to standard error, as JSON if BECALM_LOG=json.";
@@ -37,7 +39,10 @@ impl Args {
                 Long("data") => args.data = Some(parser.value()?.into()),
                 Long("anchor") => args.anchor = Some(parser.value()?.into()),
                 Long("memory") => args.memory = Some(parser.value()?.parse()?),
-
+                Long("version") | Short('V') => {
+                    println!("becalm {}", Release::this());
+                    std::process::exit(0);
+                }
                 Long("help") | Short('h') => {
                     println!("{USAGE}");
                     std::process::exit(0);

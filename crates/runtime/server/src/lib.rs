@@ -31,7 +31,7 @@ mod token_bucket;
 
 use std::process::ExitCode;
 
-use becalm_node::Program;
+use becalm_node::{Program, Release};
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 
@@ -60,6 +60,7 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
         }
     };
     start_logging();
+    tracing::info!("becalm {}", Release::this());
     os::exit_on_signals();
     allocator::reuse_freed_blocks();
     let Err(error) = NodeSetup::find(program, &args).and_then(|setup| match setup.node().is_hub() {

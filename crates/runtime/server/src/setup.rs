@@ -189,7 +189,10 @@ impl ClusterIdentity {
         Some(if other.cluster != self.cluster {
             format!("belongs to the cluster `{}`, not `{}`", other.cluster, self.cluster)
         } else if other.format != self.format {
-            format!("runs a release of Becalm with wire format {}, not {}", other.format, self.format)
+            format!(
+                "runs a release of Becalm with wire format {}, not {}: stop the whole cluster, and start it with one release",
+                other.format, self.format
+            )
         } else if other.fingerprint != self.fingerprint {
             let changes = match other.declarations.is_empty() {
                 true => "its code, or a setting that a rule reads, differs in a way that no edit may".into(),

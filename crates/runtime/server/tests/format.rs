@@ -14,7 +14,7 @@ const RECORDED: &str = "tests/format.txt";
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
 const CRATES: [&str; 3] = ["data", "node", "server"];
-const NOT_BETWEEN_NODES: &str = "node/src/api/status.rs";
+const NOT_BETWEEN_NODES: [&str; 2] = ["node/src/api/release.rs", "node/src/api/status.rs"];
 
 /// The folders and files whose definitions are only sent. All others are stored, and may be sent too.
 const ONLY_SENT: [&str; 3] = ["node/src/wire/", "node/src/last_seen.rs", "server/src/peers/"];
@@ -36,10 +36,11 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("node/src/stored/frozen.rs", &["hash_key", "idempotency_key", "decision_digest", "secret_digest"]),
     ("node/src/stored/value.rs", &["split"]),
     ("node/src/crdt/reservations.rs", &["key_of"]),
-    ("node/src/wire/header.rs", &["close_packet"]),
+    ("node/src/wire/header.rs", &["close_packet", "put_length"]),
     ("node/src/stored/phase.rs", &["frozen", "reopened", "SealPayload", "encode", "decode"]),
     ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
     ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
+    ("server/src/disk/format.rs", &["FORMAT_KEY", "untag"]),
     ("server/src/disk/identity.rs", &["first_owner", "with_checksum"]),
     ("server/src/disk/segment.rs", &["path", "record", "checksum"]),
     ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
@@ -83,7 +84,8 @@ struct Definition {
 }
 
 fn digests(all: &[Definition]) -> BTreeMap<String, String> {
-    let mut counted: BTreeSet<_> = all.iter().filter(|it| it.is_serialized && it.file != NOT_BETWEEN_NODES).collect();
+    let mut counted: BTreeSet<_> =
+        all.iter().filter(|it| it.is_serialized && !NOT_BETWEEN_NODES.contains(&&*it.file)).collect();
     counted.extend(BY_HAND.iter().flat_map(|(file, names)| names.iter().flat_map(|name| named(all, file, name))));
     let is_used_by = |it: &Definition, user: &Definition| it.krate() == user.krate() && user.words.contains(&it.name);
     while let Some(used) = all

@@ -36,7 +36,7 @@ use std::process::ExitCode;
 
 /// One program in, one program for each machine role out.
 #[derive(Parser)]
-#[command(name = "becalm", version)]
+#[command(name = "becalm", version = version())]
 enum Command {
     /// Start a program in a new folder
     New(new::Args),
@@ -127,4 +127,9 @@ fn main() -> ExitCode {
 #[test]
 fn the_subcommands_are_well_formed() {
     <Command as clap::CommandFactory>::command().debug_assert();
+}
+
+/// What `--version` prints: the release, with its disk format and its wire format.
+fn version() -> &'static str {
+    becalm_operate::Release::this().to_string().leak()
 }

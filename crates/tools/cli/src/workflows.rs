@@ -70,7 +70,11 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("note: the shard of `{name}` is held until an operator resumes it, and workflows may wait for that");
     }
     let leaderless: Vec<_> = leaders.leaderless.iter().map(|node| node.name.as_str()).collect();
-    ensure!(leaderless.is_empty(), "the list may be short: no leader answers for {}", leaderless.join(", "));
+    ensure!(
+        leaderless.is_empty(),
+        "the list may be short: no leader answers for {}. `becalm status` says why",
+        leaderless.join(", ")
+    );
     Ok(())
 }
 

@@ -1,12 +1,14 @@
 //! Asks nodes on their admin ports.
 
+use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{AdminAnswer, AdminRequest, Cluster, Key, Node, nonce};
-use becalm_node::{ResolveRefusal, Status};
+use becalm_node::{Release, ResolveRefusal, Status};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::admin_ports::AdminPorts;
@@ -26,7 +28,48 @@ const LEAST_REPEATS: usize = 300;
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
 /// A node's status, or why it gave none.
-pub type Answer = Result<Status, String>;
+pub type Answer = Result<Status, NoStatus>;
+
+#[derive(Clone, Debug)]
+pub enum NoStatus {
+    /// It gave no answer that can be believed, for this reason.
+    Down(String),
+    /// It runs a release that this one cannot work with, so nothing else that it says is used.
+    OtherRelease(Release),
+    /// It answers in the clear, although the cluster has certificates. Every node of release 0.1.0 does.
+    WithoutTls,
+}
+
+impl NoStatus {
+    fn of(error: anyhow::Error) -> NoStatus {
+        let of_tls = match error.downcast_ref() {
+            Some(ureq::Error::Io(error)) => error.get_ref().and_then(|it| it.downcast_ref()),
+            _ => None,
+        };
+        match of_tls {
+            Some(rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => NoStatus::WithoutTls,
+            _ => NoStatus::Down(error.to_string()),
+        }
+    }
+}
+
+impl From<&str> for NoStatus {
+    fn from(reason: &str) -> NoStatus {
+        NoStatus::Down(reason.into())
+    }
+}
+
+impl fmt::Display for NoStatus {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            NoStatus::Down(reason) => f.write_str(reason),
+            NoStatus::WithoutTls => {
+                f.write_str("it answers without TLS, so it runs Becalm 0.1.0, or its cluster file has no `tls`")
+            }
+            NoStatus::OtherRelease(theirs) => write!(f, "it runs another release of Becalm, {theirs}"),
+        }
+    }
+}
 
 pub struct Admin<'a> {
     pub(crate) cluster: &'a Cluster,
@@ -41,7 +84,7 @@ impl<'a> Admin<'a> {
 
     /// Asks every node for its status, and returns the answers in the order of the cluster's nodes.
     pub fn ask_all(&self) -> Vec<Answer> {
-        self.with_each(|node| self.ask(node).map_err(|it| it.to_string()))
+        self.with_each(|node| read_status(&self.send(node, "GET", "/status", b"").map_err(NoStatus::of)?))
     }
 
     /// Tells every replica to find out which nodes it can reach. Returns, for each node, why that failed if it did.
@@ -138,5 +181,21 @@ impl<'a> Admin<'a> {
             "its answer ({status}) is not signed with the `admin_key`, so it may have been changed on the way"
         );
         Ok(body)
+    }
+}
+
+/// Reads a node's signed answer to `GET /status`. The release comes first, since the rest may differ from one to the next.
+pub(crate) fn read_status(answer: &[u8]) -> Answer {
+    #[derive(Deserialize)]
+    struct Head {
+        #[serde(default = "Release::first")]
+        release: Release,
+    }
+    const ILLEGIBLE: &str = "it does not answer as a node does";
+    let (Head { release }, ours) = (serde_json::from_slice(answer).map_err(|_| ILLEGIBLE)?, Release::this());
+    match serde_json::from_slice(answer) {
+        Ok(status) if release.wire_format == ours.wire_format => Ok(status),
+        _ if release != ours => Err(NoStatus::OtherRelease(release)),
+        _ => Err(ILLEGIBLE.into()),
     }
 }

@@ -15,3 +15,5 @@ pub mod place;
 pub mod reconcile;
 pub mod status;
 pub mod workflows;
+
+pub use becalm_node::Release;

@@ -6,6 +6,7 @@ mod last_read;
 mod layout;
 mod numbers;
 mod program;
+mod release;
 mod status;
 mod work;
 
@@ -15,5 +16,6 @@ pub(crate) use last_read::{LastRead, Seen};
 pub use layout::*;
 pub use numbers::*;
 pub use program::*;
+pub use release::*;
 pub use status::*;
 pub use work::*;

@@ -6,6 +6,7 @@ use crate::{Micros, NodeId, OpenTake, SECOND, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
+    pub release: crate::Release,
     /// Whether the node is ready. A replica is when it counts towards majorities, and has drawn level with its shard since
     /// it started. A gateway is once it has heard from a majority of every shard, and of a leader in each group; or
     /// after 0.5 s, if that holds for some shard; but not while it is cut off from every replica. A front is ready when

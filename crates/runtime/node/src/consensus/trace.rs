@@ -1,6 +1,6 @@
 //! Shows the simulator's oracle what a group has committed to its workflows' journals.
 
-use crate::bytes::decode_each;
+use crate::bytes::decode_all;
 use crate::env::Env;
 use crate::stored::Change;
 use crate::stored::journal::{Admission, Intent, JournalEntry};
@@ -9,10 +9,10 @@ use crate::{CLEANUP_STEP, Op, Run, Trace, Verdict, WorkflowId};
 /// Traces what a committed entry adds to journals. A leader cannot: it may be gone before it learns of the commit.
 pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
     let Some((shard, _)) = env.shard_and_index(env.config.node).filter(|_| env.config.trace) else { return };
-    for change in decode_each(raft_entry) {
+    for change in decode_all(raft_entry) {
         let Change::Journal(WorkflowId(number), entries) = change else { continue };
         let run = Run::Workflow { shard, number };
-        for entry in decode_each(entries) {
+        for entry in decode_all(entries) {
             match entry {
                 JournalEntry::Admitted(Admission { step, version, key, identity, event, .. }) => {
                     env.trace(|| Trace::Admitted { run, step, version, key, identity, event });

@@ -17,13 +17,13 @@ use raft::eraftpb::{Message, MessageType};
 use super::undo::{Sweep, overtakes};
 use super::validate::{are_changes, is_stored};
 use super::{Change, Group};
-use crate::bytes::{decode_each, put};
+use crate::bytes::{decode_all, put};
 use crate::env::Env;
 
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{hash_of, hashes};
 use crate::storage::{Disk, FetchedChunk, GroupRecord, Record};
-use crate::wire::{self, Chunk, Copied, Entries, GroupMessage, PeerMessage, SnapshotMeta};
+use crate::wire::{self, Chunk, Copied, Entries, GroupMessage, PeerMessage, RaftEntry, SnapshotMeta};
 use crate::{Bytes, Incarnation, MILLISECOND, Micros, NodeId, Partition, SECOND, Time};
 
 const RESEND: Micros = 500 * MILLISECOND;
@@ -194,7 +194,9 @@ impl Group {
             if size + dedup_changes.len() > budget {
                 break;
             }
-            for change in decode_each(&entry.data) {
+            // The data of a change of members is raft's own.
+            let changes = if RaftEntry::of(entry).membership { &[][..] } else { &entry.data };
+            for change in decode_all(changes) {
                 if let Change::Put(key, value) = change
                     && u64::from(hash_of(key)) < hashes(&self.partitions).start + copied.end
                     && !planted(Bug::SnapshotMissesWrites)

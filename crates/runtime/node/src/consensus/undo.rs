@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use super::{Change, DedupRecord, Group, Resident};
 use crate::api::BITS_IN_PARTITION;
-use crate::bytes::{decode, decode_each, encode};
+use crate::bytes::{decode, decode_all, encode};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Hashes, Space, hash_of, hashes, in_space};
@@ -109,7 +109,7 @@ impl UndoState {
         if !self.is_pending {
             return;
         }
-        for change in decode_each(entry) {
+        for change in decode_all(entry) {
             if let Change::Put(key, _) = change {
                 cache.put(&in_space(Space::Undo, key), &[]);
             }

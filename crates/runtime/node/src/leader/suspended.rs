@@ -12,7 +12,7 @@ use super::Context;
 use super::calendar::Calendar;
 use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
-use crate::bytes::decode_each;
+use crate::bytes::decode_all;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::consensus::{Change, Name, Resident};
 use crate::sim_hooks::covered;
@@ -256,7 +256,7 @@ pub fn scan_partition(cx: &Context, partition: Partition, from: u64, bytes: usiz
 }
 
 pub fn ends_at_a_call(journal: &[u8]) -> bool {
-    let last = decode_each(journal).filter(|entry| !matches!(entry, JournalEntry::Halted)).last();
+    let last = decode_all(journal).filter(|entry| !matches!(entry, JournalEntry::Halted)).last();
     matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
 }
 

@@ -10,6 +10,8 @@ use crate::{Bytes, Fence, GroupId, HeldUnits, Increment, Outcome, Partition, Rep
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
 /// name that key is given the partition.
+///
+/// `is_stored`, in `consensus/validate.rs`, must check the value of each variant that is ever decoded.
 #[derive(Serialize)]
 pub enum Name<'a> {
     /// A bounded counter or an ordered value.
@@ -69,8 +71,16 @@ impl Name<'_> {
     pub const ANSWER: u8 = 2;
     pub const HOLD: u8 = 3;
     pub const JOURNAL: u8 = 4;
+    pub const LOCK: u8 = 5;
     pub const SUSPENDED: u8 = 6;
+    pub const DUE: u8 = 7;
+    pub const DUE_COUNT: u8 = 8;
+    pub const SUSPENDED_FOLDS: u8 = 9;
+    pub const FOLDED: u8 = 10;
+    pub const LARGE_OUTCOME: u8 = 11;
+    pub const SEALED: u8 = 12;
     pub const STORED_HOLD: u8 = 13;
+    pub const BARRED: u8 = 14;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -110,12 +120,12 @@ impl Name<'_> {
 
     /// The workflow that a stored key is for, if it is a key of [`Name::Suspended`].
     pub fn of_suspended(stored: &[u8]) -> Option<WorkflowId> {
-        postcard::from_bytes(split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED])?).ok()
+        split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED]).map(decode)
     }
 
     /// The take that a stored key is for, if it is a key of [`Name::StoredHold`].
     pub fn of_stored_hold(stored: &[u8]) -> Option<OperationId> {
-        postcard::from_bytes(split(Space::Group, stored)?.1.strip_prefix(&[Name::STORED_HOLD])?).ok()
+        split(Space::Group, stored)?.1.strip_prefix(&[Name::STORED_HOLD]).map(decode)
     }
 }
 

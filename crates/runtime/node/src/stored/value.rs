@@ -2,7 +2,7 @@
 
 use super::Phase;
 use crate::FactsRef;
-use crate::bytes::{put_varint, take_varint};
+use crate::bytes::{put_varint, take_varint, undecodable};
 
 /// One key's phase and facts. Replicas that agree have the same bytes. A key that was never written has none.
 #[derive(Clone, Copy, Default)]
@@ -15,11 +15,11 @@ pub struct StoredValue<'a> {
 
 impl<'a> StoredValue<'a> {
     pub fn decode(bytes: &'a [u8]) -> StoredValue<'a> {
-        StoredValue::split(bytes).map_or(StoredValue::default(), |(phase, payload, facts)| StoredValue {
-            phase,
-            payload,
-            facts: FactsRef::trusted(facts),
-        })
+        if bytes.is_empty() {
+            return StoredValue::default();
+        }
+        let (phase, payload, facts) = StoredValue::split(bytes).unwrap_or_else(|| undecodable("a lattice's value"));
+        StoredValue { phase, payload, facts: FactsRef::trusted(facts) }
     }
 
     pub fn received(bytes: &'a [u8]) -> Option<StoredValue<'a>> {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Incarnations, Message, PerGroup};
-use crate::bytes::{decode_each, put};
+use crate::bytes::put;
 use crate::clocks::ClockState;
 use crate::last_seen::{LastSeen, LogProgress};
 use crate::{Credits, Incarnation, Term};
@@ -66,14 +66,60 @@ impl ReplicaTroubles {
     }
 }
 
+/// A packet's last byte is the length of its header, unless it is this. The two bytes before it then have that length.
+const LONG_HEADER: u8 = u8::MAX;
+
 pub fn close_packet(packet: &mut Vec<u8>, header: &Header) {
     let start = packet.len();
     put(packet, header);
-    packet.push((packet.len() - start) as u8);
+    put_length(packet, packet.len() - start);
 }
 
+/// The messages end at the first that is malformed. The rest are lost, as any packet may be.
 pub fn open_packet(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Message<'_>>)> {
-    let (&length, rest) = packet.split_last()?;
-    let (messages, header) = rest.split_at(rest.len().checked_sub(length as usize)?);
-    Some((postcard::from_bytes(header).ok()?, decode_each(messages)))
+    let (mut messages, header) = split_off_header(packet)?;
+    let messages = std::iter::from_fn(move || {
+        let (message, rest) = postcard::take_from_bytes(messages).ok()?;
+        messages = rest;
+        Some(message)
+    });
+    Some((postcard::from_bytes(header).ok()?, messages))
+}
+
+fn put_length(packet: &mut Vec<u8>, length: usize) {
+    if length >= LONG_HEADER.into() {
+        packet.extend(u16::try_from(length).expect("a header has no field that grows").to_le_bytes());
+    }
+    packet.push(length.try_into().unwrap_or(LONG_HEADER));
+}
+
+fn split_off_header(packet: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (rest, length) = match packet {
+        [rest @ .., low, high, LONG_HEADER] => (rest, u16::from_le_bytes([*low, *high])),
+        [rest @ .., length] => (rest, u16::from(*length)),
+        [] => return None,
+    };
+    Some(rest.split_at(rest.len().checked_sub(length.into())?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_of_any_length_is_found_again() {
+        for length in (0..600).chain([65_535]) {
+            let header = vec![LONG_HEADER; length];
+            let mut packet = [b"messages", &header[..]].concat();
+            put_length(&mut packet, length);
+            assert_eq!(split_off_header(&packet), Some((&b"messages"[..], &header[..])));
+        }
+    }
+
+    #[test]
+    fn a_packet_that_is_shorter_than_its_header_is_dropped() {
+        for packet in [&[][..], &[1], &[LONG_HEADER], &[0, LONG_HEADER], &[9, 0, LONG_HEADER]] {
+            assert!(open_packet(packet).is_none());
+        }
+    }
 }

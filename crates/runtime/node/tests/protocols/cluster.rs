@@ -16,7 +16,7 @@ pub const GATE: NodeId = 9;
 
 #[derive(Clone, Default)]
 pub struct Data {
-    store: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub store: BTreeMap<Vec<u8>, Vec<u8>>,
     checkpoint: Position,
     log: BTreeMap<Position, Vec<u8>>,
     /// Whether the store says that a read would wait for the disk.

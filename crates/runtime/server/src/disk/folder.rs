@@ -27,8 +27,8 @@ impl Folder {
     /// Locks a folder that exists, refuses it if someone else has written to it, and upgrades it if its format is older.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder> {
         let name = path.display();
-        let lock =
-            sync_parents(path).and_then(|()| make_private(path)).and_then(|()| File::create(path.join(LOCK_FILE)));
+        let open_lock = || File::options().write(true).create(true).truncate(false).open(path.join(LOCK_FILE));
+        let lock = sync_parents(path).and_then(|()| make_private(path)).and_then(|()| open_lock());
         let lock = lock.with_context(|| format!("cannot use the data folder {name}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("the data folder {name} is in use by another process"),

@@ -9,6 +9,7 @@ use becalm_node::{Anchor, Checkpoint, Position};
 
 use super::anchor::AnchorFile;
 use super::chain::{MARK_KEY, Mark};
+use super::format::{FORMAT_KEY, TAG};
 use super::log::Log;
 use super::{DiskEvent, DiskState};
 
@@ -59,7 +60,8 @@ impl DiskState {
             for job in std::iter::once(first).chain(jobs.try_iter()) {
                 match job {
                     LogJob::Append(batches) => {
-                        for (anchor, batch) in batches {
+                        for (anchor, mut batch) in batches {
+                            batch.insert(0, TAG);
                             self.retry_while_full(|| log.append(anchor.position, &batch))?;
                             latest = Some(anchor);
                         }
@@ -85,7 +87,7 @@ impl DiskState {
                 std::thread::sleep(Duration::from_millis(20));
             }
             let encoded = mark.encode(self.folder.owner());
-            let entries = || checkpoint.entries().chain([(MARK_KEY, &encoded[..])]);
+            let entries = || checkpoint.entries().chain([(FORMAT_KEY, &[TAG][..]), (MARK_KEY, &encoded[..])]);
             self.retry_while_full(|| self.tree.put(mark.position, entries(), rate))?;
             self.metrics.checkpoints.fetch_add(1, Relaxed);
             self.post(DiskEvent::Checkpointed(self.tree.position()));

@@ -92,7 +92,7 @@ impl PeerDirectory {
 
     /// Reads the other side's hello, and refuses it unless it is a peer: the one that we `dialed`, if we did.
     pub(super) fn admit(&self, frame: &[u8], dialed: Option<NodeId>) -> io::Result<Hello> {
-        let hello: Hello = serde_json::from_slice(frame).map_err(|_| refusal("is not a node of this runtime"))?;
+        let hello: Hello = serde_json::from_slice(frame).map_err(|_| refusal(self.why_illegible(frame)))?;
         let listed = self.members.get(hello.id as usize).is_some_and(|member| member.name == hello.name);
         let objection = if let Some(objection) = self.hello.cluster_identity.objection_to(&hello.cluster_identity) {
             objection
@@ -106,6 +106,14 @@ impl PeerDirectory {
             return Ok(hello);
         };
         Err(refusal(format!("calls itself `{}`, and {}", hello.name.escape_debug(), objection.escape_debug())))
+    }
+
+    /// Every release keeps `charter.format` in its hello, whatever else it changes.
+    fn why_illegible(&self, frame: &[u8]) -> String {
+        let hello: serde_json::Value = serde_json::from_slice(frame).unwrap_or_default();
+        let (ours, theirs) = (&self.hello.cluster_identity, serde_json::from_value(hello["charter"]["format"].clone()));
+        let objection = theirs.ok().and_then(|format| ours.objection_to(&ClusterIdentity { format, ..ours.clone() }));
+        objection.unwrap_or("is not a node of this runtime".into())
     }
 }
 

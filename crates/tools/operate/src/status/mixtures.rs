@@ -1,11 +1,11 @@
-//! Nodes that were started with different cluster files or programs. Each may be well by its own account, and they may
+//! Nodes that were started with different cluster files, programs or releases. Each may be well by its own account, and they may
 //! even hear each other over links that are open already, but the next restart can cut them apart.
 
 use std::collections::BTreeMap;
 
 use becalm_node::{NodeId, Status};
 
-use super::{Node, Problem};
+use super::{Node, Problem, State};
 use crate::admin::Answer;
 
 pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
@@ -26,6 +26,19 @@ pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
         "An address cannot change in a rolling restart. Stop the whole cluster, and start it with one cluster file.",
         |status| status.addresses,
     ))
+}
+
+/// The nodes that run a release which this command cannot work with.
+pub fn other_releases(nodes: &[Node]) -> Option<Problem> {
+    let others = nodes.iter().filter(|node| node.state == State::OtherRelease);
+    let nodes = Vec::from_iter(others.filter_map(|it| Some((format!("{}: {}", it.name, it.error.as_ref()?), 1))));
+    (!nodes.is_empty()).then_some(Problem {
+        name: "other_release",
+        title: "Nodes run another release of Becalm than this command",
+        advice: "To operate them, use the `becalm` of their release. To upgrade, stop every node, and only then start them all \
+                 with binaries that the newer `becalm` has built: nodes of different wire formats do not link.",
+        nodes,
+    })
 }
 
 /// The nodes that answered with another digest than the most common one.

@@ -13,10 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_cluster::Cluster;
 use becalm_ir::Program;
-use becalm_node::{NodeId, Status, StuckCall};
+use becalm_node::{NodeId, Release, Status, StuckCall};
 use serde::Serialize;
 
-use crate::admin::Answer;
+use crate::admin::{Answer, NoStatus};
 use crate::founding::{self, Stall};
 use crate::key;
 pub use clocks::WrongClock;
@@ -64,6 +64,8 @@ pub enum State {
     CatchingUp,
     Draining,
     DiskFailed,
+    /// It answers, but as a release does that this command cannot work with.
+    OtherRelease,
     Down,
 }
 
@@ -74,8 +76,10 @@ pub struct Node {
     pub machine: String,
     pub zone: String,
     pub state: State,
-    /// Why it is thought to be down.
+    /// Why it gave no status.
     pub error: Option<String>,
+    /// The release of Becalm that it runs, if it has said.
+    pub release: Option<Release>,
     /// Whether it leads any Raft group, and the indexes of those that it leads.
     pub leader: bool,
     pub leads: Vec<u8>,
@@ -174,6 +178,7 @@ impl Report {
         let missing_version = versions::find(&nodes, answers);
         let ready = ready_despite_versions && missing_version.is_none();
         let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
+        problems.extend(mixtures::other_releases(&nodes));
         problems.extend(mixture.into_iter().chain(missing_version));
         Report {
             cluster: cluster.name.clone(),
@@ -201,7 +206,8 @@ impl Node {
             Ok(status) if status.draining => State::Draining,
             Ok(status) if status.ready => State::Ready,
             Ok(_) => State::CatchingUp,
-            Err(_) => State::Down,
+            Err(NoStatus::OtherRelease(_) | NoStatus::WithoutTls) => State::OtherRelease,
+            Err(NoStatus::Down(_)) => State::Down,
         };
         let status = answer.as_ref().unwrap_or(&silent);
         let mut counters: Numbers = status.counters.iter().cloned().collect();
@@ -215,7 +221,11 @@ impl Node {
             machine: node.machine.clone(),
             zone: cluster.machine_of(node).zone.clone(),
             state,
-            error: answer.as_ref().err().cloned(),
+            error: answer.as_ref().err().map(NoStatus::to_string),
+            release: match answer {
+                Ok(Status { release, .. }) | Err(NoStatus::OtherRelease(release)) => Some(release.clone()),
+                Err(NoStatus::Down(_) | NoStatus::WithoutTls) => None,
+            },
             leader: status.leader,
             leads: status.leads.clone(),
             counters,

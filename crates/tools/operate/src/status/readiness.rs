@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::{Problem, Report};
-use crate::admin::{Admin, Answer};
+use crate::admin::{Admin, Answer, NoStatus};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
@@ -15,7 +15,9 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 pub fn await_roll_call(admin: &Admin, patience: Duration) -> Vec<Answer> {
     let (told, deadline) = (admin.call_the_roll(), Instant::now() + patience);
     loop {
-        let answers = Vec::from_iter(told.iter().zip(admin.ask_all()).map(|(told, answer)| told.clone().and(answer)));
+        let answers = Vec::from_iter(
+            told.iter().zip(admin.ask_all()).map(|(told, answer)| told.clone().map_err(NoStatus::Down).and(answer)),
+        );
         if cut_links(&answers).next().is_none() || Instant::now() >= deadline {
             return answers;
         }

@@ -38,6 +38,50 @@ fn a_clock_that_is_far_from_the_others_is_named() {
 }
 
 #[test]
+fn nodes_of_another_release_are_named_and_are_not_taken_for_down() {
+    let answer = |json: serde_json::Value| crate::admin::read_status(json.to_string().as_bytes());
+    let of = |release| answer(serde_json::to_value(Status { release, ..well() }).unwrap());
+    let of_the_first = answer(serde_json::json!({ "ready": true }));
+    let later = of(Release { version: "9.0.0".into(), disk_format: 98, wire_format: 99 });
+    let mixed = report([of(Release::this()), of_the_first, later]);
+    let text = mixed.to_string();
+    assert!(!mixed.ready && mixed.problems[0].name == "other_release" && !text.contains("Down"), "{text}");
+    assert!(text.starts_with("test cannot be judged: 2 of 3 nodes answer as another release"), "{text}");
+    assert!(
+        text.contains("store-2: it runs another release of Becalm, 0.1.0 (disk format 18, wire format 18)")
+            && text.contains("9.0.0"),
+        "{text}"
+    );
+    let patched = of(Release { version: "9.0.0".into(), ..Release::this() });
+    assert!(report([Ok(well()), Ok(well()), patched]).healthy);
+}
+
+#[test]
+fn a_node_that_answers_tls_in_the_clear_is_said_to_run_the_first_release() {
+    use std::io::{Read, Write};
+
+    let (folder, listener) = (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut cluster = Cluster::parse(THREE_NODES).unwrap();
+    (cluster.tls, cluster.secrets) = (Some(folder.path().into()), Some(folder.path().join("secrets")));
+    cluster.nodes.truncate(1);
+    cluster.nodes[0].admin_port = listener.local_addr().unwrap().port();
+    cluster.write_certificates(folder.path()).unwrap();
+    becalm_cluster::Secrets::create(&cluster.secrets_file()).unwrap();
+    let node = std::thread::spawn(move || {
+        let mut stream = listener.accept().unwrap().0;
+        stream.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").unwrap();
+        _ = stream.read_to_end(&mut Vec::new());
+    });
+    let answers = crate::admin::Admin::new(&cluster, std::time::Duration::from_secs(60)).unwrap().ask_all();
+    node.join().unwrap();
+    let text = Report::new(&cluster, &answers, None, None).to_string();
+    assert!(
+        text.contains("store-1: it answers without TLS, so it runs Becalm 0.1.0") && !text.contains("Down"),
+        "{text}"
+    );
+}
+
+#[test]
 fn mounting_is_advised_before_any_command() {
     let advice = |answers| {
         let text = report(answers).to_string();

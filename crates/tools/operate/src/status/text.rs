@@ -3,7 +3,7 @@
 use std::fmt::{Display, Formatter, Result};
 
 use becalm_cluster::HUB;
-use becalm_node::LackedKey;
+use becalm_node::{LackedKey, Release};
 
 use super::{Node, Numbers, Problem, Report, Shard, State, Stuck, WrongClock};
 
@@ -29,7 +29,16 @@ impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> Result {
         let ready: usize = self.roles.iter().map(|role| role.ready).sum();
         let verdict = if self.healthy { "healthy" } else { "NOT healthy" };
-        writeln!(out, "{} is {verdict}: {ready} of {} nodes are ready\n", self.cluster, self.nodes.len())?;
+        match self.nodes.iter().filter(|node| node.state == State::OtherRelease).count() {
+            0 => writeln!(out, "{} is {verdict}: {ready} of {} nodes are ready\n", self.cluster, self.nodes.len())?,
+            others => writeln!(
+                out,
+                "{} cannot be judged: {others} of {} nodes answer as another release of Becalm does. This is {}\n",
+                self.cluster,
+                self.nodes.len(),
+                Release::this()
+            )?,
+        }
         self.write_roles(out)?;
         self.write_traffic(out)?;
 
@@ -90,7 +99,7 @@ impl Report {
         )?;
         for role in &self.roles {
             let spread = |measure: &dyn Fn(&Node) -> f64, digits: usize| {
-                let members = self.nodes.iter().filter(|node| node.role == role.name && node.state != State::Down);
+                let members = self.nodes.iter().filter(|node| node.role == role.name && node.error.is_none());
                 let values: Vec<_> = members.map(measure).collect();
                 let mean = values.iter().sum::<f64>() / values.len() as f64;
                 values

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::Scheduler;
-use crate::bytes::decode_each;
+use crate::bytes::decode_all;
 use crate::caller::{Owner, Work};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
@@ -171,7 +171,7 @@ impl Scheduler {
         let is_the_take =
             |entry| matches!(entry, JournalEntry::Began(_, Intent::Op { number, .. }) if number == hold.take);
         self.unreadable.contains(&id)
-            || self.shared.suspended.journal(cx, id).is_some_and(|journal| decode_each(&journal.bytes).any(is_the_take))
+            || self.shared.suspended.journal(cx, id).is_some_and(|journal| decode_all(&journal.bytes).any(is_the_take))
     }
 
     pub(super) fn release_forgotten_take(&mut self, cx: &mut Context, number: WorkflowId) {

@@ -12,6 +12,7 @@ mod run;
 mod tables;
 mod trap;
 mod trouble;
+mod upgrade;
 mod volume;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
