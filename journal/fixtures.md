@@ -64,6 +64,8 @@ no second shard of a role, no five replicas, and no second version of the progra
 | `DedupRecord::Held` and `Settled` swapped | A node has stopped. |
 | `JournalEntry::Halted` and `Cancelled` swapped | A workflow never ends. |
 
+With a changed idempotency key, the live check found 47 breaches of `charged-once`.
+
 ## The live check
 From `6791b508` to format 19, on a machine that was busy with other work:
 
