@@ -43,7 +43,7 @@ class OneMachine(Stage):
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillmart-", dir=self.args.dir)))
             listen = f"127.0.0.1:{free_port()}"
             self.nodes, self.log = [], stack.enter_context(open(folder / "up.log", "w"))
-            command = [LOAD, "provider", "--listen", listen, "--key", PAYMENTS_KEY]
+            command = [LOAD, "provider", "--listen", listen, "--key", PAYMENTS_KEY, "--old-api"]  # It may serve an older commit.
             wait_until_healthy(listen, stack.enter_context(running(command, self.load_cores[-2:], log=self.log)))
             service = Becalm(folder, f"http://{listen}", self.args)
             stack.callback(lambda: harm.stop(self.nodes))

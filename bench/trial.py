@@ -23,7 +23,7 @@ def trial(system, rate, args):
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillmart-", dir=args.dir)))
         listen = f"127.0.0.1:{free_port()}"
-        command = [LOAD, "provider", "--listen", listen, "--key", PAYMENTS_KEY, *args.provider]
+        command = [LOAD, "provider", "--listen", listen, "--key", PAYMENTS_KEY, "--old-api", *args.provider]  # It may serve an older commit.
         provider = stack.enter_context(running(command, spare_cores))
         wait_until_healthy(listen, provider)
 

@@ -33,6 +33,9 @@ CODES = {400: "invalid", 401: "unauthorized", 404: "not_found", 409: "cart_seale
 TRY_AGAIN = ("contended", "unavailable")
 REASONS = ("empty_cart", "cart_changed", "out_of_stock", "payment_declined", *TRY_AGAIN)
 VISA, DECLINED, NO_SUCH_CARD = "pm_card_visa", "pm_card_chargeDeclined", "pm_no_such_card"
+# Cards for which the provider answers 400, and the code that it gives. Only the second follows from the fields alone.
+BLANK = " "
+INVALID = {NO_SUCH_CARD: "resource_missing", BLANK: "parameter_invalid_string_blank"}
 # Cards for which the provider answers 200 without charging, and the status that it gives.
 UNFINISHED = {"pm_card_authenticationRequired": "requires_action", "pm_card_unusable": "requires_payment_method"}
 BAD_IDS = ["", "x" * 65, "a b", "a/b", "a.b", "a\n", "é", 7, None, ["a"]]
@@ -94,7 +97,8 @@ class Account:
     """What the provider does for one cart, and what it has seen."""
 
     def __init__(self):
-        self.mishaps = []  # one is used up by each request: ("before" or "after" deciding, status or None to hang up)
+        # One is used up by each request: ("before" or "after" deciding, status or None to hang up), or ("refused", a 400's code).
+        self.mishaps = []
         self.asked, self.may_answer = threading.Event(), threading.Event()
         self.may_answer.set()
         self.charges, self.declines, self.complaints = [], set(), []
@@ -126,24 +130,30 @@ class Provider(http.server.ThreadingHTTPServer):
                 "payment_method": form.get("payment_method"),
                 "confirm": form.get("confirm") == "true",
                 "description": checkout,
+                "payment_method_types": any(name.startswith("payment_method_types[") and value == "card" for name, value in form.items())
+                or form.get("automatic_payment_methods[allow_redirects]") == "never",
             }.items() if not right]
             if wrong:
                 account.complaints.append(f"the provider was sent a wrong {', '.join(wrong)} with {form}")
-                return 400, {"error": {"type": "invalid_request_error"}}
+                return 400, {"error": {"type": "invalid_request_error"}}, False
             if earlier and not earlier["answer"]:
-                return 409, {"error": {"type": "idempotency_error"}}
+                return 409, {"error": {"type": "idempotency_error"}}, False
             when, status = account.mishaps.pop(0) if account.mishaps else (None, None)
+            if when == "refused":
+                return 400, {"error": {"type": "invalid_request_error", "code": status}}, False
             if when == "before":
-                return status, {"error": {"type": "api_error"}}
+                return status, {"error": {"type": "api_error"}}, False
             intent = self.keys.setdefault(key, {"form": form, "answer": None})
         if not earlier:
             account.asked.set()
             account.may_answer.wait(PATIENCE_S)
             method, amount = form["payment_method"], int(form["amount"])
-            if method in (DECLINED, NO_SUCH_CARD):
+            if method == DECLINED:
                 account.declines.add(checkout)
-                kind = "card_error" if method == DECLINED else "invalid_request_error"
-                intent["answer"] = 402 if method == DECLINED else 400, {"error": {"type": kind}}
+                intent["answer"] = 402, {"error": {"type": "card_error"}}
+            elif method in INVALID:
+                account.declines.add(checkout)
+                intent["answer"] = 400, {"error": {"type": "invalid_request_error", "code": INVALID[method]}}
             elif method in UNFINISHED:
                 account.declines.add(checkout)
                 intent["answer"] = 200, {"id": "pi_" + fresh(), "status": UNFINISHED[method], "amount": amount}
@@ -151,7 +161,9 @@ class Provider(http.server.ThreadingHTTPServer):
                 charge = "pi_" + fresh()
                 account.charges.append((checkout, amount, charge, method))
                 intent["answer"] = 200, {"id": charge, "status": "succeeded", "amount": amount}
-        return (status, {"error": {"type": "api_error"}}) if when == "after" else intent["answer"]
+        if when == "after":
+            return status, {"error": {"type": "api_error"}}, False
+        return *intent["answer"], earlier and intent["answer"][0] != 400  # a 400 is not saved, so it is never a replay
 
 
 class ProviderHandler(http.server.BaseHTTPRequestHandler):
@@ -164,7 +176,7 @@ class ProviderHandler(http.server.BaseHTTPRequestHandler):
             body += chunk
             if not chunk:
                 break
-        status, answer = self.server.pay(self.path, self.headers, dict(urllib.parse.parse_qsl(body.decode())))
+        status, answer, is_replay = self.server.pay(self.path, self.headers, dict(urllib.parse.parse_qsl(body.decode())))
         if status is None:
             self.close_connection = True
             return
@@ -172,6 +184,8 @@ class ProviderHandler(http.server.BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(data)))
+        if is_replay:
+            self.send_header("Idempotent-Replayed", "true")
         self.end_headers()
         self.wfile.write(data)
 
@@ -776,6 +790,27 @@ def a_provider_that_fails_before_deciding_is_asked_again(shop):
         cart.account.mishaps = [("before", 429), ("before", None), ("before", 502)]
         cart.buy(wanted, method=method)
     shop.ends_with(sku, 9)
+
+
+@case
+def a_400_that_does_not_follow_from_the_fields_hides_no_charge(shop):
+    sku = shop.item()
+    for mishaps in ([("refused", "rate_limit")], [("after", None), ("refused", "rate_limit")],
+                    [("after", 500), ("refused", "resource_missing"), ("refused", None)]):
+        cart = shop.cart(("a", sku))
+        cart.account.mishaps = mishaps
+        cart.buy("confirmed")
+    shop.ends_with(sku, 7)
+
+
+@case
+def a_refusal_whose_first_response_was_lost_still_declines(shop):
+    sku = shop.item()
+    for method in (DECLINED, BLANK, *UNFINISHED):
+        cart = shop.cart(("a", sku))
+        cart.account.mishaps = [("after", None)]
+        cart.buy("payment_declined", method=method)
+    shop.ends_with(sku, 10)
 
 
 @case

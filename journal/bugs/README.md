@@ -198,3 +198,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
 | 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
 | 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
+| 350 | [The refusal of a retry hid a charge](350-refused-retry-hides-a-charge.md) | Fixed |
+| 351 | [`resolve` overruled an attempt that a proxy had failed](351-resolve-overrules-an-attempt-behind-a-proxy.md) | Fixed |
+| 352 | [Stripe's current API would have refused every charge](352-charge-invalid-for-current-stripe.md) | Fixed |
+| 353 | [The manual said to look a payment up by a key that the provider had forgotten](353-runbook-asks-by-a-forgotten-key.md) | Fixed |

@@ -238,7 +238,7 @@ class Cluster:
         return self.command("cancel", row["node"], row["workflow"], *named, *verdicts)
 
     def resolve(self, key, ask):
-        """Gives a call the answer that `ask` finds. While an attempt may be open that is refused, so it asks again."""
+        """Gives a call the answer that `ask` finds. Until its quiet time is over that is refused, so it asks again."""
         deadline = time.monotonic() + 45
         while True:
             status, body = ask()
@@ -250,6 +250,13 @@ class Cluster:
         if done.returncode:
             self.notes.append(f"resolve failed: {done.stderr[-300:]}")
         return done.returncode == 0
+
+    def halt_expired(self, rows):
+        """Begins the quiet times of all the calls that are no longer retried, so that they run side by side."""
+        for call in (row["stuck_call"] for row in rows):
+            if call and call["expired"] and call["quiet_seconds_left"] is None:
+                self.command("resolve", call["idempotency_key"], "--halt")
+        return rows
 
     def mount(self, folder):
         os.mkdir(folder)

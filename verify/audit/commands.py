@@ -120,7 +120,7 @@ class Commands(Recoveries):
 
         def none_is_left():
             self.check_out(carts, "first", 0, patience=2)
-            for row in (rows := c.workflows(tries=3)):
+            for row in (rows := c.halt_expired(c.workflows(tries=3))):
                 if row["stuck_call"] and row["stuck_call"]["expired"]:
                     self.resolve(row)
                 if row["waits_for"] == "operator":

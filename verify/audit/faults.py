@@ -417,7 +417,7 @@ class Faults:
                 time.sleep(1)
                 rows = c.workflows(tries=3)  # The founder is still handing groups back.
                 inherited.update(row["workflow"] for row in rows if keeps_at_it and seconds <= 3)
-                for row in rows:
+                for row in c.halt_expired(rows) if keeps_at_it else rows:
                     meanwhile(row)
                     if row["waits_for"] == "operator" and not row["identity"]:
                         c.command("cancel", row["node"], row["workflow"])

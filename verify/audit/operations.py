@@ -378,7 +378,7 @@ class Operations(Faults):
         c = self.cluster
         time.sleep(66)
         since = {w["workflow"] for w in c.workflows()}
-        for workflow in c.workflows():
+        for workflow in c.halt_expired(c.workflows()):
             self.resolve_if_expired(workflow)
         self.soon(lambda: not since & {w["workflow"] for w in c.workflows()}, "no workflow is abandoned", 45)
         c.wait_until_healthy()

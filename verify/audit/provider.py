@@ -11,14 +11,17 @@ from math import inf
 from urllib.parse import parse_qsl
 
 KEY, NEW_KEY = "sk_audit", "sk_audit_new"
+QUIET_SECONDS = 5  # An attempt is decided within 3 s of its arrival.
+REPLAYED = "Idempotent-Replayed: true"
 UNRECORDED = "pm_rush"  # A card that is declined at once, and left out of the ledger.
 
 
 class Controls:
     """How the faults steer the provider, which is another process."""
 
-    def __init__(self, listeners, remembers=inf):
+    def __init__(self, listeners, remembers=inf, old_api=False):
         self.listeners, self.remembers = listeners, remembers
+        self.old_api = old_api  # For the first release's Quillmart: no `payment_method_types` is needed, and no `rate_limit` given.
         self.urls = ["http://%s:%d" % listener.getsockname() for listener in listeners]
         self.share, self.released = multiprocessing.RawValue("d"), multiprocessing.RawValue("d")
         self.spans = multiprocessing.RawArray("d", 3)
@@ -55,7 +58,7 @@ class Provider:
             if method.startswith("pm_declined"):
                 outcome = 402, {"error": {"type": "card_error"}}
             elif method.startswith("pm_invalid"):
-                outcome = 400, {"error": {"type": "invalid_request_error"}}
+                outcome = 400, {"error": {"type": "invalid_request_error", "code": "parameter_invalid_string_blank"}}
             elif method.startswith("pm_authenticate"):
                 outcome = 200, {**intent, "status": self.rng.choice(["requires_action", "requires_payment_method"])}
             else:
@@ -88,13 +91,14 @@ class Provider:
             self.by_key.pop((door, key), None)
 
     async def answer(self, door, line, headers, form):
-        """A status and a body, or None to hang up."""
+        """A status, a body and any further header lines, or None to hang up."""
         if line.startswith("GET /books/"):
             return self.look_up(line.split()[1].removeprefix("/books/"))
         if form.get("payment_method") == UNRECORDED:
-            return 402, {"error": {"type": "card_error"}}
+            return 402, {"error": {"type": "card_error"}}, REPLAYED  # Nothing is kept, so any attempt may be a repeat.
         key, secret = headers.get("idempotency-key"), headers.get("authorization")
         proper = line.startswith("POST /v1/payment_intents ") and secret in (f"Bearer {KEY}", f"Bearer {NEW_KEY}")
+        proper &= self.controls.old_api or any(name.startswith("payment_method_types[") and value == "card" for name, value in form.items())
         self.note("called", key, form, proper=proper, door=door, new_secret=secret == f"Bearer {NEW_KEY}")
         self.meet(door, key, form)
         luck = self.rng.random()
@@ -106,13 +110,13 @@ class Provider:
             return self.misleading()
         if luck < 0.04:
             return self.misleading()
-        outcome = self.decide(door, key, form)
+        is_repeat, outcome = (door, key) in self.by_key, self.decide(door, key, form)
         if luck < 0.10:
             return self.misleading()
         if luck < 0.11:
             await asyncio.sleep(self.rng.uniform(3, 12))
         self.note("told", key, form)
-        return outcome
+        return (*outcome, REPLAYED) if is_repeat and outcome[0] != 400 else outcome  # A 400 is never a replay.
 
     def misleading(self):
         """Answers that settle nothing, several of which look as if they did."""
@@ -124,6 +128,7 @@ class Provider:
             (429, {"error": {"type": "invalid_request_error"}}),
             (409, {"error": {"type": "idempotency_error"}}),
             (400, {"error": {"type": "idempotency_error"}}),
+            *[(400, {"error": {"type": "invalid_request_error", "code": "rate_limit"}})] * (not self.controls.old_api),
             (202, {"id": "pi_pending", "status": "succeeded", "amount": 1}),
             (200, {"id": "pi_pending", "status": "processing", "amount": 1}),
         ])
@@ -139,7 +144,7 @@ class Provider:
                     break
                 text = json.dumps(answer[1])
                 head = f"HTTP/1.1 {answer[0]} X\r\nContent-Type: application/json\r\nContent-Length: {len(text)}"
-                writer.write(f"{head}\r\n\r\n{text}".encode())
+                writer.write("\r\n".join([head, *answer[2:], "", text]).encode())
         except (OSError, asyncio.IncompleteReadError):
             pass
         writer.close()

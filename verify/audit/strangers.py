@@ -16,7 +16,7 @@ from client import ADMIN_TOKEN
 from commands import Commands
 from provider import KEY
 
-PRIVATE = [("GET", "/status"), ("GET", "/workflows?from=0"), ("POST", "/cancel"), ("POST", "/resolve"), ("POST", "/confirm"), ("POST", "/found")]
+PRIVATE = [("GET", "/status"), ("GET", "/workflows?from=0"), ("POST", "/cancel"), ("POST", "/halt"), ("POST", "/resolve"), ("POST", "/confirm"), ("POST", "/found")]
 
 
 def ask(node, method, target, **headers):

@@ -5,11 +5,12 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 8] = [
+const PROGRAMS: [(&str, &str); 9] = [
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
     ("limited", "programs/limited.calm"),
     ("answers", "programs/answers.calm"),
+    ("provisos", "programs/provisos.calm"),
     ("echo", "programs/echo.calm"),
     ("wide", "programs/wide.calm"),
     ("poll", "../../../examples/poll/poll.calm"),

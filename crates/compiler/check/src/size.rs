@@ -17,7 +17,8 @@ impl Checker<'_> {
         program.requests.iter().for_each(|request| self.sizes_in(&request.flow));
         program.rules.iter().for_each(|rule| self.size("rule", rule.span, rule.merge.expressions()));
         for service in &program.services {
-            let tests = service.answers.iter().filter_map(|answer| answer.condition.as_ref());
+            let further = service.answers.iter().flat_map(|answer| answer.tests()).flat_map(|test| &test.condition);
+            let tests = service.answers.iter().flat_map(|answer| &answer.condition).chain(further);
             self.size("service", service.span, tests.chain([&service.url, &service.body]));
         }
         for state in &program.states {

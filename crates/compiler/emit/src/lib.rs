@@ -16,6 +16,7 @@ mod openapi;
 mod parts;
 mod print;
 mod scope;
+mod service;
 mod shared;
 mod types;
 

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Answer, Encoding, Expr, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
-use proc_macro2::{Ident, Literal, TokenStream};
+use becalm_ir::{Expr, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
+use proc_macro2::TokenStream;
 use quote::quote;
 
 use crate::expr::turn;
-use crate::names::{Case, Namespace, imports};
+use crate::names::imports;
 use crate::print::{hexadecimal, number, option};
-use crate::scope::{Input, Kind};
+use crate::scope::Input;
 use crate::types::Named;
 use crate::{Emitter, fingerprint};
 
@@ -148,101 +148,5 @@ impl<'a> Emitter<'a> {
             let turn = turn(Expr::size_of([&function.body]));
             quote!(#heading pub fn #name(#(#params),*) -> Result<#result, Fault> { #turn #statements Ok(#value) })
         })
-    }
-
-    fn service(&mut self, id: ServiceId) -> TokenStream {
-        let (service, heading) = (&self.program.services[id], self.heading(self.program.services[id].span));
-        let (name, answers) = (self.globals.services[id].clone(), self.globals.answers[id].clone());
-        self.function_scope(None, |this| {
-            let settings = this.settings_of(&[&service.url, &service.body]);
-            let mut params: Vec<_> = settings.into_iter().map(|it| this.lent_parameter(it)).collect();
-            params.extend(service.params.iter().map(|it| this.parameter(Input::Variable(*it))));
-            let (url, fields) = (this.sent_owned(&service.url), this.owned(&service.body));
-            let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
-            let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
-            let declared = &service.name;
-            let bearer =
-                option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
-            let send = match service.encoding {
-                Encoding::Json => quote!(send_json(cx, #step, &#body)),
-                Encoding::Form => {
-                    let form = this.form(&body, &service.body.ty);
-                    quote!(send_form(cx, #step, #form))
-                }
-            };
-            quote! {
-                #heading
-                pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
-                    let #target = Service { name: #declared, method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
-                    let #body = #fields;
-                    sent(&#body)?;
-                    Ok(#target.checked()?.#send.await)
-                }
-            }
-        })
-    }
-
-    fn form(&mut self, body: &Ident, ty: &Type) -> TokenStream {
-        let Type::Record(fields) = ty else { unreachable!("a form is a record") };
-        let fields = fields.iter().zip(self.types.named(ty).members).map(|((name, ty), member)| match ty {
-            Type::Option(_) => quote!(.optional(#name, &#body.#member)),
-            _ => quote!(.field(#name, &#body.#member)),
-        });
-        quote!(Form::default()#(#fields)*)
-    }
-
-    /// The first answer with each name, and its variant. The main outcome comes first.
-    pub fn answer_variants(&self, service: ServiceId) -> Vec<(&'a Answer, Ident)> {
-        let (mut variants, mut names) = (Vec::<(&Answer, Ident)>::new(), Namespace::default());
-        for answer in &self.program.services[service].answers {
-            if variants.iter().all(|(known, _)| known.name != answer.name) {
-                variants.push((answer, names.claim(&answer.name, Case::Camel)));
-            }
-        }
-        variants
-    }
-
-    /// The enum of a service's answers, and the way to tell which a response is.
-    fn answers(&mut self, service: ServiceId) -> TokenStream {
-        let (name, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));
-        let tests = self.program.services[service].answers.iter().map(|answer| {
-            let (_, variant) = variants.iter().find(|(first, _)| first.name == answer.name).expect("it is among them");
-            self.function_scope(None, |this| this.answer(service, answer, variant))
-        });
-        let (tests, gap): (Vec<_>, _) = (tests.collect(), self.printer.gap());
-        let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
-        let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
-        quote! {
-            #gap
-            #[derive(PartialEq)]
-            pub enum #name { #(#variants(#bodies)),* }
-            #gap
-            impl Answer for #name {
-                fn of(response: (u16, &[u8])) -> Option<Self> { #(#tests)* None }
-                #gap
-                fn write_json(&self, out: &mut Vec<u8>) {
-                    match self { #(Self::#variants(it) => becalm_data::Value::write_json(it, out)),* }
-                }
-            }
-        }
-    }
-
-    fn answer(&mut self, service: ServiceId, answer: &Answer, variant: &Ident) -> TokenStream {
-        let (comment, status) = (self.comment(answer.span), Literal::u16_unsuffixed(answer.status));
-        let ty = &self.program.variables[answer.body].ty;
-        let (rust, shape, it) = (self.types.rust(ty), self.types.shape(ty), self.bind(answer.body, Kind::Place));
-        let accept = quote!(return Some(Self::#variant(#it)););
-        let accept = match answer.condition.as_ref().map(|condition| self.owned(condition)) {
-            Some(condition) => quote!(if flow::holds(|| Ok(#condition)) { #accept }),
-            None => accept,
-        };
-        let parse = match self.program.services[service].is_decided_by(answer.status, self.program) {
-            true => quote!(parse_status),
-            false => quote!(parse_response),
-        };
-        quote! {
-            #comment
-            if let Some(#it) = becalm_data::#parse::<#rust>(response, #status, &const { #shape }) { #accept }
-        }
     }
 }

@@ -1,6 +1,6 @@
 //! Calls to external services: what is sent, and what a response means.
 
-use becalm_ir::{Encoding, Expr, Method, ServiceId};
+use becalm_ir::{Answer, BodyTest, Encoding, Expr, Method, ServiceId, Type, VarId};
 
 use crate::{Context, Fault, Outcome, Scope, Value};
 
@@ -14,6 +14,24 @@ pub struct ExternalCall {
     pub authorization: Option<String>,
     pub content_type: &'static str,
     pub body: String,
+}
+
+/// What a service has said to one attempt.
+#[derive(Clone, Debug)]
+pub struct Response {
+    pub status: u16,
+    pub headers: Vec<(String, String)>,
+    pub body: Vec<u8>,
+}
+
+/// Why a response does not resolve its call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Objection {
+    FitsNoAnswer,
+    /// The `unless` of its answer applies.
+    Excluded,
+    /// The call is in doubt, and its answer then needs this header.
+    LacksHeader(String),
 }
 
 impl ExternalCall {
@@ -35,18 +53,47 @@ impl ExternalCall {
         Ok(ExternalCall { service: id, args, method: service.method, url, authorization, content_type, body })
     }
 
-    /// The first of the service's answers that fits a response. With none, the call must be sent again.
+    /// What a response that has been taken means: the first of the service's answers that fits it.
     pub fn outcome(&self, context: Context, status: u16, body: &[u8]) -> Option<Outcome> {
-        let json = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).ok()?;
+        let (answer, body) = self.answer(context, status, body)?;
+        Some(Outcome::Answered { name: answer.name.clone(), body })
+    }
+
+    /// Takes the response to an attempt, or says why the call must be sent again. The call `is_in_doubt` if an earlier
+    /// attempt may have been sent.
+    pub fn judge(&self, context: Context, response: &Response, is_in_doubt: bool) -> Result<Outcome, Objection> {
+        let Response { status, headers, body } = response;
+        let (answer, value) = self.answer(context, *status, body).ok_or(Objection::FitsNoAnswer)?;
+        let test = |test: &BodyTest| Some(read(context, test.body, test.condition.as_ref(), body)?.1);
+        if answer.unless.as_ref().and_then(test).is_some_and(|passes| passes != Ok(false)) {
+            return Err(Objection::Excluded);
+        }
+        if let Some(evidence) = answer.in_doubt.as_ref().filter(|_| is_in_doubt) {
+            let mut lines = headers.iter().map(|(name, value)| format!("{name}: {}", value.trim_ascii()));
+            let has_header = lines.any(|line| line.eq_ignore_ascii_case(&evidence.header));
+            if !has_header && evidence.or.as_ref().and_then(test) != Some(Ok(true)) {
+                return Err(Objection::LacksHeader(evidence.header.clone()));
+            }
+        }
+        Ok(Outcome::Answered { name: answer.name.clone(), body: value })
+    }
+
+    fn answer<'a>(&self, context: Context<'a>, status: u16, body: &[u8]) -> Option<(&'a Answer, Value)> {
         let answers = &context.program.services[self.service].answers;
         answers.iter().filter(|answer| answer.status == status).find_map(|answer| {
-            let body = Value::from_json(json, &context.program.variables[answer.body].ty, context.program).ok()?;
-            let mut scope = Scope::new(context);
-            scope.bind(answer.body, body.clone());
-            let fits = answer.condition.as_ref().is_none_or(|it| scope.eval(it) == Ok(Value::Bool(true)));
-            fits.then(|| Outcome::Answered { name: answer.name.clone(), body })
+            let (value, fits) = read(context, answer.body, answer.condition.as_ref(), body)?;
+            (fits == Ok(true)).then_some((answer, value))
         })
     }
+}
+
+/// The body as the value of `it`, if it has that type, and whether it meets the condition.
+fn read(context: Context, it: VarId, condition: Option<&Expr>, body: &[u8]) -> Option<(Value, Result<bool, Fault>)> {
+    let json = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).ok()?;
+    let value = Value::from_json(json, &context.program.variables[it].ty, context.program).ok()?;
+    let mut scope = Scope::new(context);
+    scope.bind(it, value.clone());
+    Some((value, condition.map_or(Ok(true), |condition| scope.eval(condition).map(|it| it.bool()))))
 }
 
 /// Whether a server could take a segment of the path for `.` or `..`.
@@ -56,15 +103,24 @@ fn has_dot_segment(url: &str) -> bool {
     path.split(['/', '\\']).any(|segment| matches!(segment.split(';').next(), Some("." | "..")))
 }
 
-fn form(record: &Value, ty: &becalm_ir::Type) -> String {
-    let becalm_ir::Type::Record(names) = ty else { panic!("a form is a record") };
-    let mut form = form_urlencoded::Serializer::new(String::new());
-    for ((name, _), value) in names.iter().zip(record.fields()) {
-        match value {
-            Value::Variant(_, None) => continue,
-            Value::Variant(_, Some(value)) => form.append_pair(name, &value.spelled()),
-            _ => form.append_pair(name, &value.spelled()),
-        };
+fn form(record: &Value, ty: &Type) -> String {
+    let Type::Record(fields) = ty else { panic!("a form is a record") };
+    let pairs = fields.iter().zip(record.fields()).flat_map(|((name, ty), value)| pairs(name.clone(), value, ty));
+    form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
+}
+
+/// The names and values that stand for this value in a form. A field is `name[field]`, and an item is `name[0]`.
+fn pairs(name: String, value: &Value, ty: &Type) -> Vec<(String, String)> {
+    match (ty, value) {
+        (Type::Option(ty), Value::Variant(_, item)) => item.as_ref().map_or(Vec::new(), |item| pairs(name, item, ty)),
+        (Type::List(ty) | Type::Set(ty), _) => {
+            let items = value.elements().into_iter().enumerate();
+            items.flat_map(|(index, item)| pairs(format!("{name}[{index}]"), item, ty)).collect()
+        }
+        (Type::Record(fields), _) => {
+            let fields = fields.iter().zip(value.fields());
+            fields.flat_map(|((field, ty), value)| pairs(format!("{name}[{field}]"), value, ty)).collect()
+        }
+        _ => vec![(name, value.spelled())],
     }
-    form.finish()
 }

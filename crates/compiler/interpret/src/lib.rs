@@ -26,7 +26,7 @@ mod world;
 pub use action::{Action, Held, Outcome};
 pub use answer::Answer;
 pub use budget::{EVENT_BUDGET, RULE_BUDGET};
-pub use call::ExternalCall;
+pub use call::{ExternalCall, Objection, Response};
 pub use eval::{Fault, Scope};
 pub use event::{Event, Next, Resumed};
 pub use facts::{Fact, Facts, Leaf, Place};

@@ -187,7 +187,7 @@ pub struct Service {
     pub url: Expr,
     pub bearer: Option<SettingId>,
     pub encoding: Encoding,
-    /// A record. For a form, its fields are `Text`, `Int`, `Bool`, or an `Option` of those.
+    /// A record. For a form, it has no map and no enum at any depth.
     pub body: Expr,
     /// `retry for 23 hours`: how long the service is sure to remember a key.
     pub retry_seconds: u64,
@@ -197,11 +197,13 @@ pub struct Service {
 }
 
 impl Service {
-    /// Whether a response with this status means the same whatever its body: it has one answer, which has no fields.
+    /// Whether a response with this status means the same whatever its body: it has one answer, which has no fields
+    /// and no `unless`.
     pub fn is_decided_by(&self, status: u16, program: &Program) -> bool {
         let mut answers = self.answers.iter().filter(|answer| answer.status == status);
         let has_no_fields = |answer: &Answer| program.variables[answer.body].ty == Type::Record(Vec::new());
-        answers.next().is_some_and(has_no_fields) && answers.next().is_none()
+        answers.next().is_some_and(|answer| has_no_fields(answer) && answer.unless.is_none())
+            && answers.next().is_none()
     }
 }
 
@@ -215,11 +217,40 @@ pub enum Encoding {
 ///
 /// The first answer's name is the main outcome of a `call`, and every other name needs an `else` arm. Answers that
 /// share a name share a type.
+///
+/// `unless` and `in_doubt` decide only whether a response that fits this answer counts, and never which answer it is. So
+/// they are tested once, when the response arrives, and a logged response means the same with or without them.
 #[derive(Clone, Debug)]
 pub struct Answer {
     pub status: u16,
     pub name: String,
     pub body: VarId,
     pub condition: Option<Expr>,
+    /// A response that passes this test, or in which its condition has a runtime error, does not count.
+    pub unless: Option<BodyTest>,
+    /// What a response must have to count, once an earlier attempt at the call may have been sent.
+    pub in_doubt: Option<Evidence>,
     pub span: Span,
+}
+
+impl Answer {
+    /// The tests that have a say in whether a response counts.
+    pub fn tests(&self) -> impl Iterator<Item = &BodyTest> {
+        self.unless.iter().chain(self.in_doubt.iter().flat_map(|evidence| &evidence.or))
+    }
+}
+
+/// `Type [if condition]`: a second reading of a response's body, which the condition sees as `it`.
+#[derive(Clone, Debug)]
+pub struct BodyTest {
+    pub body: VarId,
+    pub condition: Option<Expr>,
+}
+
+/// `when in doubt needs "Header: value" [or test]`.
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    /// `name: value`, in lower case. It is compared without regard to case.
+    pub header: String,
+    pub or: Option<BodyTest>,
 }

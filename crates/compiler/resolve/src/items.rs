@@ -1,9 +1,12 @@
 //! Settings, roles, functions, states and services.
 
 use crate::names::Kind;
-use crate::types::{is_optional_scalar, is_scalar};
+use crate::types::is_scalar;
 use crate::{Cost, Resolved, Resolver, expr};
-use becalm_ir::{Answer, Encoding, Expr, Function, Limit, Role, Service, Setting, SettingId, State, StateKind, Type};
+use becalm_ir::{
+    Answer, BodyTest, Encoding, Evidence, Expr, Function, Limit, Role, Service, Setting, SettingId, Span, State,
+    StateKind, Type,
+};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, ExprKind, Name, Number, TypeKind};
 use std::ops::RangeInclusive;
@@ -244,9 +247,9 @@ impl Resolver {
     fn service_body(&mut self, encoding: Encoding, body: &ast::Expr) -> Resolved<Expr> {
         let body = self.infer(body)?;
         let problem = match &body.ty {
-            Type::Record(fields) => match fields.iter().find(|(_, ty)| !is_optional_scalar(ty)) {
+            Type::Record(fields) => match fields.iter().find(|(_, ty)| !fits_a_form(ty)) {
                 Some((name, ty)) if encoding == Encoding::Form => {
-                    format!("`{name}` is {}, and a form holds only texts, numbers and `Bool`s", self.show(ty))
+                    format!("`{name}` is {}, and a form can hold no map and no enum", self.show(ty))
                 }
                 _ => return Ok(body),
             },
@@ -256,7 +259,7 @@ impl Resolver {
     }
 
     fn answers(&mut self, items: &[ast::Answer]) -> Resolved<Vec<Answer>> {
-        let answers = self.all(items, |resolver, item| resolver.scoped(|resolver| resolver.answer(item)))?;
+        let answers = self.all(items, |resolver, item| resolver.answer(item))?;
         for answer in &answers {
             let first = answers.iter().find(|first| first.name == answer.name).unwrap_or(answer);
             if self.type_of(first.body) != self.type_of(answer.body) {
@@ -268,12 +271,30 @@ impl Resolver {
     }
 
     fn answer(&mut self, item: &ast::Answer) -> Resolved<Answer> {
-        let ast::Answer { status, body: ast::Typed { name, ty }, condition, span } = item;
-        let (status, ty) = (self.status(*status, 200..=599, "an answer"), self.ty(ty));
-        let body = self.bind(&Name { text: "it".to_owned(), span: name.span }, ty)?;
-        let check = |condition| self.check_without_settings("an answer's condition", condition, &Type::Bool);
-        let condition = condition.as_ref().map(check).transpose()?;
-        Ok(Answer { status: status?, name: name.text.clone(), body, condition, span: *span })
+        let ast::Answer { status, body: ast::Typed { name, ty }, condition, unless, in_doubt, span } = item;
+        let status = self.status(*status, 200..=599, "an answer");
+        let BodyTest { body, condition } = self.body_test(name.span, ty, condition.as_ref())?;
+        let unless = unless.as_ref().map(|it| self.body_test(it.ty.span, &it.ty, it.condition.as_ref())).transpose()?;
+        let in_doubt = in_doubt.as_ref().map(|evidence| self.evidence(evidence)).transpose()?;
+        Ok(Answer { status: status?, name: name.text.clone(), body, condition, unless, in_doubt, span: *span })
+    }
+
+    fn body_test(&mut self, span: Span, ty: &ast::Type, condition: Option<&ast::Expr>) -> Resolved<BodyTest> {
+        self.scoped(|resolver| {
+            let ty = resolver.ty(ty);
+            let body = resolver.bind(&Name { text: "it".to_owned(), span }, ty)?;
+            let check = |condition| resolver.check_without_settings("an answer's condition", condition, &Type::Bool);
+            Ok(BodyTest { body, condition: condition.map(check).transpose()? })
+        })
+    }
+
+    fn evidence(&mut self, ast::Evidence { header, or }: &ast::Evidence) -> Resolved<Evidence> {
+        let Some(line) = header_line(&header.text) else {
+            let error = Diagnostic::new("this is not a header", header.span, "must be a name, a colon and a value");
+            return self.fail(error.hint("for example \"Idempotent-Replayed: true\", in printable ASCII"));
+        };
+        let or = or.as_ref().map(|it| self.body_test(it.ty.span, &it.ty, it.condition.as_ref())).transpose()?;
+        Ok(Evidence { header: line, or })
     }
 
     pub(crate) fn status(&mut self, status: Number, allowed: RangeInclusive<u16>, of: &str) -> Resolved<u16> {
@@ -288,6 +309,23 @@ impl Resolver {
         let value = self.check(value, ty);
         self.without_settings = None;
         value
+    }
+}
+
+/// The header as `name: value` in lower case, if a response could have it.
+fn header_line(text: &str) -> Option<String> {
+    let (name, value) = text.split_once(':').map(|(name, value)| (name, value.trim_matches(' ')))?;
+    let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(&byte));
+    let is_value = value.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+    (is_name && is_value && !name.is_empty() && !value.is_empty()).then(|| format!("{name}: {value}").to_lowercase())
+}
+
+/// A map's keys would become parts of fields' names, where a client's brackets would not stay text.
+fn fits_a_form(ty: &Type) -> bool {
+    match ty {
+        Type::Option(item) | Type::List(item) | Type::Set(item) => fits_a_form(item),
+        Type::Record(fields) => fields.iter().all(|(_, ty)| fits_a_form(ty)),
+        other => is_scalar(other),
     }
 }
 

@@ -117,7 +117,7 @@ b |> reply 2
 c |> reply 404 {}
 d |> error 200 "fine" "All is well."
 e |> reply 5
-service send(to: List<Text>) = POST "http://localhost/send" {
+service send(to: List<Map<Text, Int>>) = POST "http://localhost/send" {
   form { to }
   answer 200 sent: { id: Int }
   answer 202 sent: { id: Text }
@@ -327,4 +327,15 @@ fn once_without_an_identity() {
 fn a_secret_has_no_default() {
     let errors = becalm_resolve::resolve(r#"setting key: Secret = "hunter2""#).unwrap_err();
     assert_eq!(errors[0].title, "a secret cannot have a default");
+}
+
+#[test]
+fn evidence_must_be_a_header_that_a_response_can_have() {
+    let resolves = |header: &str| {
+        let answer = format!("answer 200 done: {{}} when in doubt needs \"{header}\"");
+        becalm_resolve::resolve(&format!("service s() = POST \"http://a/\" {{ json {{}} retry for 1 day {answer} }}"))
+            .is_ok()
+    };
+    assert_eq!(["Replayed: true", "x-a:b: c"].map(resolves), [true; 2]);
+    assert_eq!(["Replayed", "Replayed:", ": true", "A b: c", "A: é", "A: b\\n", "A: {1}"].map(resolves), [false; 7]);
 }

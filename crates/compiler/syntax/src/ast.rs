@@ -144,7 +144,23 @@ pub struct Answer {
     pub status: Number,
     pub body: Typed,
     pub condition: Option<Expr>,
+    pub unless: Option<BodyTest>,
+    pub in_doubt: Option<Evidence>,
     pub span: Span,
+}
+
+/// `Type [if condition]`.
+#[derive(Clone, Debug)]
+pub struct BodyTest {
+    pub ty: Type,
+    pub condition: Option<Expr>,
+}
+
+/// `when in doubt needs "Header: value" [or test]`.
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    pub header: Name,
+    pub or: Option<BodyTest>,
 }
 
 /// `[stream name =] source |> step |> …`, with at least one step.

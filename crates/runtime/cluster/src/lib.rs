@@ -126,6 +126,10 @@ pub struct Cluster {
     /// The time between a busy node's writes to its hub, and between a busy hub's turns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hub_batch_ms: Option<u8>,
+    /// How long a call must have been halted before `becalm resolve` takes an answer for it, if not five minutes. It must
+    /// cover the 30 s of an attempt, and the time for which a service or its proxy can hold a request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quiet_seconds: Option<std::num::NonZeroU32>,
     /// If there are any, only these pairs of roles talk through the hubs. The others pay more packets for less delay.
     ///
     /// On 150 machines, letting reads of counters go directly took their median from 65 ms to 25. It is empty by

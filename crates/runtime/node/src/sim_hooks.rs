@@ -34,6 +34,7 @@ bugs! {
     IncrementCountedTwice,
     LeaderReadUnconfirmed,
     NewKeyOnRetry,
+    InheritedCallIsNotInDoubt,
     RetryByOwnClock,
     CallStartNotedLate,
     LowestAgeBelieved,

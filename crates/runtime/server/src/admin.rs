@@ -47,6 +47,13 @@ struct Resolve {
     body: String,
 }
 
+/// The body of `POST /halt`, which names a call.
+#[derive(Deserialize)]
+struct Halt {
+    workflow: u64,
+    idempotency_key: String,
+}
+
 /// The body of `POST /cancel`.
 #[derive(Deserialize)]
 struct Cancel {
@@ -137,6 +144,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
     match (request.method, request.target) {
         ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
         ("POST", "/cancel") => cancel(now, node, body),
+        ("POST", "/halt") => halt(now, node, body),
         ("POST", "/resolve") => resolve(now, node, body),
         ("POST", "/confirm") => confirm(node.as_deref(), body),
         ("POST", "/found") => found(now, node, body),
@@ -187,6 +195,16 @@ fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static>
     tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
     Response::json(200, serde_json::to_vec(&node.last_refusal(workflow)).expect("plain data"))
+}
+
+fn halt(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
+    let Ok(Halt { workflow, idempotency_key }) = serde_json::from_slice(body) else {
+        return Response::problem(400, "invalid", "Send JSON with workflow and idempotency_key.");
+    };
+    let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
+    tracing::warn!(workflow, idempotency_key, "an operator halted a call");
+    node.handle(now, Input::HaltCall { workflow, idempotency_key });
+    Response::json(200, &b"{}"[..])
 }
 
 /// Says whether the command that had this body took effect.

@@ -18,12 +18,11 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_node::{Call, CallId, Time};
+use becalm_node::{Call, CallId, CallResponse, Time};
 use http_body_util::Full;
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, USER_AGENT};
 use hyper_rustls::HttpsConnectorBuilder;
-use hyper_util::client::legacy::Error as ClientError;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::runtime::Handle;
@@ -47,6 +46,8 @@ const READ_BUFFER: usize = 32 << 10;
 const MAX_HEADERS: usize = READ_BUFFER / 32;
 
 type Client = hyper_util::client::legacy::Client<TiedToCall, Full<Bytes>>;
+/// The headers to look for in a response, as `name: value`.
+type Headers = &'static [&'static str];
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Calls {
@@ -74,6 +75,7 @@ struct Unbegun {
     id: CallId,
     key: String,
     call: Call,
+    headers: Headers,
     abandoned: oneshot::Receiver<()>,
 }
 
@@ -101,28 +103,26 @@ impl Calls {
         self.verifier.set_shard_time(time);
     }
 
-    pub fn start(&mut self, id: CallId, key: String, call: Call) -> io::Result<()> {
-        self.start_at(Time(self.created.elapsed().as_micros() as u64), id, key, call)
+    pub fn start(&mut self, id: CallId, key: String, call: Call, headers: Headers) -> io::Result<()> {
+        self.start_at(Time(self.created.elapsed().as_micros() as u64), id, key, call, headers)
     }
 
-    fn start_at(&mut self, now: Time, id: CallId, key: String, call: Call) -> io::Result<()> {
+    fn start_at(&mut self, now: Time, id: CallId, key: String, call: Call, headers: Headers) -> io::Result<()> {
         let runtime = match &self.runtime {
             Some(runtime) => runtime,
             None => self.runtime.insert(start_runtime()?),
         };
         let (shared, (keep, abandoned)) = (self.shared.clone(), oneshot::channel());
         shared.in_flight().insert(id, keep);
-        shared.backlog.push(now, Unbegun { id, key, call, abandoned });
+        shared.backlog.push(now, Unbegun { id, key, call, headers, abandoned });
         // Tasks begin in order, so each makes whichever call is next by then.
         runtime.spawn(async move {
-            let Unbegun { id, key, call, abandoned } = shared.backlog.pop().expect("there is a call for each task");
+            let Unbegun { id, key, call, headers, abandoned } =
+                shared.backlog.pop().expect("there is a call for each task");
             let report = tokio::select! {
-                outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call)) => {
+                outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call, headers)) => {
                     let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
-                    match outcome.inspect_err(|failure| shared.warn(&**failure)) {
-                        Err(failure) if failure.downcast_ref().is_some_and(ClientError::is_connect) => Report::Unreached(id),
-                        outcome => Report::Called(id, outcome.ok()),
-                    }
+                    Report::Called(id, outcome.inspect_err(|failure| shared.warn(&**failure)).ok())
                 }
                 _ = abandoned => Report::Called(id, None),
             };
@@ -148,7 +148,7 @@ impl CallsState {
         self.in_flight.lock().expect("no holder panics")
     }
 
-    async fn exchange(&self, key: String, call: Call) -> Result<(u16, Vec<u8>), Failure> {
+    async fn exchange(&self, key: String, call: Call, headers: Headers) -> Result<CallResponse, Failure> {
         let mut request = hyper::Request::builder()
             .method(call.method)
             .uri(call.url)
@@ -175,7 +175,9 @@ impl CallsState {
                 response => break (response?, lease),
             }
         };
-        Ok((response.status().as_u16(), self.responses.receive(call.service, response).await?))
+        let headers = headers.iter().copied().filter(|line| has_header(response.headers(), line)).collect();
+        let status = response.status().as_u16();
+        Ok(CallResponse { status, headers, body: self.responses.receive(call.service, response).await? })
     }
 
     /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
@@ -187,6 +189,11 @@ impl CallsState {
             tracing::warn!(%cause, "an external call got no answer");
         }
     }
+}
+
+fn has_header(headers: &hyper::HeaderMap, line: &str) -> bool {
+    let (name, value) = line.split_once(": ").expect("the compiler has checked it");
+    headers.get_all(name).iter().any(|given| given.as_bytes().trim_ascii().eq_ignore_ascii_case(value.as_bytes()))
 }
 
 /// The HTTP library takes such a port for none, and would send the call and its secret to the scheme's usual one.
@@ -258,7 +265,7 @@ mod tests {
     #[test]
     fn a_call_that_is_never_answered_is_reported_at_its_time_limit() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
-        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let (mut service, _) = listener.accept().unwrap();
         service.read_exact(&mut [0; 4]).unwrap();
         // A paused clock jumps to the next timer, so the test does not wait for the limit.
@@ -271,7 +278,9 @@ mod tests {
         let ((mut calls, reports), (go_on, held)) = (calls(), std::sync::mpsc::channel::<()>());
         calls.runtime.insert(start_runtime().unwrap()).spawn(async move { held.recv() });
         for &at in arrivals {
-            calls.start_at(Time(at * becalm_node::MILLISECOND), at, "key".into(), call_to("no URL".into())).unwrap();
+            calls
+                .start_at(Time(at * becalm_node::MILLISECOND), at, "key".into(), call_to("no URL".into()), &[])
+                .unwrap();
         }
         drop(go_on);
         let id = |report| if let Report::Called(id, _) = report { id } else { panic!("{report:?}") };
@@ -293,7 +302,7 @@ mod tests {
     #[test]
     fn a_call_that_is_abandoned_is_reported_and_its_connection_is_closed() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
-        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let (mut service, _) = listener.accept().unwrap();
         service.read_exact(&mut [0; 4]).unwrap();
         calls.abandon(7);
@@ -306,14 +315,14 @@ mod tests {
     /// What the node is told, when a service sends this and closes the connection. Also returns the request's head.
     fn exchange(response: &str) -> (Option<(u16, Vec<u8>)>, String) {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
-        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let (mut service, _) = listener.accept().unwrap();
         let head = BufReader::new(&service).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
         let head = Vec::from_iter(head).join("\n");
         service.write_all(response.as_bytes()).unwrap();
         drop(service);
         let Ok(Report::Called(7, told)) = reports.recv() else { panic!("the call was not reported") };
-        (told, head)
+        (told.map(|response| (response.status, response.body)), head)
     }
 
     #[test]
@@ -328,6 +337,18 @@ mod tests {
         for empty in ["204 \r\n", "200 \r\nContent-Length: 0\r\n", "200 \r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"] {
             assert_eq!(told(&format!("{empty}\r\n")), Some(Vec::new()), "{empty}");
         }
+    }
+
+    #[test]
+    fn the_node_is_told_which_of_the_wanted_headers_a_response_has_in_any_case() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
+        calls.start(7, "key".into(), call, &["replayed: true", "saved: true", "absent: true"]).unwrap();
+        let (mut service, _) = listener.accept().unwrap();
+        service.read_exact(&mut [0; 4]).unwrap();
+        write!(service, "HTTP/1.1 402 \r\nREPLAYED:True \r\nSaved: untrue\r\nContent-Length: 0\r\n\r\n").unwrap();
+        let response = CallResponse { status: 402, headers: vec!["replayed: true"], body: Vec::new() };
+        assert_eq!(reports.recv(), Ok(Report::Called(7, Some(response))));
     }
 
     #[test]
@@ -356,14 +377,14 @@ mod tests {
         let elsewhere = thief.local_addr().unwrap();
         // These are what is left if the setting that should have the host is empty.
         for url in [format!("http:///{elsewhere}/"), format!("/{elsewhere}/"), format!("//{elsewhere}/")] {
-            calls.start(1, "key".into(), call_to(url)).unwrap();
+            calls.start(1, "key".into(), call_to(url), &[]).unwrap();
             assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
         }
-        calls.start(2, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap()))).unwrap();
+        calls.start(2, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap())), &[]).unwrap();
         let (mut stream, _) = service.accept().unwrap();
         stream.read_exact(&mut [0; 4]).unwrap();
         write!(stream, "HTTP/1.1 307 \r\nLocation: http://{elsewhere}/\r\nContent-Length: 0\r\n\r\n").unwrap();
-        assert_eq!(reports.recv(), Ok(Report::Called(2, Some((307, Vec::new())))));
+        assert_eq!(reports.recv(), Ok(Report::Called(2, Some(CallResponse::without_headers(307, Vec::new())))));
         thief.set_nonblocking(true).unwrap();
         assert!(thief.accept().is_err());
     }
@@ -372,7 +393,7 @@ mod tests {
     fn an_abandoned_call_lets_go_of_a_body_that_the_service_is_not_reading() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
-        calls.start(7, "key".into(), Call { body: vec![0; 64 << 20].into(), ..call }).unwrap();
+        calls.start(7, "key".into(), Call { body: vec![0; 64 << 20].into(), ..call }, &[]).unwrap();
         let (mut service, _) = listener.accept().unwrap();
         service.read_exact(&mut [0; 4]).unwrap();
         calls.abandon(7);
@@ -386,24 +407,24 @@ mod tests {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         calls.renew_allowance(false);
         let _services = [(0, 20_000), (1, 2)].map(|(id, length)| {
-            calls.start(id, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+            calls.start(id, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
             let (mut service, _) = listener.accept().unwrap();
             service.read_exact(&mut [0; 4]).unwrap();
             write!(service, "HTTP/1.1 200 \r\nContent-Length: {length}\r\n\r\n").unwrap();
             service.write_all(&vec![0; length]).unwrap();
             service
         });
-        assert!(reports.recv() == Ok(Report::Called(1, Some((200, vec![0; 2])))));
+        assert!(reports.recv() == Ok(Report::Called(1, Some(CallResponse::without_headers(200, vec![0; 2])))));
         assert!(reports.recv_timeout(Duration::from_millis(100)).is_err());
         calls.renew_allowance(true);
-        assert!(reports.recv() == Ok(Report::Called(0, Some((200, vec![0; 20_000])))));
+        assert!(reports.recv() == Ok(Report::Called(0, Some(CallResponse::without_headers(200, vec![0; 20_000])))));
     }
 
     #[test]
     fn long_responses_that_come_slowly_share_one_budget() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         let mut services = [0, 1].map(|id| {
-            calls.start(id, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+            calls.start(id, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
             let (mut service, _) = listener.accept().unwrap();
             service.read_exact(&mut [0; 4]).unwrap();
             write!(service, "HTTP/1.1 200 \r\nContent-Length: {MAX_RESPONSE}\r\n\r\n").unwrap();
@@ -413,7 +434,9 @@ mod tests {
         let Ok(Report::Called(given_up, None)) = reports.recv_timeout(TIME_LIMIT / 2) else { panic!("both are kept") };
         let kept = 1 - given_up;
         services[kept as usize].write_all(&[0]).unwrap();
-        assert!(reports.recv() == Ok(Report::Called(kept, Some((200, vec![0; MAX_RESPONSE])))));
+        assert!(
+            reports.recv() == Ok(Report::Called(kept, Some(CallResponse::without_headers(200, vec![0; MAX_RESPONSE]))))
+        );
     }
 
     #[test]
@@ -421,7 +444,7 @@ mod tests {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         let mut respond = |id, service, bytes| {
             let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
-            calls.start(id, "key".into(), Call { service, ..call }).unwrap();
+            calls.start(id, "key".into(), Call { service, ..call }, &[]).unwrap();
             let (mut stream, _) = listener.accept().unwrap();
             stream.read_exact(&mut [0; 4]).unwrap();
             write!(stream, "HTTP/1.1 200 \r\nContent-Length: {MAX_RESPONSE}\r\n\r\n").unwrap();
@@ -431,21 +454,24 @@ mod tests {
         let _stalled = [0, 1].map(|id| respond(id, "stalling", MAX_RESPONSE - 1));
         assert!(matches!(reports.recv(), Ok(Report::Called(0 | 1, None))), "the budget has room for only one");
         let _answered = respond(2, "healthy", MAX_RESPONSE);
-        assert!(reports.recv() == Ok(Report::Called(2, Some((200, vec![0; MAX_RESPONSE])))), "it was given up");
+        assert!(
+            reports.recv() == Ok(Report::Called(2, Some(CallResponse::without_headers(200, vec![0; MAX_RESPONSE])))),
+            "it was given up"
+        );
     }
 
     #[test]
-    fn a_call_that_never_reached_its_service_is_told_from_one_that_broke_off() {
+    fn a_call_that_breaks_off_or_never_reaches_its_service_has_no_response() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
-        calls.start(1, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap()))).unwrap();
+        calls.start(1, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         listener.accept().unwrap().0.read_exact(&mut [0; 4]).unwrap();
         assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
         // This port is bound, so that nobody else takes it, but nothing listens at it.
         let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         closed.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = closed.local_addr().unwrap().as_socket().unwrap();
-        calls.start(2, "key".into(), call_to(format!("http://{address}/"))).unwrap();
-        assert_eq!(reports.recv(), Ok(Report::Unreached(2)));
+        calls.start(2, "key".into(), call_to(format!("http://{address}/")), &[]).unwrap();
+        assert_eq!(reports.recv(), Ok(Report::Called(2, None)));
     }
 
     #[test]

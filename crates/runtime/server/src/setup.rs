@@ -137,6 +137,10 @@ impl NodeSetup {
             max_calls: max_calls(shrink(default.max_calls), self.for_clients(sockets)),
             // Requests and workflows each have this much, and a front runs both.
             flow_bytes: self.for_clients(scale(default.flow_bytes)),
+            quiet_time: self
+                .cluster
+                .quiet_seconds
+                .map_or(default.quiet_time, |it| u64::from(it.get()) * becalm_node::SECOND),
             ..default
         };
         Config {

@@ -30,6 +30,9 @@ pub struct Args {
     /// Each node's memory budget, such as 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
+    /// How long a call must have been halted before `becalm resolve` takes an answer for it [default: 300]
+    #[arg(long, value_name = "SECONDS")]
+    quiet_seconds: Option<std::num::NonZeroU32>,
     /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u8>,
@@ -96,6 +99,7 @@ pub fn run(args: Args) -> Result<()> {
         groups: args.shape.groups.or(Some(DEFAULT_GROUPS)),
         serve: None,
         memory: args.memory,
+        quiet_seconds: args.quiet_seconds,
         batch_ms: args.batch_ms,
         hub_batch_ms: args.hub_batch_ms,
         through_hubs: args.through_hubs.as_chunks().0.to_vec(),

@@ -26,15 +26,19 @@ pub struct Args {
     /// Each node's memory budget, such as 512MiB
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
+    /// How long a call must have been halted before `becalm resolve` takes an answer for it [default: 300]
+    #[arg(long, value_name = "SECONDS")]
+    quiet_seconds: Option<std::num::NonZeroU32>,
 }
 
-pub fn run(Args { build, listen, https, settings, nodes, shape, memory }: Args) -> Result<()> {
+pub fn run(Args { build, listen, https, settings, nodes, shape, memory, quiet_seconds }: Args) -> Result<()> {
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let shape::Args { groups, fronts } = shape;
     let (dir, https) = (build.dir(&loaded), https.checked()?);
-    let options = becalm_launch::Options { folder, dir, listen, https, settings, nodes, groups, fronts, memory };
+    let options =
+        becalm_launch::Options { folder, dir, listen, https, settings, nodes, groups, fronts, memory, quiet_seconds };
     let earlier = build.earlier(&loaded)?;
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)

@@ -79,11 +79,29 @@ fn these_edits_give_one_workflow_a_new_version() {
         ("reply { after }", "reply { before, after }"),
         ("json { amount }", "json { amount, currency: \"usd\" }"),
         ("/charge", "/v2/charge"),
+        ("paid: { id: Text }", "paid: { id: Text } unless { busy: Bool } if it.busy"),
+        ("paid: { id: Text }", "paid: { id: Text } when in doubt needs \"Replayed: true\""),
         ("|> commit stock", "|> let unused = 1 |> commit stock"),
         ("price", "cost"),
     ] {
         assert_eq!(new_versions(old, new), [true, false], "`{old}` to `{new}`");
     }
+}
+
+#[test]
+fn each_part_of_an_answers_provisos_is_in_the_version() {
+    let provisos = [
+        "unless { n: Int }",
+        "unless { m: Int }",
+        "unless { n: Int } if it.n > 0",
+        "when in doubt needs \"A: b\"",
+        "when in doubt needs \"A: c\"",
+        "when in doubt needs \"A: b\" or { n: Int }",
+        "when in doubt needs \"A: b\" or { n: Int } if it.n > 0",
+        "unless { n: Int } when in doubt needs \"A: b\"",
+    ];
+    let version = |it| workflows(&edited("paid: { id: Text }", &format!("paid: {{ id: Text }} {it}"))).remove(0).1;
+    assert_eq!(std::collections::BTreeSet::from(provisos.map(version)).len(), provisos.len());
 }
 
 /// A workflow is replayed only by its own version, so a replay is charged exactly what the first run was.

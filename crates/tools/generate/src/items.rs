@@ -165,7 +165,7 @@ impl Generator {
             let (encoding, fields) = if this.dice.percent(50) {
                 ("json", this.fields(Self::common_type))
             } else {
-                ("form", this.fields(|this| this.dice.pick(&[INT, TEXT, Type::Bool, option(&INT), option(&TEXT)])))
+                ("form", this.fields(Self::form_type))
             };
             let (bearer, body) = (this.bearer(60), this.record(&fields, Self::value));
             let url = format!("\"http://service.test/{{{number}}}\"");
@@ -184,11 +184,37 @@ impl Generator {
                     text += &format!(" if it != {unlike}");
                 }
             }
+            text += &self.provisos(&ty);
             answers.push((name, ty));
         }
         signature.result = answers.remove(0).1;
         self.services.push(Service { signature, other_answers: answers });
         text + "\n}"
+    }
+
+    fn form_type(&mut self) -> Type {
+        let flat = self.dice.pick(&[INT, TEXT, Type::Bool, option(&INT), option(&TEXT)]);
+        let record = Type::Record(vec![("inner".to_owned(), flat.clone())]);
+        match self.dice.below(10) {
+            0 => Type::List(Box::new(flat)),
+            1 => option(&Type::List(Box::new(record))),
+            2 => record,
+            _ => flat,
+        }
+    }
+
+    /// Perhaps an `unless` and a `when in doubt` for an answer of this type.
+    fn provisos(&mut self, ty: &Type) -> String {
+        let test = |field| format!("{{ {field}: Int }} if it.{field} % 2 == 0");
+        let unless = format!("\n    unless {}", test("too_busy"));
+        let in_doubt = "\n    when in doubt needs \"Replayed: true\"";
+        match self.dice.below(10) {
+            0 => unless,
+            1 => in_doubt.to_owned(),
+            2 => format!("{unless}{in_doubt} or {}", test("always")),
+            3 => format!("{in_doubt} or {}", self.spell(ty)),
+            _ => String::new(),
+        }
     }
 
     /// Every request has a key of every role among its parameters.

@@ -46,6 +46,7 @@ pub struct Options {
     pub groups: Option<usize>,
     pub fronts: Option<Fronts>,
     pub memory: Option<Size>,
+    pub quiet_seconds: Option<std::num::NonZeroU32>,
 }
 
 pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
@@ -128,11 +129,12 @@ fn without_nodes(program: &str, before: Option<Cluster>, options: &Options) -> R
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
         bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
     }
-    let Cluster { name, version, groups, memory, https, .. } = cluster;
+    let Cluster { name, version, groups, memory, https, quiet_seconds, .. } = cluster;
     // A certificate stays, since forgetting the option must not make a port take clear text from everyone.
     let https = options.https.clone().or(https);
     https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
-    Ok(Cluster { name, version, groups, https, memory: options.memory.or(memory), ..Cluster::default() })
+    let quiet_seconds = options.quiet_seconds.or(quiet_seconds);
+    Ok(Cluster { name, version, groups, https, quiet_seconds, memory: options.memory.or(memory), ..Cluster::default() })
 }
 
 struct Running {

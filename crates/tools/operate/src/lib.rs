@@ -9,6 +9,7 @@ pub mod cancel;
 pub mod deploy;
 pub mod effects;
 pub mod founding;
+mod halt;
 pub mod key;
 pub mod machine;
 pub mod place;
@@ -17,3 +18,4 @@ pub mod status;
 pub mod workflows;
 
 pub use becalm_node::Release;
+pub use becalm_node::StuckCall;

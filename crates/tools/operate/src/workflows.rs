@@ -117,9 +117,10 @@ fn explain(refusal: ResolveRefusal) -> &'static str {
             "the call is still stuck: that status and body match no `answer` of the program's service"
         }
         ResolveRefusal::MayBeInFlight => {
-            "your answer was not taken, because an attempt at this call may still be open at its service, or may \
-             have been made since you asked it. The call is being halted. Wait until `becalm workflows --json` no longer says `may_be_in_flight`, which takes \
-             about half a minute, and after a change of leader needs every replica of the shard. If the call is still listed, ask the service again, and only then repeat this command"
+            "your answer was not taken, because an attempt at this call may still be open at its service. The call is \
+             halted, and its quiet time must pass: five minutes, or the cluster file's `quiet_seconds`, from when every \
+             replica has logged the halt, and again after a change of leader. `becalm resolve --halt` says what is left. \
+             Ask the service only after that, and then repeat this command"
         }
     }
 }

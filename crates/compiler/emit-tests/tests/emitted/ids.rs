@@ -26,3 +26,11 @@ fn sale(mut twins: Twins) -> Vec<String> {
 fn a_new_state_and_request_change_no_stored_key_and_no_idempotency_key() {
     assert_eq!(sale(twins!(extended)), sale(twins!(quillmart)));
 }
+
+#[test]
+fn todays_quillmart_can_take_over_the_data_of_the_first_release() {
+    use becalm_emit_tests::{frozen_quillmart, quillmart};
+    let [first, today] = [frozen_quillmart::GATEWAY, quillmart::GATEWAY].map(|program| program.schema);
+    assert_eq!(first.fingerprint, today.fingerprint);
+    assert_ne!(first.version, today.version, "calls in flight must keep their bodies");
+}

@@ -1,5 +1,6 @@
 //! A response whose body has been lost or abridged must mean what the whole one would have.
 
+use becalm_interpret::{Objection, Response};
 use becalm_node::{Op, UNKNOWN_BODY};
 use serde_json::json;
 
@@ -29,4 +30,59 @@ fn a_response_is_abridged_to_what_is_read_unless_it_would_then_fit_another_answe
     assert_eq!(abridged(202).unwrap(), "{}");
     assert_eq!(abridged(200), None, "it resolves nothing");
     assert_eq!(abridged(203), None, "without its error it would say `paid`");
+}
+
+#[test]
+fn provisos_are_those_of_the_first_answer_that_fits_and_a_runtime_error_in_one_lets_nothing_count() {
+    let mut twins = twins!(provisos);
+    twins.post("/pay/a", json!({"lines": [], "tags": []}));
+    let (provisos, call) = (twins.emitted.provisos.unwrap(), twins.reference.last_call.take().unwrap());
+    assert_eq!(provisos.headers, ["replayed: true", "saved: yes"]);
+    let replayed = Some("replayed: true");
+    for (status, body, is_excluded, header) in [
+        (200, json!({"load": 99}), false, None),
+        (400, json!({"kind": "final", "load": 99}), false, None),
+        (400, json!({"kind": "x"}), false, replayed),
+        (400, json!({"kind": "x", "load": 1}), false, replayed),
+        (400, json!({"kind": "x", "load": 99}), true, replayed),
+        (400, json!({"kind": "x", "load": 0}), true, replayed),
+        (400, json!({"kind": "x", "code": 1}), false, None),
+        (400, json!({"kind": "x", "code": 0}), false, replayed),
+        (400, json!({"kind": "x", "code": "1"}), false, replayed),
+        (402, json!({"kind": "x", "code": 1}), false, Some("saved: yes")),
+        (409, json!({}), false, None),
+        (409, json!({"again": false}), true, None),
+    ] {
+        let text = body.to_string().into_bytes();
+        let response = (status, &text[..]);
+        assert_eq!(
+            ((provisos.is_excluded)(response), (provisos.header_needed)(response)),
+            (is_excluded, header),
+            "{body}"
+        );
+        let judge = |headers: &[(&str, &str)], is_in_doubt| {
+            let headers = headers.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+            call.judge(twins.reference.context, &Response { status, headers, body: text.clone() }, is_in_doubt).err()
+        };
+        let excluded = is_excluded.then_some(Objection::Excluded);
+        assert_eq!(judge(&[], false), excluded, "{body}");
+        assert_eq!(judge(&[("REPLAYED", " True"), ("saved", "yes")], true), excluded, "{body}");
+        let lacking = header.map(|it| Objection::LacksHeader(it.into()));
+        assert_eq!(judge(&[("replayed", "false")], true), excluded.or(lacking), "{body}");
+    }
+    let Some((_, Op::Call { resolves, .. })) = twins.emitted.performed.pop() else { panic!("it made no call") };
+    assert!(resolves(200, UNKNOWN_BODY) && !resolves(409, UNKNOWN_BODY), "what was lost may have excluded it");
+}
+
+#[test]
+fn a_form_has_the_fields_of_records_and_the_items_of_lists_in_brackets() {
+    let mut twins = twins!(provisos);
+    let lines = json!([{"name": "a]&b=", "sizes": [7, 8]}, {"name": "c", "sizes": [], "note": "d"}]);
+    twins.post("/pay/a", json!({"lines": lines, "tags": ["y", "x"], "to": {"city": "e"}}));
+    let Some((_, Op::Call { call, .. })) = twins.emitted.performed.pop() else { panic!("it made no call") };
+    let expected = "amount=5&lines[0][name]=a%5D%26b%3D&lines[0][sizes][0]=7&lines[0][sizes][1]=8&lines[1][name]=c&\
+                    lines[1][note]=d&tags[0]=x&tags[1]=y&to[city]=e&methods[enabled]=true";
+    let expected = expected.replace('[', "%5B").replace(']', "%5D");
+    assert_eq!(String::from_utf8_lossy(&call.body), expected);
+    assert_eq!(twins.reference.last_call.unwrap().body, expected);
 }

@@ -58,9 +58,16 @@ impl Twins {
                 calls: 0,
                 performed: Vec::new(),
                 abridger: None,
+                provisos: None,
                 notes: None,
             },
-            reference: Reference { context, facts: BTreeMap::new(), response: RESPONSE.into(), notes: None },
+            reference: Reference {
+                context,
+                facts: BTreeMap::new(),
+                response: RESPONSE.into(),
+                last_call: None,
+                notes: None,
+            },
         }
     }
 
@@ -106,6 +113,7 @@ pub struct Emitted {
     pub performed: Vec<(StepId, Op)>,
     /// The abridger of the last call.
     pub abridger: Option<Abridger>,
+    pub provisos: Option<&'static becalm_node::Provisos>,
     /// The note on each sealed key, if seals are kept.
     notes: Option<BTreeMap<(u16, Bytes), Bytes>>,
 }
@@ -128,6 +136,7 @@ impl Emitted {
             let next = flow.resume(outcome);
             spent.push(budget::spent());
             self.abridger = flow.abridger().or(self.abridger);
+            self.provisos = flow.provisos().or(self.provisos);
             if let Next::Perform(step, op) = &next {
                 self.performed.push((*step, op.clone()));
             }
@@ -185,6 +194,7 @@ pub struct Reference {
     pub context: Context<'static>,
     pub facts: BTreeMap<(StateId, Value), reference::Facts>,
     pub response: Vec<u8>,
+    pub last_call: Option<reference::ExternalCall>,
     notes: Option<BTreeMap<(StateId, Value), Value>>,
 }
 
@@ -242,7 +252,9 @@ impl Reference {
                 }
                 reference::Outcome::Done
             }
-            Action::Call(call) => call.outcome(self.context, 200, &self.response).unwrap(),
+            Action::Call(call) => {
+                self.last_call.insert(call.clone()).outcome(self.context, 200, &self.response).unwrap()
+            }
             _ => reference::Outcome::Done,
         }
     }

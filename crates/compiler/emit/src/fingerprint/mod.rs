@@ -11,6 +11,7 @@
 //! 4. A `let`, a function or a setting that only such expressions use. Each is covered where it is used, and not where
 //!    it is declared. But a `let` on the way to a `once` is always covered.
 //! 5. The default or the range of a setting that no rule reads.
+//! 6. The `unless` and the `when in doubt` of a service's answer, on which the meaning of no logged response depends.
 //!
 //! Every struct here is taken apart without `..`, and every enum is matched without `_`. So nothing can be added to
 //! `becalm_ir` until someone has decided here whether it may be edited.
@@ -22,8 +23,8 @@ use std::collections::BTreeMap;
 
 use becalm_check::Checked;
 use becalm_ir::{
-    Answer, Enum, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service, Setting, SettingId, State,
-    StateId, StateKind, StepId, TextRule, Type, VarId, Variable,
+    Answer, BodyTest, Enum, Evidence, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service,
+    Setting, SettingId, State, StateId, StateKind, StepId, TextRule, Type, VarId, Variable,
 };
 use becalm_plan::Uses;
 use xxhash_rust::xxh3::xxh3_64;
@@ -151,11 +152,29 @@ impl<'a> Digester<'a> {
     fn service(&mut self, service: &Service) -> u64 {
         let Service { name, params, method, url, bearer, encoding, body, retry_seconds, answers, span: _ } = service;
         self.binding = (0, 0);
-        let answers = list(answers.iter().map(|Answer { status, name, body, condition, span: _ }| {
-            node(name, [u64::from(*status), self.bind(*body), self.optional(condition.as_ref())])
-        }));
-        let sent = self.editable(|this| list([this.bind_all(params), this.expr(url), this.expr(body)]));
-        node(name, [text(method.name()), self.bearer(*bearer), variant(encoding), *retry_seconds, answers, sent])
+        let fits =
+            list(answers.iter().map(|Answer { status, name, body, condition, unless: _, in_doubt: _, span: _ }| {
+                node(name, [u64::from(*status), self.bind(*body), self.optional(condition.as_ref())])
+            }));
+        let sent = self.editable(|this| {
+            let sent = [this.bind_all(params), this.expr(url), this.expr(body)];
+            // An answer that has no provisos adds nothing, since versions are stored.
+            let provisos = answers.iter().zip(0..).filter_map(|(answer, index)| this.provisos(index, answer));
+            list(sent.into_iter().chain(provisos))
+        });
+        node(name, [text(method.name()), self.bearer(*bearer), variant(encoding), *retry_seconds, fits, sent])
+    }
+
+    fn provisos(&mut self, index: u64, answer: &Answer) -> Option<u64> {
+        let (unless, in_doubt) = (&answer.unless, &answer.in_doubt);
+        (unless.is_some() || in_doubt.is_some()).then(|| {
+            let evidence = in_doubt.as_ref().map(|Evidence { header, or }| node(header, [self.body_test(or.as_ref())]));
+            list([index, list(evidence), self.body_test(unless.as_ref())])
+        })
+    }
+
+    fn body_test(&mut self, test: Option<&BodyTest>) -> u64 {
+        list(test.map(|BodyTest { body, condition }| list([self.bind(*body), self.optional(condition.as_ref())])))
     }
 
     fn request(&mut self, Request { name, params, method, path, bearer, flow, span: _ }: &Request) -> u64 {

@@ -148,7 +148,22 @@ impl Parser<'_> {
 
     fn answer(&mut self, start: usize) -> Parsed<Answer> {
         let (status, body) = (self.number("a status, such as 200")?, self.param()?);
-        Ok(Answer { status, body, condition: self.after("if", Self::expr)?, span: self.since(start) })
+        let (condition, unless) = (self.after("if", Self::expr)?, self.after("unless", Self::body_test)?);
+        let evidence_start = self.start();
+        let in_doubt = self.after("when", Self::evidence)?;
+        self.layout.blocks.insert(start, self.end);
+        self.layout.blocks.extend(in_doubt.is_some().then_some((evidence_start, self.end)));
+        Ok(Answer { status, body, condition, unless, in_doubt, span: self.since(start) })
+    }
+
+    fn evidence(&mut self) -> Parsed<Evidence> {
+        ["in", "doubt", "needs"].into_iter().try_for_each(|word| self.expect(word))?;
+        let header = self.plain_text("a header in quotes, such as \"Idempotent-Replayed: true\"")?;
+        Ok(Evidence { header, or: self.after("or", Self::body_test)? })
+    }
+
+    fn body_test(&mut self) -> Parsed<BodyTest> {
+        Ok(BodyTest { ty: self.ty()?, condition: self.after("if", Self::expr)? })
     }
 
     fn rule(&mut self, start: usize) -> Parsed<Rule> {

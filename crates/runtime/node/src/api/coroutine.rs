@@ -50,6 +50,7 @@ struct Mailbox {
     other_calls: Cell<OtherCalls>,
     reducer: RefCell<Option<Reducer>>,
     abridger: Cell<Option<Abridger>>,
+    provisos: Cell<Option<&'static super::Provisos>>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
     given: Cell<usize>,
@@ -58,8 +59,19 @@ struct Mailbox {
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
-        let (op, outcome, schedule, other_calls, reducer, abridger, given, gained) = Default::default();
-        Cx(Rc::new(Mailbox { settings, op, outcome, schedule, other_calls, reducer, abridger, given, gained }))
+        let (op, outcome, schedule, other_calls, reducer, abridger, provisos, given, gained) = Default::default();
+        Cx(Rc::new(Mailbox {
+            settings,
+            op,
+            outcome,
+            schedule,
+            other_calls,
+            reducer,
+            abridger,
+            provisos,
+            given,
+            gained,
+        }))
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -92,6 +104,11 @@ impl Cx {
     /// Sets the abridger of the next operation, which is a call, and of no other.
     pub fn abridge_with(&self, abridger: Abridger) {
         self.0.abridger.set(Some(abridger));
+    }
+
+    /// Says this of the next operation, which is a call, and of no other.
+    pub fn has_provisos(&self, provisos: &'static super::Provisos) {
+        self.0.provisos.set(Some(provisos));
     }
 
     pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
@@ -150,6 +167,11 @@ impl Coroutine {
         self.cx.0.abridger.get()
     }
 
+    /// The provisos of the call that the flow is waiting for.
+    pub fn provisos(&self) -> Option<&'static super::Provisos> {
+        self.cx.0.provisos.get()
+    }
+
     /// What the `Read` before an [`Op::Poll`] saw.
     pub(crate) fn last_read(&self) -> &LastRead {
         &self.last_read
@@ -171,6 +193,7 @@ impl Coroutine {
         self.cx.0.other_calls.take();
         self.cx.0.reducer.take();
         self.cx.0.abridger.take();
+        self.cx.0.provisos.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {

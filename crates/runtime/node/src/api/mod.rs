@@ -7,6 +7,7 @@ mod layout;
 mod numbers;
 mod program;
 mod release;
+mod response;
 mod status;
 mod work;
 
@@ -17,5 +18,6 @@ pub use layout::*;
 pub use numbers::*;
 pub use program::*;
 pub use release::*;
+pub use response::*;
 pub use status::*;
 pub use work::*;

@@ -130,7 +130,7 @@ impl Status {
 }
 
 /// An external call that has gone unresolved for over a minute, or that is not being sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StuckCall {
     pub workflow: u64,
     pub idempotency_key: String,
@@ -146,8 +146,27 @@ pub struct StuckCall {
     pub forgotten_calls: Vec<String>,
     /// Whether an operator may have resolved the call or cancelled its workflow, in what a forced recovery forgot.
     pub may_have_been_decided: bool,
-    /// Whether an attempt may still be open at the service, so that what the service says of the key is not final.
+    /// Whether what the service says of the key may not be final, because the call's quiet time is not over.
     pub may_be_in_flight: bool,
+    /// What is left of the quiet time. It has not begun until every replica has logged that the call is halted.
+    pub quiet_seconds_left: Option<u64>,
+    pub service: String,
+    /// What is sent, by which a payment can be found once its key is forgotten. After 2,000 bytes it ends in `...`. A
+    /// [`Status`] has too many calls to give it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body: Option<String>,
+    /// What became of this leader's last attempt, if it remembers one.
+    pub last_attempt: Option<FailedAttempt>,
+}
+
+/// Why an attempt has not resolved its call. It has nothing of the response's body, which may quote a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub enum FailedAttempt {
+    NoResponse,
+    FitsNoAnswer { status: u16 },
+    Excluded { status: u16 },
+    LacksHeader { status: u16 },
 }
 
 /// The key that a withheld call needs.
@@ -171,7 +190,7 @@ pub const ATTEMPT_LIMIT: Micros = 30 * SECOND;
 #[serde(rename_all = "snake_case")]
 pub enum ResolveRefusal {
     FitsNoAnswer,
-    /// An attempt may yet take effect, or the call had not been halted. It is now, so no other attempt follows.
+    /// The call's quiet time is not over, so an attempt may yet take effect. The call is now halted, so no other follows.
     MayBeInFlight,
 }
 

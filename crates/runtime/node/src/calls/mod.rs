@@ -2,6 +2,7 @@
 
 mod congestion;
 pub mod credentials;
+mod failures;
+pub mod quiet;
 pub mod secret;
 pub mod services;
-mod unanswered;

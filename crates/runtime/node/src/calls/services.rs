@@ -11,11 +11,13 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use super::congestion::Congestion;
-use super::unanswered::Unanswered;
-use crate::clocks::{SureDeadline, SureTime};
+use super::failures::Failures;
+use super::quiet::QuietTimes;
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
-use crate::{ATTEMPT_LIMIT, Abridger, CallId, Config, Micros, SECOND, StepId, Time, WorkflowId};
+use crate::{
+    Abridger, CallId, CallResponse, Config, FailedAttempt, Micros, Provisos, SECOND, StepId, Time, WorkflowId,
+};
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
 const OVERDUE: Micros = 4;
@@ -30,7 +32,9 @@ pub struct Services {
     windows: BTreeMap<&'static str, Window>,
     /// The attempts that have places, whether or not they have been sent.
     attempts: HashMap<CallId, Place, FixedState>,
-    pub unanswered: Unanswered,
+    pub failures: Failures,
+    /// For each group, as of the last term in which this node led it.
+    pub quiet_times: BTreeMap<u8, QuietTimes>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,18 +59,31 @@ pub struct Ticket {
     pub is_holding_up: bool,
     pub resolves: fn(u16, &[u8]) -> bool,
     pub abridger: Option<Abridger>,
+    pub provisos: &'static Provisos,
+    /// Whether an earlier attempt may have been sent. That is known only when this one is, since a ticket may wait long.
+    pub is_in_doubt: bool,
     /// From then on no response is dropped, since the call might not be retried in time.
     pub half_over_at: Time,
     pub body_bytes: usize,
 }
 
 impl Ticket {
-    /// What is to be kept of a response, if it resolves the call.
-    pub fn accept(&self, status: u16, body: Vec<u8>) -> Option<(u16, Vec<u8>)> {
+    /// What is to be kept of a response, or why that does not resolve the call.
+    pub fn accept(&self, response: Option<CallResponse>) -> Result<(u16, Vec<u8>), FailedAttempt> {
+        let CallResponse { status, headers, body } = response.ok_or(FailedAttempt::NoResponse)?;
+        if (self.provisos.is_excluded)((status, &body)) {
+            covered("response excluded");
+            return Err(FailedAttempt::Excluded { status });
+        }
+        if self.is_in_doubt && (self.provisos.header_needed)((status, &body)).is_some_and(|it| !headers.contains(&it)) {
+            covered("response in doubt lacked its header");
+            return Err(FailedAttempt::LacksHeader { status });
+        }
         let abridger = self.abridger.filter(|_| body.len() > KEPT_WHOLE);
         match abridger.and_then(|abridge| abridge(status, &body)) {
-            Some(abridged) => Some((status, abridged)),
-            None => (self.resolves)(status, &body).then_some((status, body)),
+            Some(abridged) => Ok((status, abridged)),
+            None if (self.resolves)(status, &body) => Ok((status, body)),
+            None => Err(FailedAttempt::FitsNoAnswer { status }),
         }
     }
 
@@ -78,13 +95,11 @@ impl Ticket {
 struct Place {
     ticket: Ticket,
     sent_at: Option<Time>,
-    /// The end of its time limit, once it has been sent.
-    ends_at: SureDeadline,
 }
 
 impl Place {
     fn new(ticket: Ticket) -> Place {
-        Place { ticket, sent_at: None, ends_at: SureDeadline::default() }
+        Place { ticket, sent_at: None }
     }
 }
 
@@ -110,7 +125,8 @@ impl Services {
             taken: 0,
             windows: BTreeMap::new(),
             attempts,
-            unanswered: Unanswered::default(),
+            failures: Failures::default(),
+            quiet_times: BTreeMap::new(),
         }
     }
 
@@ -174,18 +190,6 @@ impl Services {
         })
     }
 
-    /// Remembers an abandoned attempt for as long as it could have stayed open, since its service may not notice.
-    pub fn note_abandoned(&mut self, id: CallId, time: &SureTime) {
-        self.unanswered.note(id, time.after(ATTEMPT_LIMIT), time);
-    }
-
-    /// Remembers an attempt that has broken off for the rest of its time limit, which one clock may have ended early.
-    pub fn note_broken(&mut self, id: CallId, time: &SureTime) {
-        if let Some(place) = self.attempts.get(&id) {
-            self.unanswered.note(id, place.ends_at, time);
-        }
-    }
-
     pub fn is_congested(&self, now: Time, service: &str) -> bool {
         self.windows.get(service).is_some_and(|window| window.congestion.is_congested(now))
     }
@@ -217,12 +221,14 @@ impl Services {
         self.windows.values_mut().for_each(|window| window.congestion.end_promise(workflow));
     }
 
-    pub fn mark_sent(&mut self, now: Time, id: CallId, time: &SureTime) {
+    /// Returns the headers to look for in the attempt's response.
+    pub fn mark_sent(&mut self, now: Time, id: CallId, is_in_doubt: bool) -> &'static [&'static str] {
         let place = self.attempts.get_mut(&id).expect("only an attempt that has a place is sent");
-        (place.sent_at, place.ends_at) = (Some(now), time.after(ATTEMPT_LIMIT));
+        (place.sent_at, place.ticket.is_in_doubt) = (Some(now), is_in_doubt);
         if place.ticket.urgency == Urgency::First {
             self.windows.entry(place.ticket.service).or_default().abandonable.insert((now, id));
         }
+        if is_in_doubt { place.ticket.provisos.headers } else { &[] }
     }
 
     pub fn is_in_flight(&self, id: CallId) -> bool {
@@ -241,7 +247,7 @@ impl Services {
     }
 
     /// Takes back the places that a group's workflows have not used, when this node stops leading it. Returns the attempts
-    /// that are in flight, which must be abandoned: the next leader waits for them only as long as a right clock would.
+    /// that are in flight, which must be abandoned: the next leader's quiet time begins once this node has heard of it.
     pub fn give_back_all(&mut self, group: u8) -> Vec<CallId> {
         let places = self.attempts.iter().filter(|(_, place)| place.ticket.workflow.group() == group);
         let mut ids: Vec<_> = places.map(|(&id, _)| id).collect();

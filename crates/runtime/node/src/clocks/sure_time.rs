@@ -38,6 +38,10 @@ impl SureTime {
         SureDeadline(self.passed + LONGEST_STEP + wait)
     }
 
+    pub fn until(&self, deadline: SureDeadline) -> Micros {
+        deadline.0.saturating_sub(self.passed)
+    }
+
     pub fn has_reached(&self, deadline: SureDeadline) -> bool {
         self.passed >= deadline.0
     }

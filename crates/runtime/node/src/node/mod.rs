@@ -132,19 +132,14 @@ impl Node {
                 node.lead(env, caller, group_of(take), |leader, parts| leader.commit_forgotten_take(parts, take));
             }
             Input::Called { id, response } => {
-                // These are a proxy's words for an attempt that has broken off behind it.
-                if let Some((502 | 504, _)) = response {
-                    env.services.note_broken(id, &env.clocks.sure);
-                }
                 if let Some(ticket) = env.services.end(env.now, id, response.is_some()) {
                     node.lead(env, caller, ticket.workflow.group(), |leader, parts| {
                         leader.called(parts, ticket, response)
                     });
                 }
             }
-            Input::CallBroken(id) => {
-                env.services.note_broken(id, &env.clocks.sure);
-                self.handle_storage_input(Input::Called { id, response: None });
+            Input::HaltCall { workflow, idempotency_key: key } => {
+                node.lead(env, caller, group_of(workflow), |leader, parts| leader.halt_call(parts, workflow, &key));
             }
             Input::Resolve { workflow, idempotency_key: key, status, body } => {
                 let group = group_of(workflow);

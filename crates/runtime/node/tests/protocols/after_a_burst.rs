@@ -145,7 +145,12 @@ fn small_cluster() -> Cluster {
     Cluster::tuned(|tuning| (tuning.flow_bytes, tuning.max_calls) = (BUDGET, 150))
 }
 
-fn answer_large_workflows(mut cluster: Cluster, body: &[u8]) -> Cluster {
+fn answer_large_workflows(cluster: Cluster, body: &[u8]) -> Cluster {
+    answer_after(|_, _| {}, cluster, body)
+}
+
+/// Likewise, after this has been done at their leader.
+fn answer_after(prepare: fn(&mut Cluster, becalm_node::NodeId), mut cluster: Cluster, body: &[u8]) -> Cluster {
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     for n in 0..100 {
         cluster.send(&format!("order k{n} {}", "x".repeat(50_000)));
@@ -153,6 +158,7 @@ fn answer_large_workflows(mut cluster: Cluster, body: &[u8]) -> Cluster {
     }
     cluster.wait(SECOND);
     let leader = cluster.leader(FLOWS);
+    prepare(&mut cluster, leader);
     assert!(suspended(&cluster) > 50 && cluster.figure(leader, "flow_bytes") <= BUDGET as u64);
     cluster.disconnect(&SETS, &[leader]);
     cluster.answer_calls_with(body);
@@ -228,7 +234,7 @@ fn tell_the_response(cx: Cx, event: &[u8]) -> Flow {
 fn an_operator_does_not_overrule_a_response_that_waits_for_room() {
     let mut cluster = small_cluster();
     run(&mut cluster, Some(&TELLING));
-    let mut cluster = answer_large_workflows(cluster, &[]);
+    let mut cluster = answer_after(Cluster::halt_calls, cluster, &[]);
     let leader = cluster.leader(FLOWS);
     let calling = Vec::from_iter(cluster.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Call));
     assert!(calling.len() > 50);

@@ -11,6 +11,8 @@ use crate::program::{GATEWAY, ROLES};
 
 pub const SETS: [NodeId; 3] = [0, 1, 2];
 pub const FLOWS: [NodeId; 3] = [3, 4, 5];
+/// This is short, so that a test's calls stay young. `open_attempts` has the default.
+pub const QUIET_TIME: Micros = SECOND;
 pub const UNITS: [NodeId; 3] = [6, 7, 8];
 pub const GATE: NodeId = 9;
 
@@ -197,6 +199,7 @@ impl Cluster {
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning = Tuning { coordinator_from_shards: if self.coordinators { 1 } else { 2 }, ..tuning };
+        let tuning = Tuning { quiet_time: QUIET_TIME, ..tuning };
         let mut tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
         self.tune.iter().for_each(|tune| tune(&mut tuning));
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
@@ -312,7 +315,9 @@ impl Cluster {
 
     /// Ends what is listed under this number as the manual says: it names the effects, if there are any, and releases all.
     pub fn end(&mut self, node: NodeId, workflow: u64) {
-        let listed = self.workflows(node).into_iter().find(|it| it.workflow == workflow);
+        // The node may have lost the lead while the operator waited out another call's quiet time.
+        let listed = if self.status(node).leader { self.workflows(node) } else { Vec::new() };
+        let listed = listed.into_iter().find(|it| it.workflow == workflow);
         self.input(node, listed.as_ref().map_or(Input::Cancel { workflow }, order_to_end));
     }
 
@@ -363,13 +368,13 @@ impl Cluster {
 
     pub fn decline_calls(&mut self) {
         for (node, id) in std::mem::take(&mut self.hanging) {
-            self.input(node, Input::Called { id, response: Some((402, Vec::new())) });
+            self.input(node, Input::Called { id, response: Some(CallResponse::without_headers(402, [])) });
         }
     }
 
     pub fn answer_calls_with(&mut self, body: &[u8]) {
         for (node, id) in std::mem::take(&mut self.hanging) {
-            self.input(node, Input::Called { id, response: Some((200, body.into())) });
+            self.input(node, Input::Called { id, response: Some(CallResponse::without_headers(200, body)) });
         }
     }
 
@@ -437,7 +442,11 @@ impl Cluster {
 
     pub fn wait(&mut self, span: Micros) {
         let end = self.now + span;
-        self.run_until(|cluster| cluster.now >= end);
+        while self.now < end {
+            // A longer run would be taken for one that is stuck.
+            let stop = end.min(self.now + 190 * SECOND);
+            self.run_until(|cluster| cluster.now >= stop);
+        }
     }
 
     pub fn quiesce(&mut self) {
@@ -468,7 +477,7 @@ impl Cluster {
         }
     }
 
-    /// The first `resolve` of a call only halts it, so the operator here gives that twice.
+    /// A `resolve` that is refused has halted its call, so the operator here gives it again after the quiet time.
     pub fn input(&mut self, node: NodeId, input: Input) {
         if let Input::Resolve { workflow, idempotency_key, status, body } = &input {
             let (workflow, status) = (*workflow, *status);
@@ -478,6 +487,7 @@ impl Cluster {
             if refusal != Some(ResolveRefusal::MayBeInFlight) {
                 return;
             }
+            self.wait(QUIET_TIME + SECOND);
         }
         self.input_once(node, input)
     }
@@ -526,14 +536,17 @@ impl Cluster {
                     drop(data);
                     self.input(node, Input::Checkpointed);
                 }
-                Effect::Call { id, idempotency_key, call } => {
+                Effect::Call { id, idempotency_key, call, .. } => {
                     self.calls.push(idempotency_key);
                     self.bodies.push(call.body.clone());
                     self.keys_sent.extend(call.bearer.iter().map(|key| format!("{} {key}", call.url)));
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {
-                        self.input(node, Input::Called { id, response: answered.then_some((200, Vec::new())) });
+                        self.input(
+                            node,
+                            Input::Called { id, response: answered.then(|| CallResponse::without_headers(200, [])) },
+                        );
                     } else {
                         self.hanging.insert((node, id));
                     }
@@ -547,7 +560,7 @@ impl Cluster {
                 Effect::Trace(_) => {}
             }
         }
-        abandoned.into_iter().for_each(|id| self.input(node, Input::CallBroken(id)));
+        abandoned.into_iter().for_each(|id| self.input(node, Input::Called { id, response: None }));
     }
 
     fn sync(&mut self, node: NodeId, anchor: Anchor, batch: Vec<u8>) {
@@ -568,6 +581,15 @@ impl Cluster {
         let Some((anchor, last)) = batches.pop() else { return };
         self.disks[&node].0.borrow_mut().log.extend(batches.into_iter().map(|(anchor, it)| (anchor.position, it)));
         self.sync(node, anchor, last);
+    }
+
+    /// Halts every call of this leader's, and waits out the quiet time.
+    pub fn halt_calls(&mut self, leader: NodeId) {
+        for mut listed in self.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Call) {
+            let (workflow, idempotency_key) = (listed.workflow, listed.calls.pop().unwrap());
+            self.input(leader, Input::HaltCall { workflow, idempotency_key });
+        }
+        self.wait(QUIET_TIME + SECOND);
     }
 
     pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {

@@ -5,14 +5,15 @@ use becalm_node::*;
 use crate::cluster::{Cluster, FLOWS};
 use crate::stocked;
 
-/// A payment hangs, and one replica is away, so that a decision has to wait.
+/// A payment hangs, its quiet time is over, and one replica is away, so that a decision has to wait.
 fn with_a_hanging_call() -> (Cluster, NodeId, StuckCall) {
     let mut cluster = stocked(1);
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     cluster.send("buy k 1");
     cluster.wait(70 * SECOND);
-    cluster.cut_off.insert(FLOWS[2]);
     let leader = cluster.leader(FLOWS);
+    cluster.halt_calls(leader);
+    cluster.cut_off.insert(FLOWS[2]);
     let call = cluster.status(leader).stuck_calls.remove(0);
     (cluster, leader, call)
 }

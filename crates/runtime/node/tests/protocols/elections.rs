@@ -109,6 +109,7 @@ fn check_decision(request: &str, answer: &str, decide: fn(WorkflowSummary) -> In
         cluster.send(request);
         cluster.wait(70 * SECOND);
         let leader = cluster.leader(FLOWS);
+        cluster.halt_calls(leader);
         let listed = cluster.workflows(leader).remove(0);
         let is_call = listed.stuck_call.is_some();
         cluster.history.clear();

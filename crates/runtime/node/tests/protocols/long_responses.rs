@@ -48,14 +48,20 @@ fn room_for_few(tuning: &mut Tuning) {
 
 /// A hundred workflows have their calls answered at once.
 fn answered_together(command: &str, tune: fn(&mut Tuning)) -> Cluster {
+    answered_after(|_, _| {}, command, tune)
+}
+
+/// Likewise, after this has been done at their leader.
+fn answered_after(prepare: fn(&mut Cluster, becalm_node::NodeId), command: &str, tune: fn(&mut Tuning)) -> Cluster {
     let mut cluster = Cluster::tuned(tune);
     run(&mut cluster, Some(&CALLING));
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     (0..100).for_each(|n| _ = cluster.send(&format!("{command} ks{n}")));
     cluster.wait(2 * SECOND + 10 * MILLISECOND);
     assert_eq!(cluster.calls.len(), 100);
-    // With no commits and no reads, whatever is delivered stays in memory.
     let leader = cluster.leader(FLOWS);
+    prepare(&mut cluster, leader);
+    // With no commits and no reads, whatever is delivered stays in memory.
     cluster.disconnect(&FLOWS, &[leader]);
     cluster.disconnect(&SETS, &[leader]);
     cluster.stuck = None;
@@ -118,7 +124,7 @@ fn a_long_response_is_not_dropped_when_its_time_for_retries_is_running_out() {
 
 #[test]
 fn an_operator_does_not_overrule_a_long_response_that_waits() {
-    let mut cluster = answered_together("order", room_for_all);
+    let mut cluster = answered_after(Cluster::halt_calls, "order", room_for_all);
     let leader = cluster.leader(FLOWS);
     let calling = Vec::from_iter(cluster.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Call));
     assert!(calling.len() > 50);
@@ -137,6 +143,7 @@ fn nor_one_that_the_host_has_left_unread() {
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     cluster.send("order k");
     cluster.wait(10 * MILLISECOND);
+    cluster.halt_calls(leader);
     let (mut listed, unread) = (cluster.workflows(leader).remove(0), std::mem::take(&mut cluster.hanging));
     (0..100).for_each(|n| _ = cluster.send(&format!("order ks{n}")));
     cluster.wait(10 * MILLISECOND);
@@ -144,7 +151,7 @@ fn nor_one_that_the_host_has_left_unread() {
     cluster.answer_calls_with(&vec![0; 250_000]);
 
     let (workflow, idempotency_key) = (listed.workflow, listed.calls.remove(0));
-    cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
+    cluster.input_once(leader, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
     cluster.wait(SECOND);
     cluster.hanging = unread;
     cluster.answer_calls_with(&vec![0; 250_000]);

@@ -1,13 +1,23 @@
-//! An operator who asks a service while an attempt is open learns nothing final, so the leader does not take that answer.
+//! An operator who asks a service while an attempt is open learns nothing final. Nothing shows that one is over, so the
+//! leader takes no answer until the call has been halted at every replica for the quiet time.
 
 use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS};
 use crate::stocked;
 
-/// A payment has been failing for over a minute, and its workflow is suspended.
+const QUIET_TIME: Micros = 300 * SECOND;
+const REFUSED: Option<ResolveRefusal> = Some(ResolveRefusal::MayBeInFlight);
+
+/// A payment has been failing for over a minute, and its workflow is suspended. The quiet time is the default.
 fn with_a_stuck_call(hangs: bool) -> (Cluster, NodeId, StuckCall) {
     let mut cluster = stocked(1);
+    cluster.tune = Some(|tuning| tuning.quiet_time = Tuning::default().quiet_time);
+    for node in FLOWS {
+        cluster.kill(node);
+        cluster.start(node);
+    }
+    cluster.wait(5 * SECOND);
     (cluster.stuck, cluster.hangs) = (Some("k"), hangs);
     cluster.send("buy k 1");
     cluster.wait(70 * SECOND);
@@ -16,84 +26,104 @@ fn with_a_stuck_call(hangs: bool) -> (Cluster, NodeId, StuckCall) {
     (cluster, leader, call)
 }
 
-fn resolve(cluster: &mut Cluster, leader: NodeId, call: &StuckCall, status: u16) -> Option<ResolveRefusal> {
-    let (workflow, idempotency_key) = (call.workflow, call.idempotency_key.clone());
-    cluster.input(leader, Input::Resolve { workflow, idempotency_key, status, body: b"by hand".into() });
+fn resolve(cluster: &mut Cluster, call: &StuckCall, status: u16) -> Option<ResolveRefusal> {
+    let (leader, workflow, idempotency_key) = (cluster.leader(FLOWS), call.workflow, call.idempotency_key.clone());
+    cluster.input_once(leader, Input::Resolve { workflow, idempotency_key, status, body: b"by hand".into() });
     let refusal = cluster.last_refusal(leader, workflow);
-    cluster.wait(3 * SECOND);
+    cluster.wait(SECOND);
     refusal
 }
 
-fn listed_call(cluster: &mut Cluster, leader: NodeId) -> StuckCall {
-    cluster.workflows(leader).pop().expect("the operator's answer has not counted").stuck_call.unwrap()
+fn listed_call(cluster: &mut Cluster) -> StuckCall {
+    let listed = cluster.workflows(cluster.leader(FLOWS)).pop();
+    listed.expect("the operator's answer has not counted").stuck_call.unwrap()
+}
+
+/// The quiet time began `so_far` ago. An answer is refused until its end, is not kept for then, and is taken afterwards.
+#[track_caller]
+fn assert_quiet_time_runs(cluster: &mut Cluster, call: &StuckCall, so_far: Micros) {
+    let attempts = cluster.calls.len();
+    cluster.wait(QUIET_TIME - so_far - 2 * SECOND);
+    assert!(listed_call(cluster).may_be_in_flight);
+    assert_eq!(resolve(cluster, call, 200), REFUSED);
+    cluster.wait(10 * SECOND);
+    let listed = listed_call(cluster);
+    assert_eq!((listed.may_be_in_flight, listed.quiet_seconds_left, cluster.calls.len()), (false, Some(0), attempts));
+    assert_eq!(resolve(cluster, call, 200), None);
+    assert!(cluster.workflows(cluster.leader(FLOWS)).is_empty());
 }
 
 #[test]
 fn the_answer_to_an_open_attempt_counts_and_not_the_operators() {
     let (mut cluster, leader, call) = with_a_stuck_call(true);
     assert!(cluster.workflows(leader)[0].suspended);
-    let refusal = resolve(&mut cluster, leader, &call, 200);
-    assert!(listed_call(&mut cluster, leader).may_be_in_flight);
-    assert_eq!(refusal, Some(ResolveRefusal::MayBeInFlight));
+    assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
+    cluster.wait(2 * QUIET_TIME);
+    assert!(listed_call(&mut cluster).may_be_in_flight);
+    assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
     cluster.answer_calls();
     cluster.quiesce();
     assert!(cluster.workflows(leader).is_empty());
 }
 
 #[test]
-fn if_the_open_attempt_fails_no_other_follows_and_the_operator_must_answer_again() {
-    let (mut cluster, leader, call) = with_a_stuck_call(true);
-    resolve(&mut cluster, leader, &call, 200);
-    let attempts = cluster.calls.len();
-    cluster.time_out_calls();
-    cluster.wait(10 * SECOND);
-    assert!(!listed_call(&mut cluster, leader).may_be_in_flight && cluster.calls.len() == attempts);
-    assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
-    assert!(cluster.workflows(leader).is_empty());
+fn the_quiet_time_must_pass_however_the_last_attempt_has_ended() {
+    for status in [None, Some(409), Some(500), Some(502), Some(503), Some(504)] {
+        let (mut cluster, leader, call) = with_a_stuck_call(true);
+        assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
+        let (_, id) = cluster.hanging.pop_first().unwrap();
+        cluster.input(leader, Input::Called { id, response: status.map(|it| CallResponse::without_headers(it, [])) });
+        assert_quiet_time_runs(&mut cluster, &call, SECOND);
+    }
 }
 
 #[test]
-fn a_new_leader_takes_no_answer_until_its_predecessors_attempt_must_be_over() {
-    let (mut cluster, earlier, call) = with_a_stuck_call(true);
-    // The call is then too old for the new leader to make an attempt of its own.
-    cluster.wait(35 * SECOND);
-    let attempts = cluster.calls.len();
-    cluster.kill(earlier);
-    cluster.wait(5 * SECOND);
-    let leader = cluster.leader(FLOWS);
-    cluster.start(earlier);
-    cluster.wait(3 * SECOND);
-    assert_eq!((cluster.leader(FLOWS), cluster.calls.len()), (leader, attempts));
-    let refusal = resolve(&mut cluster, leader, &call, 200);
-    assert!(listed_call(&mut cluster, leader).may_be_in_flight);
-    assert_eq!(refusal, Some(ResolveRefusal::MayBeInFlight));
-    cluster.wait(2 * ATTEMPT_LIMIT);
-    let leader = cluster.leader(FLOWS);
-    assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
-    assert!(cluster.workflows(leader).is_empty());
-}
-
-#[test]
-fn nor_does_it_when_its_clock_leaps_forward() {
-    let (mut cluster, earlier, call) = with_a_stuck_call(true);
-    cluster.wait(35 * SECOND);
-    cluster.kill(earlier);
-    cluster.wait(5 * SECOND);
-    let leader = cluster.leader(FLOWS);
-    cluster.start(earlier);
-    cluster.wait(3 * SECOND);
-    cluster.fast.insert(leader, 40 * SECOND);
+fn a_halt_with_no_answer_begins_the_quiet_time_and_a_repeat_does_not_begin_it_again() {
+    let (mut cluster, leader, call) = with_a_stuck_call(false);
+    let halt = |key: &str| Input::HaltCall { workflow: call.workflow, idempotency_key: key.into() };
+    cluster.input(leader, halt("the key of another call"));
     cluster.wait(SECOND);
-    assert_eq!(resolve(&mut cluster, leader, &call, 200), Some(ResolveRefusal::MayBeInFlight));
-    assert!(listed_call(&mut cluster, leader).may_be_in_flight);
-    cluster.wait(ATTEMPT_LIMIT);
-    assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
-    assert!(cluster.workflows(leader).is_empty());
+    assert_eq!(listed_call(&mut cluster).quiet_seconds_left, None);
+    cluster.input(leader, halt(&call.idempotency_key));
+    cluster.wait(100 * SECOND);
+    cluster.input(leader, halt(&call.idempotency_key));
+    assert_quiet_time_runs(&mut cluster, &call, 100 * SECOND);
 }
 
 #[test]
-fn nor_does_a_leader_that_has_just_abandoned_an_attempt_to_make_room() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.max_calls = 10);
+fn the_quiet_time_begins_only_when_every_replica_has_logged_the_halt() {
+    let (mut cluster, leader, call) = with_a_stuck_call(false);
+    cluster.cut_off.extend(FLOWS.into_iter().find(|&node| node != leader));
+    resolve(&mut cluster, &call, 200);
+    cluster.wait(2 * QUIET_TIME);
+    assert_eq!((resolve(&mut cluster, &call, 200), listed_call(&mut cluster).quiet_seconds_left), (REFUSED, None));
+    cluster.cut_off.clear();
+    assert_quiet_time_runs(&mut cluster, &call, 0);
+}
+
+#[test]
+fn a_new_leader_begins_the_quiet_time_again_once_its_predecessor_has_heard_of_it() {
+    let (mut cluster, earlier, call) = with_a_stuck_call(false);
+    resolve(&mut cluster, &call, 200);
+    cluster.wait(2 * QUIET_TIME);
+    cluster.kill(earlier);
+    cluster.wait(2 * QUIET_TIME);
+    assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
+    cluster.start(earlier);
+    assert_quiet_time_runs(&mut cluster, &call, 0);
+}
+
+#[test]
+fn a_leap_of_the_leaders_clock_does_not_end_the_quiet_time() {
+    let (mut cluster, leader, call) = with_a_stuck_call(false);
+    resolve(&mut cluster, &call, 200);
+    cluster.fast.insert(leader, 2 * QUIET_TIME);
+    assert_quiet_time_runs(&mut cluster, &call, SECOND);
+}
+
+#[test]
+fn attempts_that_were_abandoned_to_make_room_count_as_open() {
+    let mut cluster = Cluster::tuned(|tuning| (tuning.max_calls, tuning.quiet_time) = (10, QUIET_TIME));
     (cluster.stuck, cluster.hangs) = (Some("stuck"), true);
     (0..8).for_each(|n| _ = cluster.send(&format!("order stuck {n}")));
     cluster.wait(70 * SECOND);
@@ -102,40 +132,17 @@ fn nor_does_a_leader_that_has_just_abandoned_an_attempt_to_make_room() {
     cluster.send("order k 1");
     cluster.wait(10 * MILLISECOND);
     assert_eq!((cluster.calls.len(), cluster.hanging.len()), (9, 7));
-    let calls = Vec::from_iter(cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call));
-    assert!(calls.len() == 8 && calls.iter().all(|call| call.may_be_in_flight));
-    for call in &calls {
-        let (workflow, idempotency_key) = (call.workflow, call.idempotency_key.clone());
-        cluster.input(leader, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
+    for StuckCall { workflow, idempotency_key, .. } in
+        cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call)
+    {
+        cluster.input(leader, Input::HaltCall { workflow, idempotency_key });
     }
     cluster.time_out_calls();
     let mut open_after = |wait| {
         cluster.wait(wait);
-        cluster
-            .workflows(leader)
-            .iter()
-            .filter_map(|it| it.stuck_call.as_ref())
-            .filter(|it| it.may_be_in_flight)
-            .count()
+        cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call).filter(|it| it.may_be_in_flight).count()
     };
-    assert_eq!([open_after(20 * SECOND), open_after(12 * SECOND)], [1, 0]);
-}
-
-#[test]
-fn nor_does_one_whose_attempt_has_broken_off_before_its_time_was_over() {
-    for proxys_status in [None, Some(502), Some(504)] {
-        let (mut cluster, leader, call) = with_a_stuck_call(true);
-        cluster.time_out_calls();
-        cluster.run_until(|cluster| !cluster.hanging.is_empty());
-        resolve(&mut cluster, leader, &call, 200);
-        let (_, id) = cluster.hanging.pop_first().unwrap();
-        let from_a_proxy = |status| Input::Called { id, response: Some((status, Vec::new())) };
-        cluster.input(leader, proxys_status.map_or(Input::CallBroken(id), from_a_proxy));
-        cluster.wait(20 * SECOND);
-        assert_eq!(resolve(&mut cluster, leader, &call, 200), Some(ResolveRefusal::MayBeInFlight));
-        cluster.wait(6 * SECOND);
-        assert_eq!(resolve(&mut cluster, leader, &call, 200), None);
-    }
+    assert_eq!([open_after(QUIET_TIME - SECOND), open_after(10 * SECOND)], [8, 0]);
 }
 
 /// Its own time limit would not do, since its clock may be slow.
@@ -177,52 +184,39 @@ fn an_attempt_is_listed_as_open_although_its_leader_is_cut_off_with_a_stopped_cl
 #[test]
 fn an_answer_that_fits_nothing_is_refused_and_withdraws_the_one_that_was_waiting() {
     let (mut cluster, leader, call) = with_a_stuck_call(false);
-    cluster.cut_off.insert(FLOWS[2]);
-    let refusals = [200, 500].map(|status| resolve(&mut cluster, leader, &call, status));
+    resolve(&mut cluster, &call, 200);
+    cluster.wait(QUIET_TIME + 10 * SECOND);
+    cluster.cut_off.extend(FLOWS.into_iter().find(|&node| node != leader));
+    let refusals = [200, 500].map(|status| resolve(&mut cluster, &call, status));
     cluster.cut_off.clear();
     cluster.wait(10 * SECOND);
-    assert!(listed_call(&mut cluster, leader).expired);
+    assert!(listed_call(&mut cluster).expired);
     assert_eq!(refusals, [None, Some(ResolveRefusal::FitsNoAnswer)]);
 }
 
 /// The first command's halt is lost with its leader, and the successor retries the call.
 #[test]
 fn an_answer_is_not_taken_for_a_call_that_is_still_retried() {
-    let mut cluster = stocked(1);
-    cluster.stuck = Some("k");
-    cluster.send("buy k 1");
-    cluster.wait(61 * SECOND);
-    let leader = cluster.leader(FLOWS);
-    let call = cluster.workflows(leader).remove(0).stuck_call.unwrap();
-    let answer = || Input::Resolve {
-        workflow: call.workflow,
-        idempotency_key: call.idempotency_key.clone(),
-        status: 200,
-        body: vec![],
-    };
+    let (mut cluster, leader, call) = with_a_stuck_call(false);
     cluster.cut_off.insert(leader);
-    cluster.input_once(leader, answer());
+    cluster.input(leader, Input::HaltCall { workflow: call.workflow, idempotency_key: call.idempotency_key.clone() });
     cluster.kill(leader);
-    cluster.wait(33 * SECOND);
+    cluster.wait(5 * SECOND);
     cluster.cut_off.clear();
     cluster.start(leader);
     cluster.wait(SECOND);
-    let successor = cluster.leader(FLOWS);
-    let listed = listed_call(&mut cluster, successor);
-    assert!(!listed.expired && !listed.may_be_in_flight, "only its being retried is against it");
-    cluster.input_once(successor, answer());
-    assert_eq!(cluster.last_refusal(successor, call.workflow), Some(ResolveRefusal::MayBeInFlight));
-    cluster.wait(SECOND);
-    cluster.input_once(successor, answer());
-    assert_eq!(cluster.last_refusal(successor, call.workflow), None);
+    assert!(!listed_call(&mut cluster).expired);
+    assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
+    assert_quiet_time_runs(&mut cluster, &call, SECOND);
 }
 
 /// The operator may have asked the service before the last retry.
 #[test]
-fn nor_is_it_for_one_that_has_expired_without_being_halted() {
-    let (mut cluster, leader, StuckCall { workflow, idempotency_key, .. }) = with_a_stuck_call(false);
-    cluster.wait(40 * SECOND);
-    assert!(listed_call(&mut cluster, leader).expired);
-    cluster.input_once(leader, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
-    assert_eq!(cluster.last_refusal(leader, workflow), Some(ResolveRefusal::MayBeInFlight));
+fn an_answer_is_not_taken_for_a_call_that_has_expired_without_being_halted() {
+    let (mut cluster, _, call) = with_a_stuck_call(false);
+    cluster.wait(2 * QUIET_TIME);
+    let listed = listed_call(&mut cluster);
+    assert!(listed.expired && listed.may_be_in_flight);
+    assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
+    assert_quiet_time_runs(&mut cluster, &call, SECOND);
 }

@@ -104,6 +104,14 @@ fn with_a_stuck_card(away: &[NodeId]) -> Cluster {
     cluster
 }
 
+/// A payment by card is stuck, its quiet time is over, and a replica has gone away since.
+fn with_a_halted_card() -> Cluster {
+    let mut cluster = with_a_stuck_card(&[]);
+    cluster.halt_calls(cluster.leader(FLOWS));
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster
+}
+
 #[test]
 fn a_declined_call_is_not_made_after_its_workflow_has_paid_another_way() {
     for is_away_throughout in [false, true] {
@@ -121,7 +129,7 @@ fn a_declined_call_is_not_made_after_its_workflow_has_paid_another_way() {
 #[test]
 fn a_decision_says_for_whom_it_waits_and_takes_effect_when_that_is_back() {
     for is_replaced in [false, true] {
-        let mut cluster = with_a_stuck_card(&FLOWS[2..]);
+        let mut cluster = with_a_halted_card();
         decline(&mut cluster);
         mend_the_service(&mut cluster);
         cluster.wait(100 * SECOND);
@@ -138,7 +146,7 @@ fn a_decision_says_for_whom_it_waits_and_takes_effect_when_that_is_back() {
 
 #[test]
 fn a_decision_that_is_lost_with_its_leader_leaves_the_call_listed() {
-    let mut cluster = with_a_stuck_card(&FLOWS[2..]);
+    let mut cluster = with_a_halted_card();
     decline(&mut cluster);
     mend_the_service(&mut cluster);
     cluster.start(cluster.leader(FLOWS));

@@ -112,7 +112,7 @@ mod tests {
         let (mailbox, reports) = Mailbox::new(mio::Poll::new().unwrap().registry()).unwrap();
         let mut calls = Calls::with_verifier([127, 0, 0, 1].into(), 1, mailbox, Verifier::new(roots));
         calls.set_shard_time(Time(date_time_ymd(shard_year, 6, 1).unix_timestamp() as u64 * SECOND));
-        calls.start(1, "key".into(), call_to(format!("https://{}/", listener.local_addr().unwrap()))).unwrap();
+        calls.start(1, "key".into(), call_to(format!("https://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let mut service = StreamOwned::new(ServerConnection::new(config.into()).unwrap(), listener.accept().unwrap().0);
         if service.read_exact(&mut [0; 4]).is_ok() {
             write!(service, "HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n").unwrap();

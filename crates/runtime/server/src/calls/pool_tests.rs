@@ -49,15 +49,20 @@ fn a_handshake_that_hangs_ends_with_the_call_that_began_it() {
         (TcpListener::bind("127.0.0.1:0").unwrap(), calls(100, Verifier::new(roots)));
     let url = format!("https://{}/", listener.local_addr().unwrap());
 
-    calls.start(1, "key".into(), call_to(url.clone())).unwrap();
+    calls.start(1, "key".into(), call_to(url.clone()), &[]).unwrap();
     let mut working = StreamOwned::new(ServerConnection::new(config.into()).unwrap(), listener.accept().unwrap().0);
     read_request(&mut working);
-    calls.start(2, "key".into(), call_to(url)).unwrap();
+    calls.start(2, "key".into(), call_to(url), &[]).unwrap();
     let (hanging, _) = listener.accept().unwrap();
     working.write_all(ANSWER).unwrap();
     read_request(&mut working);
     working.write_all(ANSWER).unwrap();
-    assert!(reports.iter().take(2).all(|report| matches!(report, Report::Called(_, Some((200, _))))));
+    assert!(
+        reports
+            .iter()
+            .take(2)
+            .all(|report| matches!(report, Report::Called(_, Some(CallResponse { status: 200, .. }))))
+    );
     assert!(is_soon(|| is_closed(&hanging)), "the socket is kept");
 }
 
@@ -95,14 +100,19 @@ fn idle_connections_to_one_service_give_their_files_to_calls_to_another() {
     let [first, second] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let (mut calls, reports) = calls(8, Verifier::for_public_services());
     let mut begin = |id, service: &TcpListener| {
-        calls.start(id, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap()))).unwrap();
+        calls.start(id, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap())), &[]).unwrap();
         let (mut stream, _) = service.accept().unwrap();
         read_request(&mut stream);
         stream
     };
     let finish = |streams: &[TcpStream]| {
         streams.iter().for_each(|mut stream| stream.write_all(ANSWER).unwrap());
-        assert!(reports.iter().take(streams.len()).all(|report| matches!(report, Report::Called(_, Some((200, _))))));
+        assert!(
+            reports
+                .iter()
+                .take(streams.len())
+                .all(|report| matches!(report, Report::Called(_, Some(CallResponse { status: 200, .. }))))
+        );
     };
     let mut idle = Vec::from_iter((0..8).map(|id| begin(id, &first)));
     let mut busy = idle.split_off(6);
@@ -132,7 +142,8 @@ fn prompt_service() -> String {
 fn calls_at_the_limit_are_all_answered_while_connections_are_cut() {
     let (mut calls, reports) = calls(8, Verifier::for_public_services());
     let services = [(); 3].map(|()| prompt_service());
-    let mut start = |id: CallId| calls.start(id, "key".into(), call_to(services[id as usize / 5 % 3].clone())).unwrap();
+    let mut start =
+        |id: CallId| calls.start(id, "key".into(), call_to(services[id as usize / 5 % 3].clone()), &[]).unwrap();
     (0..8).for_each(&mut start);
     for id in 8..3000 {
         assert!(matches!(reports.recv(), Ok(Report::Called(_, Some(_)))), "a call to a healthy service got no answer");

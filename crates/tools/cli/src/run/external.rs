@@ -4,7 +4,7 @@ use std::error::Error;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use becalm_interpret::{Context, ExternalCall, Outcome};
+use becalm_interpret::{Context, ExternalCall, Objection, Outcome, Response};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
 use hyper::body::{Body, Bytes};
@@ -43,20 +43,21 @@ impl External {
     pub async fn resolve(&self, context: Context<'_>, call: &ExternalCall, name: &str) -> Outcome {
         let service = &context.program.services[call.service];
         let key = format!("{:016x}-{name}", self.run);
-        let (started, mut pause) = (Instant::now(), FIRST_PAUSE);
+        let (started, mut pause, mut is_in_doubt) = (Instant::now(), FIRST_PAUSE, false);
         while started.elapsed().as_secs() < service.retry_seconds {
             let trouble = match timeout(ATTEMPT_TIMEOUT, self.send(call, &key)).await {
-                Ok(Ok((status, body, true))) if may_be_cut(&body, service.is_decided_by(status, context.program)) => {
+                Ok(Ok((it, true))) if may_be_cut(&it.body, service.is_decided_by(it.status, context.program)) => {
                     "a response with no length may have been cut short".to_owned()
                 }
-                Ok(Ok((status, body, _))) => match call.outcome(context, status, &body) {
-                    Some(outcome) => return outcome,
-                    None => format!("a response with status {status} fits none of its answers"),
+                Ok(Ok((response, _))) => match call.judge(context, &response, is_in_doubt) {
+                    Ok(outcome) => return outcome,
+                    Err(objection) => format!("a response with status {} {}", response.status, explain(objection)),
                 },
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "no response in time".to_owned(),
             };
             eprintln!("call {key} to `{}` is not resolved: {trouble}", service.name);
+            is_in_doubt = true;
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
@@ -64,8 +65,8 @@ impl External {
         std::future::pending().await
     }
 
-    /// Returns the response's status, its body, and whether only the closing of the connection ended that.
-    async fn send(&self, call: &ExternalCall, key: &str) -> Result<(u16, Bytes, bool), Box<dyn Error + Send + Sync>> {
+    /// Returns the response, and whether only the closing of the connection ended its body.
+    async fn send(&self, call: &ExternalCall, key: &str) -> Result<(Response, bool), Box<dyn Error + Send + Sync>> {
         let mut request = Request::builder()
             .method(call.method.name())
             .uri(&call.url)
@@ -84,7 +85,19 @@ impl External {
         let codings = response.headers().get_all("transfer-encoding").iter().next_back();
         let is_chunked = codings.is_some_and(|it| it.as_bytes().to_ascii_lowercase().ends_with(b"chunked"));
         let is_unframed = !is_chunked && response.body().size_hint().exact().is_none();
-        Ok((status, Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes(), is_unframed))
+        let headers = response.headers().iter();
+        let headers = headers.filter_map(|(name, value)| Some((name.to_string(), value.to_str().ok()?.to_owned())));
+        let headers = headers.collect();
+        let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes().into();
+        Ok((Response { status, headers, body }, is_unframed))
+    }
+}
+
+fn explain(objection: Objection) -> String {
+    match objection {
+        Objection::FitsNoAnswer => "fits none of its answers".to_owned(),
+        Objection::Excluded => "is excluded by an `unless`".to_owned(),
+        Objection::LacksHeader(header) => format!("lacks `{header}`, which it needs after an earlier attempt"),
     }
 }
 

@@ -97,7 +97,8 @@ impl Fleet {
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
         std::os::unix::fs::symlink(program, fleet.path("program.calm")).unwrap();
         fleet.ok(&format!(
-            "cluster . --machines machines {options} --memory 128MiB --first-port {PEER_PORT} --http-port {HTTP_PORT}"
+            "cluster . --machines machines {options} --memory 128MiB --quiet-seconds 2 --first-port {PEER_PORT} \
+             --http-port {HTTP_PORT}"
         ));
         fleet.ok("certs .");
         fleet
@@ -155,7 +156,7 @@ impl Fleet {
         printed(&output)
     }
 
-    /// Runs a `resolve` that must succeed, once no attempt can be open. The lead may have moved since the call began.
+    /// Runs a `resolve` that must succeed, once its call's quiet time is over.
     #[track_caller]
     pub fn resolves(&self, words: &str) {
         let output = crate::operations::wait_for(|| {

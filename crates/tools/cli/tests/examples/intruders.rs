@@ -58,6 +58,7 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
             ("POST /cancel", &*forged),
             ("GET /status", ""),
             ("GET /workflows?from=0", ""),
+            ("POST /halt", "{}"),
         ] {
             assert_eq!(status(request, &format!("{host}\r\nOrigin: http://evil.example"), body), "403");
             assert_eq!(status(request, &host, body), "401");

@@ -203,6 +203,10 @@ fn a_stuck_call_is_shown_and_resolved_and_no_secret_is() {
 
         let unfitting = fleet.becalm(&format!("resolve . {key} --status 500 --body {{}}"));
         assert!(!unfitting.status.success() && printed(&unfitting).contains("still stuck"));
+        assert!(printed(&fleet.becalm("status .")).contains("its last attempt at `mail` got no response"));
+        let halted = fleet.ok(&format!("resolve . {key} --halt"));
+        assert!(halted.contains(r#"Its body: {"to":"ann"}"#) && !halted.contains("is over"), "{halted}");
+        wait_for(|| fleet.ok(&format!("resolve . {key} --halt")).contains("quiet time is over").then_some(()));
         fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
         assert_eq!(receipt.join().unwrap(), json!({"id": "by-hand"}));
     });
@@ -276,9 +280,10 @@ fn a_resolve_succeeds_only_if_its_own_answer_counted() {
     send(&fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
     let invitation = "PUT /invitations/ann {}";
     fleet.client(1).assert_waits(invitation);
-    fleet.stop(3);
     let stuck_key = || Some(fleet.status()["stuck_calls"][0]["idempotency_key"].as_str()?.to_owned());
     let key = wait_for(stuck_key);
+    wait_for(|| fleet.ok(&format!("resolve . {key} --halt")).contains("quiet time is over").then_some(()));
+    fleet.stop(3);
     let resolve =
         |id| fleet.becalm(&format!(r#"resolve . {key} --status 200 --body {{"id":"{id}"}}"#)).status.success();
     let succeeded = std::thread::scope(|scope| {

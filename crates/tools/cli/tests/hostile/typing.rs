@@ -16,6 +16,9 @@ pub fn assert_well_typed(program: &Program) {
         assert!(matches!(scope(&service.params).expr(&service.body), Type::Record(_)));
         for answer in &service.answers {
             answer.condition.iter().for_each(|condition| scope(&[answer.body]).is(condition, &Type::Bool));
+            for test in answer.tests() {
+                test.condition.iter().for_each(|condition| scope(&[test.body]).is(condition, &Type::Bool));
+            }
         }
     }
     for state in &program.states {

@@ -106,8 +106,9 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Fix the external service, or the secret of one that is withheld. For one that is no longer retried, find out its fate, and that of any \
-             calls that are named with it, and use `becalm resolve`.",
+            "Fix the external service, or the secret of one that is withheld. For one that is no longer retried, run \
+             `becalm resolve --halt`. After its quiet time find out its fate, and that of any calls that are named with it, \
+             and use `becalm resolve`.",
         ),
         _ => unreachable!("`{name}` has no advice"),
     }
@@ -135,18 +136,7 @@ mod tests {
         assert!(report(well()).healthy);
         assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
 
-        let (idempotency_key, forgotten_calls, may_have_been_decided) = ("k".into(), Vec::new(), false);
-        let call = StuckCall {
-            workflow: 1,
-            idempotency_key,
-            seconds: 61,
-            expired: false,
-            withheld: false,
-            lacks: None,
-            forgotten_calls,
-            may_have_been_decided,
-            may_be_in_flight: false,
-        };
+        let call = StuckCall { seconds: 61, ..StuckCall::default() };
         let cases = [
             (Status { disk_failed: true, ..well() }, "replace the disk"),
             (Status { disk_unreadable: true, ..well() }, "replace it before any other"),

@@ -246,7 +246,8 @@ fn profile(random: &mut Random) -> FaultProfile {
 }
 
 fn tuning(random: &mut Random) -> Tuning {
-    let usual = Tuning::default();
+    // The quiet time must outlast any attempt, and the manual's five minutes would only be spent idle.
+    let usual = Tuning { quiet_time: crate::world::LATEST_ARRIVAL, ..Tuning::default() };
     let drawn = Tuning {
         cache_bytes: random.pick(&[0, 600, 6000, usual.cache_bytes]),
         log_bytes: random.pick(&[200, 3000, usual.log_bytes]),

@@ -71,7 +71,7 @@ pub enum Local {
     Fetched(NodeId, Vec<u8>),
     DiskFailed,
     Disconnected(NodeId),
-    Called(CallId, Option<(u16, Vec<u8>)>),
+    Called(CallId, Option<becalm_node::CallResponse>),
 }
 
 impl Machine {
@@ -330,7 +330,9 @@ impl World<'_> {
             Effect::Fetch { from, packet, .. } => {
                 self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
             }
-            Effect::Call { id, idempotency_key, call } => self.call(random, process, id, idempotency_key, call),
+            Effect::Call { id, idempotency_key, call, headers } => {
+                self.call(random, (process, id), idempotency_key, call, headers)
+            }
             // Every simulated call ends within a few seconds anyway.
             Effect::Abandon(_) => {}
             // No simulated recovery forgets what a majority has acknowledged.

@@ -32,6 +32,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use becalm_node::{Anchor, GroupId, Micros, NodeId, Run, Shard};
 
 pub use inspect::inspection_route;
+pub use service::LATEST_ARRIVAL;
 
 use crate::history::{Entry, History, Process};
 use crate::random::Random;

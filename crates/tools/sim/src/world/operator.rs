@@ -173,13 +173,8 @@ impl World<'_> {
             let StuckCall { workflow, idempotency_key, .. } = stuck;
             self.note_decision(node, workflow);
             self.flows.calls.iter_mut().rfind(|it| it.run == run).expect("it has begun").is_halted_by_hand = true;
-            let answer =
-                || Input::Resolve { workflow, idempotency_key: idempotency_key.clone(), status, body: body.clone() };
-            self.handle(node, answer());
-            // The first only halts a call that is not halted yet. The service has just been asked, so nothing has changed.
-            if self.machines[node as usize].node.as_ref().is_some_and(|it| it.last_refusal(workflow).is_some()) {
-                self.handle(node, answer());
-            }
+            // This only halts the call until its quiet time is over. The operator comes back to it, and asks again.
+            self.handle(node, Input::Resolve { workflow, idempotency_key, status, body });
         }
         Ok(())
     }

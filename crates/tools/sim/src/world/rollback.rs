@@ -48,7 +48,7 @@ pub enum Step {
     Checkpointed,
     DiskFailed,
     Found(Term, bool),
-    Called(CallId, Option<(u16, Vec<u8>)>),
+    Called(CallId, Option<becalm_node::CallResponse>),
     Resolve(u64, String, u16, Vec<u8>),
     Cancel(u64),
     Resume(u64),

@@ -1,10 +1,14 @@
 //! The external services. They honour idempotency keys for a time, and fail before and after they act.
+//!
+//! A service replays a saved result with every header that the program asks for. It may also refuse an attempt before it
+//! looks the key up, in any way that the program has said does not count.
 
 use std::collections::BTreeMap;
 
-use becalm_interpret::{ExternalCall, Outcome};
+use becalm_interpret::{self as reference, ExternalCall, Objection};
 use becalm_ir::{self as ir, TextRule};
-use becalm_node::{Call, CallId, MILLISECOND, Micros, SECOND};
+use becalm_node::{Call, CallId, CallResponse, MILLISECOND, Micros, SECOND};
+use serde_json::Value as Json;
 
 use super::machine::Local;
 use super::{Event, Purpose, World};
@@ -33,10 +37,18 @@ pub struct Delivery {
     call: Call,
     /// `None` if the caller will not hear the response.
     caller: Option<(Process, CallId)>,
+    headers: &'static [&'static str],
 }
 
 impl World<'_> {
-    pub(super) fn call(&mut self, random: &mut Random, process: Process, id: CallId, key: String, call: Call) {
+    pub(super) fn call(
+        &mut self,
+        random: &mut Random,
+        (process, id): (Process, CallId),
+        key: String,
+        call: Call,
+        headers: &'static [&'static str],
+    ) {
         self.flows
             .calls
             .iter_mut()
@@ -50,29 +62,33 @@ impl World<'_> {
         };
         let fails = self.in_fault_phase && random.chance(profile.service_failure_rate);
         if self.now >= self.service.down_until && !fails {
-            let delivery = Delivery { key, call, caller: Some((process, id)) };
+            let delivery = Delivery { key, call, caller: Some((process, id)), headers };
             return self.schedule(self.now + latency, Event::Call(Box::new(delivery)));
         }
+        let refusal = self.early_refusal(id, &key, &call);
         if fails && random.chance(0.6) {
             // It takes effect all the same, and perhaps only after its caller has given up on it.
             self.counts.add("service: failures of a call that arrived", 1);
-            let delivery = Delivery { key, call, caller: None };
+            let delivery = Delivery { key, call, caller: None, headers };
             self.schedule(self.now + random.span(100, LATEST_ARRIVAL), Event::Call(Box::new(delivery)));
         } else {
             self.counts.add("service: failures of a call that did not arrive", 1);
         }
         // No program can give a meaning to a body that is not JSON.
-        let response = random.pick(&[None, None, Some(200), Some(402), Some(500)]).map(|it| (it, b"<html>".to_vec()));
+        let response = random.pick(&[None, None, Some(200), Some(402), Some(500)]);
+        let response = refusal.or(response.map(|it| (it, b"<html>".to_vec())));
+        let response = response.map(|(status, body)| CallResponse::without_headers(status, body));
         let heard = self.now + random.span(100, 2 * SECOND);
         self.schedule(heard, Event::Local(process, Local::Called(id, response)));
     }
 
-    pub(super) fn deliver(&mut self, Delivery { key, call, caller }: Delivery) {
+    pub(super) fn deliver(&mut self, Delivery { key, call, caller, headers }: Delivery) {
         if self.service.served.get(&key).is_some_and(|(first, _, at)| self.is_forgotten(first, *at)) {
             self.remark(format!("the service has forgotten {key}"));
             self.service.served.remove(&key);
         }
-        let response = self.serve(key, call);
+        let headers = if self.service.served.contains_key(&key) { headers.to_vec() } else { Vec::new() };
+        let response = self.serve(key, call).map(|(status, body)| CallResponse { status, headers, body });
         if let Some((process, id)) = caller {
             let profile = &self.fault_phase.profile;
             let most = if self.in_fault_phase { profile.service_latency } else { 10 * MILLISECOND };
@@ -101,40 +117,77 @@ impl World<'_> {
         Some((status, body))
     }
 
-    /// Draws bodies of the declared types until the reference says that one settles the call.
+    /// Draws a response that settles the call, unless that is in doubt.
     fn respond(&self, call: &Call) -> Result<Response, Violation> {
-        let context = self.scenario.variant.context(Release::FIRST);
-        let program = context.program;
-        let step = self.flows.calls.iter().rfind(|begun| begun.call == *call).map(|begun| begun.step);
-        let Some(&ir::Op::Call { service, .. }) = step.map(|step| &self.under_test.step(step).op) else {
+        let Some(service) = self.service_of(call) else {
             return Err(Violation::new("every call is a workflow's", format!("no workflow began {call:?}")));
         };
-        let ir::Service { answers, method, span, name, .. } = &program.services[service];
-        let (url, body) = Default::default();
-        let judge = ExternalCall {
-            service,
-            args: Vec::new(),
-            method: *method,
-            url,
-            authorization: None,
-            content_type: "",
-            body,
-        };
+        let ir::Service { answers, name, .. } = &self.scenario.variant.program.services[service];
         let random = &mut self.random(Purpose::Service, self.service.served.len() as u64);
-        let nearby = Literals::with_phrases(&self.under_test.source[span.start..span.end]);
         let mut answer = &answers[0];
         for tries in 0..10_000 {
             if tries % 100 == 0 {
                 answer = &answers[if random.chance(0.4) { 0 } else { random.below(answers.len()) }];
             }
-            let literals = if tries % 100 < 50 { &nearby } else { &self.under_test.literals };
-            let ty = &program.variables[answer.body].ty;
-            let body = value(random, literals, program, "", ty).to_json(ty, program).to_string().into_bytes();
-            if let Some(Outcome::Answered { .. }) = judge.outcome(context, answer.status, &body) {
-                return Ok((answer.status, body));
+            let response =
+                (answer.status, self.draw(random, service, answer.body, tries % 100 < 50).to_string().into());
+            if self.objection(service, &response, false).is_none() {
+                return Ok(response);
             }
         }
         Err(Violation::new("a service can answer", format!("no response was found that settles a call to `{name}`")))
+    }
+
+    /// Tries to draw a response that fits an answer and yet must not count. One that only lacks a header is given just for
+    /// a key that has been served, since a service that gave it to a first attempt would be believed.
+    fn early_refusal(&mut self, id: CallId, key: &str, call: &Call) -> Option<Response> {
+        let service = self.service_of(call)?;
+        let answers = self.scenario.variant.program.services[service].answers.iter();
+        let marked = Vec::from_iter(answers.filter(|answer| answer.unless.is_some() || answer.in_doubt.is_some()));
+        let random = &mut self.random(Purpose::Service, id ^ self.now);
+        if marked.is_empty() || random.chance(0.3) {
+            return None;
+        }
+        let (answer, is_served) = (random.pick(&marked), self.service.served.contains_key(key));
+        let refusal = (0..20).find_map(|_| {
+            let mut body = self.draw(random, service, answer.body, true);
+            answer.unless.iter().for_each(|test| add_fields(&mut body, self.draw(random, service, test.body, true)));
+            let response = (answer.status, body.to_string().into());
+            (self.objection(service, &response, is_served)? != Objection::FitsNoAnswer).then_some(response)
+        })?;
+        self.counts.add("service: refusals before the key was looked up", 1);
+        Some(refusal)
+    }
+
+    fn service_of(&self, call: &Call) -> Option<ir::ServiceId> {
+        let step = self.flows.calls.iter().rfind(|begun| begun.call == *call)?.step;
+        if let ir::Op::Call { service, .. } = self.under_test.step(step).op { Some(service) } else { None }
+    }
+
+    /// Draws a value for a variable, with the literals of the service if `is_nearby`, and otherwise of the whole program.
+    fn draw(&self, random: &mut Random, service: ir::ServiceId, variable: ir::VarId, is_nearby: bool) -> Json {
+        let program = &self.scenario.variant.program;
+        let (span, ty) = (program.services[service].span, &program.variables[variable].ty);
+        let nearby = is_nearby.then(|| Literals::with_phrases(&self.under_test.source[span.start..span.end]));
+        value(random, nearby.as_ref().unwrap_or(&self.under_test.literals), program, "", ty).to_json(ty, program)
+    }
+
+    /// What the reference has against a response that has no headers.
+    fn objection(&self, service: ir::ServiceId, (status, body): &Response, is_in_doubt: bool) -> Option<Objection> {
+        let context = self.scenario.variant.context(Release::FIRST);
+        let (method, (args, url, sent)) = (context.program.services[service].method, Default::default());
+        let call = ExternalCall { service, args, method, url, authorization: None, content_type: "", body: sent };
+        let response = reference::Response { status: *status, headers: Vec::new(), body: body.clone() };
+        call.judge(context, &response, is_in_doubt).err()
+    }
+}
+
+/// Gives an object the fields of another that it lacks, at every depth.
+fn add_fields(to: &mut Json, from: Json) {
+    if let (Json::Object(to), Json::Object(from)) = (to, from) {
+        for (name, value) in from {
+            add_fields(to.entry(name).or_insert_with(|| value.clone()), value);
+        }
     }
 }
 

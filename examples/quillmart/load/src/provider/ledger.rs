@@ -88,8 +88,8 @@ impl Ledger {
         Ledger { pages: (0..PAGES).map(|_| Mutex::default()).collect(), hasher: RandomState::new() }
     }
 
-    /// Takes the decision unless the key already has one. Returns the one that stands, and when it may be told;
-    /// `None` if the key was first used with other fields.
+    /// Takes the decision unless the key already has one. Returns the one that stands, when it may be told, and whether
+    /// an earlier call took it; `None` if the key was first used with other fields.
     pub fn begin(
         &self,
         key: &str,
@@ -97,22 +97,23 @@ impl Ledger {
         decision: Decision,
         now: Instant,
         delay: Duration,
-    ) -> Option<(Decision, Instant)> {
+    ) -> Option<(Decision, Instant, bool)> {
         let mut page = self.lock(key);
         let ready = now + delay;
         let Some(record) = page.get_mut(key) else {
             let spent = Duration::ZERO;
             page.insert(key.into(), Record { intent, decision, misused: false, ready, delay, spent, waited: now..now });
-            return Some((decision, ready));
+            return Some((decision, ready, false));
         };
         if record.intent != intent {
             record.misused = true;
             return None;
         }
-        if record.decision == Decision::Undecided {
+        let is_replay = record.decision != Decision::Undecided;
+        if !is_replay {
             (record.decision, record.ready, record.delay) = (decision, ready, delay);
         }
-        Some((record.decision, record.ready))
+        Some((record.decision, record.ready, is_replay))
     }
 
     /// Counts a call's wait, but not the part that it shared with another call. Calls that share a wait end together,

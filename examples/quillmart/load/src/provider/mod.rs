@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
+use hyper::header::HeaderValue;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
@@ -66,6 +67,9 @@ pub struct Options {
     /// Fail 40% of calls: some before charging, some after, some by dropping the connection.
     #[arg(long, conflicts_with = "lost")]
     pub lying: bool,
+    /// Charge a card without `payment_method_types`, as Stripe's API did before its version 2023-08-16.
+    #[arg(long)]
+    pub old_api: bool,
     /// [default: the cores that this process may use, at most 4]
     #[arg(long)]
     pub threads: Option<usize>,
@@ -113,6 +117,7 @@ pub struct Provider {
 
 struct State {
     authorization: Option<String>,
+    old_api: bool,
     behaviour: RwLock<Behaviour>,
     unstuck: RwLock<Vec<String>>,
     ledger: Ledger,
@@ -126,6 +131,7 @@ impl Provider {
         let timed = if options.slow { plain.slow() } else { plain };
         let state = State {
             authorization: options.key.as_ref().map(|key| format!("Bearer {key}")),
+            old_api: options.old_api,
             behaviour: RwLock::new(if options.lying { timed.lying() } else { timed }),
             unstuck: RwLock::default(),
             ledger: Ledger::new(),
@@ -178,7 +184,9 @@ impl State {
                     return error(401, "authentication_error");
                 }
                 match (header("idempotency-key"), Intent::parse(&body)) {
-                    (Some(key), Some(intent)) => self.pay(key, intent).await,
+                    (Some(key), Some(intent)) if self.old_api || needs_no_redirect(&body) => {
+                        self.pay(key, intent).await
+                    }
                     _ => error(400, "invalid_request_error"),
                 }
             }
@@ -218,7 +226,8 @@ impl State {
             Decision::Charged(rand::random())
         };
         let amount = intent.amount;
-        let Some((decision, ready)) = self.ledger.begin(key, intent, decision, arrived, behaviour.delay()) else {
+        let Some((decision, ready, is_replay)) = self.ledger.begin(key, intent, decision, arrived, behaviour.delay())
+        else {
             return error(400, "idempotency_error");
         };
         if silent && stuck {
@@ -228,10 +237,11 @@ impl State {
             tokio::time::sleep_until(ready.into()).await;
             self.ledger.spent(key, arrived, Instant::now());
         }
-        match decision {
-            Decision::Undecided => error(500, "api_error"),
-            _ if luck < behaviour.error_before + behaviour.error_after => error(500, "api_error"),
-            _ if luck >= 1.0 - behaviour.lost => Err(io::Error::other("the reply is lost")),
+        let mut response = match decision {
+            _ if luck < behaviour.error_before / 2.0 => return rate_limit(),
+            Decision::Undecided => return error(500, "api_error"),
+            _ if luck < behaviour.error_before + behaviour.error_after => return error(500, "api_error"),
+            _ if luck >= 1.0 - behaviour.lost => return Err(io::Error::other("the reply is lost")),
             Decision::Declined => match unfinished {
                 Some(status) => reply(200, &json!({ "id": "pi_unfinished", "status": status, "amount": amount })),
                 None => error(402, "card_error"),
@@ -239,8 +249,25 @@ impl State {
             Decision::Charged(id) => {
                 reply(200, &json!({ "id": Decision::charge_id(id), "status": "succeeded", "amount": amount }))
             }
+        }?;
+        if is_replay {
+            response.headers_mut().insert("idempotent-replayed", HeaderValue::from_static("true"));
         }
+        Ok(response)
     }
+}
+
+/// Whether a form rules out the ways to pay that would send the shopper to another site.
+fn needs_no_redirect(form: &[u8]) -> bool {
+    form_urlencoded::parse(form).any(|(name, value)| {
+        name.starts_with("payment_method_types[") && value == "card"
+            || name == "automatic_payment_methods[allow_redirects]" && value == "never"
+    })
+}
+
+/// This says nothing of earlier attempts with the same key.
+fn rate_limit() -> Reply {
+    reply(400, &json!({ "error": { "type": "invalid_request_error", "code": "rate_limit" } }))
 }
 
 fn reply(status: u16, body: &impl Serialize) -> Reply {

@@ -9,7 +9,8 @@ use crate::leader::Context;
 use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::suspended::MAX_REPORTED;
 use crate::{
-    LastingEffect, Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowPage, WorkflowSummary, metered,
+    LastingEffect, Micros, SECOND, Status, StuckCall, Time, WaitsFor, WorkflowId, WorkflowPage, WorkflowSummary,
+    metered,
 };
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
@@ -33,7 +34,8 @@ impl Scheduler {
             self.unreplayed > 0 || !self.survey.is_over() || self.forgotten_takes.may_be_incomplete();
         let lacked = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.lacks_version = status.lacks_version.or(lacked);
-        status.stuck_calls.extend(troubled.into_values().filter_map(|it| it.stuck_call));
+        let stuck_calls = troubled.into_values().filter_map(|it| it.stuck_call);
+        status.stuck_calls.extend(stuck_calls.map(|call| StuckCall { body: None, ..call }));
         status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);
         status.errored.truncate(MAX_REPORTED);

@@ -10,7 +10,7 @@ use crate::calls::services::{BYTES_PER_PLACE, Ticket};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{Micros, SECOND, StepId, Time, WorkflowId};
+use crate::{CallResponse, Effect, Micros, SECOND, StepId, Time, WorkflowId, metered};
 
 /// One is delivered this often in any case, since memory may be full of workflows that cannot be suspended.
 const AT_LEAST_EVERY: Micros = SECOND;
@@ -39,6 +39,20 @@ struct Response {
 /// A long response takes more memory than its workflow was admitted with, and much of an entry of the log.
 pub fn is_long(body: &[u8]) -> bool {
     body.len() >= BYTES_PER_PLACE
+}
+
+/// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
+pub fn accept(cx: &mut Context, ticket: Ticket, response: Option<CallResponse>) -> Option<(u16, Vec<u8>)> {
+    let (accepted, work) = metered(|| ticket.accept(response));
+    cx.run_queue.charge(cx.env, work);
+    let (now, failures) = (cx.env.now, &mut cx.env.services.failures);
+    match accepted {
+        Ok(_) => failures.forget(ticket.id),
+        Err(failure) => {
+            cx.env.effects.extend(failures.note(now, ticket.id, ticket.service, failure).map(Effect::Notice))
+        }
+    }
+    accepted.ok()
 }
 
 impl Response {
@@ -122,6 +136,11 @@ impl Scheduler {
             covered("response waited for room");
             self.responses.push(cx.env.now, response);
         }
+    }
+
+    /// Stops the attempts at a call for good, unless a response that has been waiting resolves it.
+    pub fn halt_call(&mut self, cx: &mut Context, id: WorkflowId, key: &str) {
+        self.with_any(cx, id, |workflow, cx, shared| workflow.halt_call(cx, shared, key));
     }
 
     pub fn bytes_of_long_responses(&self) -> usize {

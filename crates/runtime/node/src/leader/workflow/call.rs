@@ -6,6 +6,9 @@
 //!
 //! An attempt also needs a place in its service's window. It waits for that first, and asks the clocks only once it has
 //! one, so nothing comes between their readings and the sending.
+//!
+//! A call is *in doubt* once an earlier attempt may have been sent, by any leader. A refusal may then speak only of the
+//! attempt that got it, so the program can demand a header which shows that it is the saved result for the key.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -13,31 +16,27 @@ use super::{SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::caller::{RpcId, WAIT_LEASE};
 use crate::calls::services::{Ticket, Urgency};
-use crate::clocks::{ClockReadings, SureDeadline, slack};
+use crate::clocks::{ClockReadings, slack};
 use crate::consensus::Name;
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
+use crate::leader::Context;
 use crate::leader::proposer::Then;
-use crate::leader::{Context, Numbers};
 use crate::sim_hooks::{Bug, covered, planted};
 pub use crate::stored::frozen::{hex, idempotency_key};
 use crate::{
-    ATTEMPT_LIMIT, Call, CallId, Effect, LackedKey, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time,
-    WorkflowId,
+    Call, CallId, Effect, LackedKey, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
 };
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
-/// For this long after an election, an attempt of an earlier leader may be open.
-pub(super) const EARLIER_ATTEMPTS_LAST: Micros = ROUND_LIMIT + ATTEMPT_LIMIT;
 const STUCK_AFTER: Micros = 60 * SECOND;
+const MOST_BODY_LISTED: usize = 2000;
 
 pub struct Calling {
     pub call: Call,
-    pub(super) id: CallId,
-    /// If an earlier leader may have sent an attempt: until when that may be open by a right clock, and its group.
-    inherited_attempts: Option<(SureDeadline, u8)>,
+    id: CallId,
     pub key: String,
     /// The keys of other calls that the workflow may have made, in what a forced recovery forgot.
     forgotten_calls: Vec<String>,
@@ -51,9 +50,13 @@ pub struct Calling {
     pub lacks: Option<Box<LackedKey>>,
     /// Whether no attempt is made, because the workflow is halted, or has lost a hold in a forced recovery.
     pub is_left_to_operator: bool,
+    /// Whether the journal says that the workflow is halted.
+    is_halted: bool,
     pub attempt: Attempt,
     /// Whether no leader has sent any attempt yet.
     is_unsent: bool,
+    /// Whether an attempt may have been sent, if only in what a forced recovery forgot.
+    is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,10 +104,11 @@ impl Workflow {
         let key_of = |step| idempotency_key(&env.config.cluster, env.config.layout.seed, request, step);
         let lacks = env.credentials.authorize(&mut call, &self.secrets).err();
         let may_have_been_decided = self.may_have_forgotten_decisions(shared);
+        let is_unsent = matches!(attempt, Attempt::First { .. });
+        let may_have_run_before = self.id.0 < shared.doubted_below.0 || self.obligations.is_readmitted;
         Some(Calling {
             call: *call,
             id: shared.call_id(self.id, step),
-            inherited_attempts: shared.inherited_attempts(self.id),
             key: key_of(step),
             forgotten_calls: self.forgotten_calls(shared).into_iter().map(key_of).collect(),
             may_have_been_decided,
@@ -118,8 +122,10 @@ impl Workflow {
                 || may_have_been_decided
                 || self.has_forced_intent
                 || self.was_released == Some(true),
+            is_halted: self.obligations.is_halted,
             attempt,
-            is_unsent: matches!(attempt, Attempt::First { .. }),
+            is_unsent,
+            is_in_doubt: (!is_unsent || may_have_run_before) && !planted(Bug::InheritedCallIsNotInDoubt),
         })
     }
 
@@ -179,6 +185,8 @@ impl Workflow {
             is_holding_up,
             resolves,
             abridger,
+            provisos: self.body.provisos(),
+            is_in_doubt: true,
             half_over_at,
             body_bytes,
         };
@@ -279,6 +287,20 @@ impl Workflow {
         }
     }
 
+    /// Halts the workflow if it is at the call with this key. An attempt that is in flight may still resolve the call.
+    pub fn halt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, key: &str) {
+        let State::Calling(_, calling) = &mut self.state else { return };
+        if calling.key == key {
+            (calling.is_halted, calling.is_left_to_operator) = (true, true);
+            let is_sent = calling.attempt == Attempt::Sent;
+            self.stop_waiting(cx, shared);
+            self.log_halt(cx, shared);
+            if !is_sent {
+                self.back_off(cx.env, shared);
+            }
+        }
+    }
+
     /// Schedules the next attempt. The pause doubles up to 2 s, and later grows with the call's age, up to a minute.
     pub(super) fn back_off(&mut self, env: &mut Env, shared: &SchedulerState) {
         let State::Calling(step, calling) = &mut self.state else { return };
@@ -314,9 +336,9 @@ impl Calling {
     fn send(&mut self, env: &mut Env, id: CallId) {
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         (self.attempt, self.is_unsent) = (Attempt::Sent, false);
-        env.services.mark_sent(env.now, id, &env.clocks.sure);
+        let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));
         env.counts.calls += 1;
-        env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone() });
+        env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone(), headers });
     }
 
     /// When half of the time for retries may be over. That is now, if the clocks cannot tell.
@@ -331,15 +353,22 @@ impl Calling {
         readings.clocks() >= 2 && readings.age_at_most(&self.since) >= self.retry_for
     }
 
-    pub(super) fn may_be_in_flight(&self, env: &Env) -> bool {
-        let (unanswered, time) = (&env.services.unanswered, &env.clocks.sure);
-        let is_open = |(end, group)| !time.has_reached(end) || unanswered.unheard.contains_key(&group);
-        env.services.is_in_flight(self.id)
-            || !time.has_reached(unanswered.end_of(self.id))
-            || self.inherited_attempts.is_some_and(is_open)
+    /// What is left of the call's quiet time, if that has begun.
+    fn quiet_time_left(&self, env: &Env, workflow: WorkflowId) -> Option<Micros> {
+        let quiet_times = env.services.quiet_times.get(&workflow.group()).filter(|_| self.is_halted)?;
+        quiet_times.left(workflow, &env.clocks.sure)
     }
 
-    pub fn stuck(&self, env: &Env, now: Time, WorkflowId(workflow): WorkflowId) -> Option<StuckCall> {
+    pub(super) fn may_be_in_flight(&self, env: &Env, workflow: WorkflowId) -> bool {
+        env.services.is_in_flight(self.id) || self.quiet_time_left(env, workflow) != Some(0)
+    }
+
+    fn listed_body(&self) -> String {
+        let (listed, rest) = self.call.body.split_at(self.call.body.len().min(MOST_BODY_LISTED));
+        String::from_utf8_lossy(listed).into_owned() + if rest.is_empty() { "" } else { "..." }
+    }
+
+    pub fn stuck(&self, env: &Env, now: Time, workflow: WorkflowId) -> Option<StuckCall> {
         if self.attempt == (Attempt::First { timer_restarted: false }) {
             return None;
         }
@@ -347,7 +376,7 @@ impl Calling {
             (env.clocks.latest(now).agreed_age(&self.since), self.is_left_to_operator || self.is_expired(env, now));
         let (seconds, withheld) = (age / SECOND, self.lacks.is_some());
         let stuck = || StuckCall {
-            workflow,
+            workflow: workflow.0,
             idempotency_key: self.key.clone(),
             seconds,
             expired,
@@ -355,7 +384,11 @@ impl Calling {
             lacks: self.lacks.clone(),
             forgotten_calls: self.forgotten_calls.clone(),
             may_have_been_decided: self.may_have_been_decided,
-            may_be_in_flight: self.may_be_in_flight(env),
+            may_be_in_flight: self.may_be_in_flight(env, workflow),
+            quiet_seconds_left: self.quiet_time_left(env, workflow).map(|left| left.div_ceil(SECOND)),
+            service: self.call.service.to_owned(),
+            body: Some(self.listed_body()),
+            last_attempt: env.services.failures.last(self.id),
         };
         (age > STUCK_AFTER || expired || withheld).then(stuck)
     }
@@ -366,13 +399,6 @@ impl SchedulerState {
     /// of such a workflow's first call. That is `None` if a failed step led to it, which may happen to any workflow.
     pub fn services_of(&self, step: StepId) -> impl Iterator<Item = (Option<StepId>, &'static str)> {
         self.called_with_holds.range((step, None, "")..).take_while(move |it| it.0 == step).map(|it| (it.1, it.2))
-    }
-
-    /// An earlier leader may have sent an attempt just as this one was elected. Its response would reach no workflow.
-    /// What was sent for a workflow from before a forced recovery is for the operator to find out.
-    fn inherited_attempts(&self, workflow: WorkflowId) -> Option<(SureDeadline, u8)> {
-        let is_inherited = (self.doubted_below.0..Numbers::start_of(self.term)).contains(&workflow.0);
-        is_inherited.then_some((self.earlier_attempts_end_at, self.group.index))
     }
 
     /// Whether this attempt is of this leader's term.

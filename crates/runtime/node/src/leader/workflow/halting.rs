@@ -7,7 +7,6 @@
 //! A recovery with no intact replica may forget even that, so a workflow from before one is halted at every call. After any
 //! recovery, it is halted at a call in whose place it may have made another.
 
-use super::call::Attempt;
 use super::{Body, SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::consensus::journal::JournalEntry;
@@ -21,15 +20,11 @@ impl Workflow {
         if !self.allows(shared, decision) {
             return false;
         }
-        self.stop_waiting(cx, shared);
-        self.log_halt(cx, shared);
-        if let State::Calling(_, calling) = &mut self.state {
-            calling.is_left_to_operator = true;
-            cx.env.services.unanswered.watch(calling.id);
-            if calling.attempt != Attempt::Sent {
-                self.back_off(cx.env, shared);
-            }
+        if let Decision::Resolve { key, .. } = decision {
+            self.halt_call(cx, shared, key);
         } else {
+            self.stop_waiting(cx, shared);
+            self.log_halt(cx, shared);
             (self.body, self.state) = (Body::Errored, State::Running);
             self.perform(cx, shared, None);
         }
@@ -47,10 +42,7 @@ impl Workflow {
         } else if !(calling.resolves)(*status, body) {
             Some(ResolveRefusal::FitsNoAnswer)
         } else {
-            // A call that is not halted may have been attempted since the operator asked, even if it has expired since.
-            let is_open = !calling.is_left_to_operator
-                || calling.may_be_in_flight(cx.env)
-                || cx.run_queue.has_response_for(self.id);
+            let is_open = calling.may_be_in_flight(cx.env, self.id) || cx.run_queue.has_response_for(self.id);
             is_open.then_some(ResolveRefusal::MayBeInFlight)
         }
     }
@@ -133,9 +125,12 @@ impl Workflow {
         self.id < shared.decisions_doubted_below || self.obligations.is_readmitted
     }
 
-    fn log_halt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+    pub(super) fn log_halt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if !std::mem::replace(&mut self.obligations.is_halted, true) {
             self.log(cx, shared, &encode(&JournalEntry::Halted));
+            if self.is_at_a_call() {
+                cx.note_halt_at_a_call(shared.group, self.id);
+            }
         }
     }
 }

@@ -1,0 +1,202 @@
+//! A program's services: the function that makes each call, and the way to tell what a response means.
+
+use std::collections::BTreeSet;
+
+use becalm_ir::{Answer, BodyTest, Encoding, Evidence, ServiceId, Type, VarId};
+use proc_macro2::{Ident, Literal, TokenStream};
+use quote::quote;
+
+use crate::Emitter;
+use crate::names::{Case, Namespace};
+use crate::print::option;
+use crate::scope::{Input, Kind};
+
+impl<'a> Emitter<'a> {
+    pub fn service(&mut self, id: ServiceId) -> TokenStream {
+        let (service, heading) = (&self.program.services[id], self.heading(self.program.services[id].span));
+        let (name, answers) = (self.globals.services[id].clone(), self.globals.answers[id].clone());
+        self.function_scope(None, |this| {
+            let settings = this.settings_of(&[&service.url, &service.body]);
+            let mut params: Vec<_> = settings.into_iter().map(|it| this.lent_parameter(it)).collect();
+            params.extend(service.params.iter().map(|it| this.parameter(Input::Variable(*it))));
+            let (url, fields) = (this.sent_owned(&service.url), this.owned(&service.body));
+            let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
+            let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
+            let declared = &service.name;
+            let bearer =
+                option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
+            let send = match service.encoding {
+                Encoding::Json => quote!(send_json(cx, #step, &#body)),
+                Encoding::Form => {
+                    let fields = this.form_fields(&quote!(#body), &service.body.ty);
+                    quote!(send_form(cx, #step, Form::default()#fields))
+                }
+            };
+            quote! {
+                #heading
+                pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
+                    let #target = Service { name: #declared, method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
+                    let #body = #fields;
+                    sent(&#body)?;
+                    Ok(#target.checked()?.#send.await)
+                }
+            }
+        })
+    }
+
+    /// The calls that add each field of a record to a `Form`.
+    fn form_fields(&mut self, record: &TokenStream, ty: &Type) -> TokenStream {
+        let Type::Record(fields) = ty else { unreachable!("only a record has fields") };
+        let fields = fields.iter().zip(self.types.named(ty).members);
+        fields.map(|((name, ty), member)| self.form_field(&quote!(#name), &quote!(&#record.#member), ty)).collect()
+    }
+
+    fn form_field(&mut self, name: &TokenStream, value: &TokenStream, ty: &Type) -> TokenStream {
+        match ty {
+            Type::Option(item) => {
+                let item = self.form_field(name, &quote!(it), item);
+                quote!(.optional(#value, |form, it| form #item))
+            }
+            Type::List(item) | Type::Set(item) => {
+                let item = self.form_field(&quote!(index), &quote!(it), item);
+                quote!(.list(#name, (#value).iter(), |form, index, it| form #item))
+            }
+            Type::Record(_) => {
+                let fields = self.form_fields(&quote!((#value)), ty);
+                quote!(.nested(#name, |form| form #fields))
+            }
+            _ => quote!(.field(#name, #value)),
+        }
+    }
+
+    /// The first answer with each name, and its variant. The main outcome comes first.
+    pub fn answer_variants(&self, service: ServiceId) -> Vec<(&'a Answer, Ident)> {
+        let (mut variants, mut names) = (Vec::<(&Answer, Ident)>::new(), Namespace::default());
+        for answer in &self.program.services[service].answers {
+            if variants.iter().all(|(known, _)| known.name != answer.name) {
+                variants.push((answer, names.claim(&answer.name, Case::Camel)));
+            }
+        }
+        variants
+    }
+
+    /// The enum of a service's answers, and the way to tell which a response is.
+    pub fn answers(&mut self, service: ServiceId) -> TokenStream {
+        let (name, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));
+        let tests = self.program.services[service].answers.iter().map(|answer| {
+            let (_, variant) = variants.iter().find(|(first, _)| first.name == answer.name).expect("it is among them");
+            let comment = self.comment(answer.span);
+            let test = self.if_it_fits(service, answer, |_, it| quote!(return Some(Self::#variant(#it));));
+            quote!(#comment #test)
+        });
+        let (tests, gap): (Vec<_>, _) = (tests.collect(), self.printer.gap());
+        let (exclusions, evidence) = (self.exclusions(service), self.evidence(service));
+        let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
+        let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
+        quote! {
+            #gap
+            #[derive(PartialEq)]
+            pub enum #name { #(#variants(#bodies)),* }
+            #gap
+            impl Answer for #name {
+                fn of(response: (u16, &[u8])) -> Option<Self> { #(#tests)* None }
+                #gap
+                fn write_json(&self, out: &mut Vec<u8>) {
+                    match self { #(Self::#variants(it) => becalm_data::Value::write_json(it, out)),* }
+                }
+                #exclusions
+                #evidence
+            }
+        }
+    }
+
+    /// The part of a service's `impl Answer` that comes from `unless`, if it has any.
+    fn exclusions(&mut self, service: ServiceId) -> Option<TokenStream> {
+        let tests = self.provisos(
+            service,
+            |answer| answer.unless.is_some(),
+            |this, answer| match &answer.unless {
+                Some(test) => this.body_test(answer.status, test, |it| quote!(!flow::holds(|| Ok(!(#it))))),
+                None => quote!(false),
+            },
+        )?;
+        let gap = self.printer.gap();
+        Some(quote!(#gap fn is_excluded(response: (u16, &[u8])) -> bool { #tests false }))
+    }
+
+    /// The part that comes from `when in doubt`.
+    fn evidence(&mut self, service: ServiceId) -> Option<TokenStream> {
+        let tests = self.provisos(
+            service,
+            |answer| answer.in_doubt.is_some(),
+            |this, answer| {
+                let Some(Evidence { header, or }) = &answer.in_doubt else { return quote!(None) };
+                let Some(test) = or else { return quote!(Some(#header)) };
+                let is_enough = this.body_test(answer.status, test, |it| quote!(flow::holds(|| Ok(#it))));
+                quote!(if #is_enough { None } else { Some(#header) })
+            },
+        )?;
+        let marks = self.program.services[service].answers.iter().flat_map(|answer| &answer.in_doubt);
+        let (headers, gap) = (BTreeSet::from_iter(marks.map(|it| &it.header)).into_iter(), self.printer.gap());
+        Some(quote! {
+            #gap
+            const HEADERS: &'static [&'static str] = &[#(#headers),*];
+            #gap
+            fn header_needed(response: (u16, &[u8])) -> Option<&'static str> { #tests None }
+        })
+    }
+
+    /// Statements that return the `verdict` of the first answer that fits, for each status that has a marked answer.
+    fn provisos(
+        &mut self,
+        service: ServiceId,
+        is_marked: fn(&Answer) -> bool,
+        verdict: impl Fn(&mut Self, &Answer) -> TokenStream,
+    ) -> Option<TokenStream> {
+        let answers = &self.program.services[service].answers;
+        let statuses = BTreeSet::from_iter(answers.iter().filter(|it| is_marked(it)).map(|answer| answer.status));
+        let tests = answers.iter().filter(|answer| statuses.contains(&answer.status)).map(|answer| {
+            self.if_it_fits(service, answer, |this, _| {
+                let verdict = verdict(this, answer);
+                quote!(return #verdict;)
+            })
+        });
+        (!statuses.is_empty()).then(|| tests.collect())
+    }
+
+    /// Whether the response has the test's type, and `judge` accepts its condition.
+    fn body_test(&mut self, status: u16, test: &BodyTest, judge: fn(TokenStream) -> TokenStream) -> TokenStream {
+        let (parsed, it) = self.parsed(quote!(parse_response), status, test.body);
+        let passes = test.condition.as_ref().map_or(quote!(true), |condition| judge(self.owned(condition)));
+        quote!(#parsed.is_some_and(|#it| #passes))
+    }
+
+    fn if_it_fits(
+        &mut self,
+        service: ServiceId,
+        answer: &Answer,
+        then: impl FnOnce(&mut Self, &Ident) -> TokenStream,
+    ) -> TokenStream {
+        let parse = match self.program.services[service].is_decided_by(answer.status, self.program) {
+            true => quote!(parse_status),
+            false => quote!(parse_response),
+        };
+        self.function_scope(None, |this| {
+            let (parsed, it) = this.parsed(parse, answer.status, answer.body);
+            let condition = answer.condition.as_ref().map(|condition| this.owned(condition));
+            match (condition, then(this, &it)) {
+                (Some(condition), then) => {
+                    quote!(if let Some(#it) = #parsed { if flow::holds(|| Ok(#condition)) { #then } })
+                }
+                (None, then) => quote!(if let Some(#it) = #parsed { #then }),
+            }
+        })
+    }
+
+    /// The response's body as an `Option` of this variable's type, and the variable's name.
+    fn parsed(&mut self, parse: TokenStream, status: u16, body: VarId) -> (TokenStream, Ident) {
+        let (ty, status) = (&self.program.variables[body].ty, Literal::u16_unsuffixed(status));
+        let (rust, shape, it) = (self.types.rust(ty), self.types.shape(ty), self.bind(body, Kind::Place));
+        (quote!(becalm_data::#parse::<#rust>(response, #status, &const { #shape })), it)
+    }
+}

@@ -1,0 +1,50 @@
+//! The responses of external services, and the reasons why one may not resolve its call.
+
+use std::fmt::{Display, Formatter};
+
+use super::FailedAttempt;
+
+/// What a service has said to one attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallResponse {
+    pub status: u16,
+    /// Those of the call's `headers` that the response has.
+    pub headers: Vec<&'static str>,
+    pub body: Vec<u8>,
+}
+
+impl CallResponse {
+    pub fn without_headers(status: u16, body: impl Into<Vec<u8>>) -> CallResponse {
+        CallResponse { status, headers: Vec::new(), body: body.into() }
+    }
+}
+
+/// A test of a response's status and body.
+type Test<T> = fn((u16, &[u8])) -> T;
+
+/// What may keep a response that fits an answer from counting. Headers are not logged, so these are tested only when a
+/// response arrives: never in a replay, and never on what an operator gives.
+pub struct Provisos {
+    pub is_excluded: Test<bool>,
+    /// Every header that `header_needed` can give, as `name: value` in lower case.
+    pub headers: &'static [&'static str],
+    /// The header without which a response does not count, once an earlier attempt may have been sent.
+    pub header_needed: Test<Option<&'static str>>,
+}
+
+impl Provisos {
+    pub const NONE: Provisos = Provisos { is_excluded: |_| false, headers: &[], header_needed: |_| None };
+}
+
+impl Display for FailedAttempt {
+    fn fmt(&self, out: &mut Formatter) -> std::fmt::Result {
+        match self {
+            FailedAttempt::NoResponse => write!(out, "no response"),
+            FailedAttempt::FitsNoAnswer { status } => write!(out, "{status}, in a response that fits no `answer`"),
+            FailedAttempt::Excluded { status } => write!(out, "{status}, in a response that an `unless` excludes"),
+            FailedAttempt::LacksHeader { status } => {
+                write!(out, "{status}, without the header that this answer needs when in doubt")
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The *quiet time* that must pass before an operator may resolve a call.
+//!
+//! No response and no lack of one shows that an attempt is over: a proxy may fail a request that its service goes on with.
+//! So the one rule is to stop all attempts, and wait. The wait begins when every replica has logged the call's halt, since
+//! until then an earlier leader may be sending attempts. It is timed by two clocks, and is not logged, so each new leader
+//! begins it again.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::clocks::{SureDeadline, SureTime};
+use crate::{Micros, WorkflowId};
+
+/// The quiet times of one group's calls, in one term.
+pub struct QuietTimes {
+    /// An index of the log from this term, which therefore follows every halt of an earlier one.
+    elected_at: u64,
+    /// The end for those halts, once every replica has that index.
+    inherited_end: Option<SureDeadline>,
+    /// The workflows that have been halted in this term, until their quiet times are over.
+    halts: BTreeMap<WorkflowId, Halts>,
+    /// The halts that are committed, oldest first, each with the index that every replica must reach.
+    committed: VecDeque<(u64, WorkflowId)>,
+    /// The halts that every replica has logged, oldest first.
+    logged: VecDeque<(SureDeadline, WorkflowId)>,
+}
+
+/// A workflow may be halted at its next call while the quiet time of the last still runs.
+#[derive(Default)]
+struct Halts {
+    /// How many some replica may lack.
+    unlogged: usize,
+    end: SureDeadline,
+}
+
+impl QuietTimes {
+    pub fn new(elected_at: u64) -> QuietTimes {
+        let (halts, committed, logged) = Default::default();
+        QuietTimes { elected_at, inherited_end: None, halts, committed, logged }
+    }
+
+    pub fn note_halt(&mut self, workflow: WorkflowId) {
+        self.halts.entry(workflow).or_default().unlogged += 1;
+    }
+
+    /// Notes that a workflow's halt is among the entries up to this index.
+    pub fn note_commit(&mut self, workflow: WorkflowId, index: u64) {
+        self.committed.push_back((index, workflow));
+    }
+
+    /// Begins the quiet times whose halts every replica has, and forgets those that are over.
+    pub fn advance(&mut self, time: &SureTime, quiet_time: Micros, is_on_every_replica: impl Fn(u64) -> bool) {
+        let end = time.after(quiet_time);
+        if self.inherited_end.is_none() && is_on_every_replica(self.elected_at) {
+            self.inherited_end = Some(end);
+        }
+        while let Some((_, workflow)) = self.committed.pop_front_if(|(index, _)| is_on_every_replica(*index)) {
+            let halts = self.halts.get_mut(&workflow).expect("a halt is noted before it is committed");
+            (halts.unlogged, halts.end) = (halts.unlogged - 1, end);
+            self.logged.push_back((end, workflow));
+        }
+        while let Some((_, workflow)) = self.logged.pop_front_if(|(end, _)| time.has_reached(*end)) {
+            if self.halts.get(&workflow).is_some_and(|halts| halts.unlogged == 0 && time.has_reached(halts.end)) {
+                self.halts.remove(&workflow);
+            }
+        }
+    }
+
+    /// What is left of the quiet time of a workflow that is halted, or `None` if that has not begun.
+    pub fn left(&self, workflow: WorkflowId, time: &SureTime) -> Option<Micros> {
+        let end = match self.halts.get(&workflow) {
+            Some(halts) => (halts.unlogged == 0).then_some(halts.end),
+            None => self.inherited_end,
+        };
+        end.map(|end| time.until(end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND, Time};
+
+    #[test]
+    fn the_quiet_time_of_a_workflows_last_call_does_not_count_for_its_next() {
+        let (mut quiet, mut time, workflow) = (QuietTimes::new(0), SureTime::default(), WorkflowId(1));
+        quiet.note_halt(workflow);
+        quiet.note_commit(workflow, 1);
+        quiet.advance(&time, SECOND, |_| true);
+        quiet.note_halt(workflow);
+        quiet.note_commit(workflow, 2);
+        (0..10).map(|step| Time(step * 300 * MILLISECOND)).for_each(|now| time.handle_reading(now, 1, now));
+        quiet.advance(&time, SECOND, |index| index < 2);
+        assert_eq!(quiet.left(workflow, &time), None);
+        quiet.advance(&time, SECOND, |_| true);
+        assert!(quiet.left(workflow, &time) >= Some(SECOND));
+        (10..20).map(|step| Time(step * 300 * MILLISECOND)).for_each(|now| time.handle_reading(now, 1, now));
+        quiet.advance(&time, SECOND, |_| true);
+        assert!(quiet.left(workflow, &time) == Some(0) && quiet.halts.is_empty());
+    }
+}
