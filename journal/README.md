@@ -16,6 +16,7 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [the hold after a forced recovery](the-hold.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [calls in doubt](calls-in-doubt.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) |
+| The protocols | [One lattice](one-lattice.md) · [checking for room](checking-for-room.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
 | The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [pinning a call to its account](pinned-accounts.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |

@@ -32,10 +32,13 @@ That doubles the hops and the syncs of all adds, to turn a true 504 into a 413 f
 With a limit of 3 and a silent replica that had missed one fact, an add was told `full` and left nothing. When it had missed two, the add was told `full`, and its fact appeared once that replica was back.
 A wider margin only moves that, until it is the whole limit.
 
+**Since [every add checks for room](../checking-for-room.md)**, an add that begins when its key is full is told so by a majority, with nothing sent, also through a coordinator.
+The argument above now applies only to an add whose check found room, and whose key filled before its merge arrived. `an_add_that_loses_the_race_for_the_last_place_…` shows that, and is expected to fail.
+`a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent` passes.
+
 ## Test
 In `protocols/limits.rs`: `a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away` and `a_gateway_is_told_full_while_a_replica_catches_up`. Both failed before.
 So did `a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut` and `a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_too`, before replicas vouched.
-`a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent` shows what is left, and is expected to fail.
 `a_replica_cannot_tell_an_acknowledged_fact_from_one_that_its_peers_had_no_room_for` plays both histories, and finds the same data, and the same key after a forced recovery.
 
 ## Cost

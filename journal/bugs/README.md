@@ -173,7 +173,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 271 | [A wave of large carts took its leader to ten times its memory](271-workflows-grow-past-the-budget.md) | Fixed |
 | 272 | [Adds to a cart that had just filled got 504 while a replica's clock was stopped](272-full-key-and-a-stopped-clock.md) | Fixed |
 | 273 | [A new member was sent three snapshots before it could follow the log](273-new-member-needs-three-snapshots.md) | Fixed |
-| 280 | [A replica that had been away let new facts into a full key](280-returning-replica-admits-facts.md) | **Partly open** |
+| 280 | [A replica that had been away let new facts into a full key](280-returning-replica-admits-facts.md) | Fixed |
 | 281 | [`resolve` overruled an open attempt after a step of the leader's clock, or if the node had abandoned it](281-clock-step-ends-the-wait-for-an-attempt.md) | Fixed |
 | 282 | [A wave of folds of large values took their replicas to many times their memory](282-watermark-copies-large-outcomes.md) | **Partly open** |
 | 283 | [A workflow that lost a race for many keys took a commit for each](283-lost-race-takes-a-commit-for-each-key.md) | Fixed |
@@ -188,6 +188,8 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | **Open** |
 | 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
 | 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
+| 310 | [A workflow's merge into several keys brought facts to a full key that was frozen](310-frozen-full-key-takes-a-workflows-facts.md) | Fixed |
+| 311 | [Repairs copied heavy values into the cache past their room](311-repairs-copy-heavy-values-past-their-room.md) | Fixed |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |

@@ -3,7 +3,7 @@
 //! The count runs from a gateway's receiving the request to its answering, and leaves out the hops of the client and
 //! of external services. It is for a healthy cluster without coordinators or hubs, whose replicas agree, and for the
 //! first copy of a request, which finds the data that it waits for. Every message that may write is counted with a sync,
-//! unless the path's outcome says that it did not.
+//! unless the path's outcome says that it did not. A check for room is counted without the read that it may need near a limit.
 
 use std::ops::Add;
 
@@ -86,10 +86,13 @@ impl Timeline {
         let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
         if operation.checks_for_room {
             self.check_for_room();
-            if outcome == Some(&Outcome::Full) {
-                return;
+            let is_in_a_workflow = operation.commit != Commit::Nothing;
+            match outcome {
+                Some(Outcome::Full) => return,
+                _ if is_in_a_workflow => self.reserve(outcome),
+                Some(Outcome::Sealed) => return,
+                _ => {}
             }
-            self.reserve(outcome);
         }
         // No message overtakes one that is waiting for a commit.
         let is_held_back = !operation.messages.is_empty() && !self.unsent.is_empty();

@@ -157,7 +157,7 @@ impl<'a> Lowering<'a> {
         let has_limit = |state: StateId| {
             matches!(self.plan.program.states[state].kind, ir::StateKind::Lattice { limit: Some(_), .. })
         };
-        let checks_for_room = is_journalled && matches!(action, Action::Merge(merge) if has_limit(merge.state));
+        let checks_for_room = matches!(action, Action::Merge(merge) if has_limit(merge.state));
         Operation {
             step,
             action,

@@ -17,8 +17,8 @@ pub struct Operation<'a> {
     /// The step of the source, which gives the operation its id.
     pub step: &'a Step,
     pub action: Action<'a>,
-    /// Whether a workflow first asks a majority if the keys have room under their `limit`, which commits nothing, and
-    /// then reserves a place.
+    /// Whether a majority is first asked if the keys have room under their `limit`, which commits nothing. A workflow
+    /// then reserves its places.
     pub checks_for_room: bool,
     pub commit: Commit,
     /// The messages, which are all in flight together. A pure operation has none.

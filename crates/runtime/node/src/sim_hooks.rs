@@ -83,7 +83,8 @@ bugs! {
     InheritedMergeIsForced,
     MergeIgnoresReservations,
     NoReservation,
-    NobodyIsBehind,
+    NoCheckForRoom,
+    CheckTrustsTheGreatestCount,
     NoPromotion,
     RefusedFactIsPromoted,
     WaitersNotWoken,
@@ -118,6 +119,14 @@ mod enabled {
     /// Plants a bug, or none, in every node on this thread.
     pub fn plant(bug: Option<Bug>) {
         PLANTED.set(bug);
+    }
+
+    /// Plants a bug for as long as `run` runs, and then puts back what was planted before.
+    pub fn with_planted<T>(bug: Bug, run: impl FnOnce() -> T) -> T {
+        let before = PLANTED.replace(Some(bug));
+        let result = run();
+        PLANTED.set(before);
+        result
     }
 
     /// How often each rare path has run on this thread since the last call.

@@ -50,8 +50,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // Quillmart's workflows merge nothing. The runtime's own tests plant these.
             Bug::NoReservation | Bug::MergeIgnoresReservations => continue,
             Bug::NoPromotion | Bug::RefusedFactIsPromoted => continue,
-            // The oracle allows any key to pass its limit, up to its bound.
-            Bug::NobodyIsBehind => continue,
+            // This shows where keys fill, which has a test of its own.
+            Bug::NoCheckForRoom => continue,
             Bug::RuleBacklogNotDurable | Bug::ProductRuleLacksATerm | Bug::LargeRunIsDropped => &reach,
             Bug::SpilledKeyForgotten => &reach,
             // Quillmart first reads a lattice from a majority of the same shard, and so hears of any new leader.
@@ -61,7 +61,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             // These have a test of their own, which names the promise that each breaks.
             Bug::ErrorRefusesAfterChange | Bug::CancelIgnoresChanges => continue,
             // Too few seeds show these, so the runtime's own tests script them.
-            Bug::StaleSnapshotChunk | Bug::JoinedFactsNotSaved => continue,
+            Bug::StaleSnapshotChunk | Bug::JoinedFactsNotSaved | Bug::CheckTrustsTheGreatestCount => continue,
             Bug::CallStartNotedLate | Bug::LowestAgeBelieved => continue,
             Bug::MergeSkipsAKey
             | Bug::MergeSplitsAKey
@@ -123,6 +123,13 @@ fn a_refusal_of_a_workflow_that_has_changed_something_is_caught() {
         assert!(promises.contains(&violation.promise), "{bug:?}, seed {seed}: {violation}");
         assert_eq!(run(&half_done, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
+}
+
+#[test]
+fn a_full_key_that_takes_a_new_fact_is_caught() {
+    let options = Options { push_limits: true, ..Options::default() };
+    let violation = caught(&programs::limits(), options, "key read to find room", Bug::NoCheckForRoom);
+    assert_eq!(violation.promise, "a full key takes no new fact");
 }
 
 /// The first 200 seeds must pass with these options, and take `path`. Returns the first failure with the bug.

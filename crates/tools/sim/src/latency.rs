@@ -29,7 +29,7 @@ pub struct Latency {
 }
 
 /// Times each of a seed's requests that goes straight to one of its program's ends. That leaves out any that is
-/// invalid, repeats a `once`, waits for a threshold, meets a runtime error, or may have waited for a sync that was not its own.
+/// invalid, repeats a `once`, waits for a threshold, meets a runtime error, has to read a key to check for room, or may have waited for a sync that was not its own.
 pub fn latencies(under_test: &ProgramUnderTest, seed: u64, builds: Builds) -> Result<Vec<Latency>, Violation> {
     // With several groups, two keys often have different leaders even in one shard.
     let groups = Some(1 + seed as usize / 3 % 3);

@@ -2,10 +2,12 @@
 //!
 //! This is the caller's half of `verify/models/seal.rs`.
 //!
-//! A new fact enters a key only at a replica that has room for it under the key's limit. A *forced* write ignores the
+//! A merge under a limit is sent only after a [check](checking) for room. Merges that have passed it may still race, and
+//! a new fact enters a key only at a replica that has room for it under the key's limit. A *forced* write ignores the
 //! limit, but only copies what its *suppliers* have said that they hold, and is refused once one of them has lost its
 //! data. So a key never has more facts than its limit times its replicas.
 
+mod checking;
 mod judging;
 mod replies;
 mod rereading;
@@ -66,14 +68,15 @@ pub struct Quorum {
     /// The merge or check that waits while its key is read, which happens at most once for each.
     interrupted: Option<Box<rereading::Interrupted>>,
     has_reread: bool,
+    tally: checking::Tally,
 }
 
 pub enum Stage {
     Merge {
         forced: bool,
     },
-    /// A dry run of a merge, which can find the key full with nothing sent that could land later. If the exchange has
-    /// a `merger`, the merge itself follows.
+    /// A dry run of a merge, which can find the key full with nothing sent that could land later. If the `merger` is
+    /// an ordinary one, the merge itself follows. Unless it `waits_for_thaw`, it takes a frozen key for an open one.
     Check {
         waits_for_thaw: bool,
     },
@@ -136,6 +139,7 @@ impl Quorum {
             decider: None,
             interrupted: None,
             has_reread: false,
+            tally: Default::default(),
         }
     }
 
@@ -146,7 +150,12 @@ impl Quorum {
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
         let merger = env.has_limit(table).then_some(merger);
         let forced = merger == Some(Merger::Inherited) && planted(Bug::InheritedMergeIsForced);
-        Quorum { merger, ..Quorum::new(env, table, key, Stage::Merge { forced }, facts) }
+        let stage = match merger {
+            Some(Merger::Ordinary) if planted(Bug::NoCheckForRoom) => Stage::Merge { forced },
+            Some(Merger::Ordinary | Merger::Refused) => Stage::Check { waits_for_thaw: true },
+            _ => Stage::Merge { forced },
+        };
+        Quorum { merger, ..Quorum::new(env, table, key, stage, facts) }
     }
 
     /// Builds the exchange for a request that another node has asked this one to coordinate.
@@ -155,6 +164,10 @@ impl Quorum {
         let (stage, facts) = match request {
             ToReplica::Merge { facts, suppliers: None } => {
                 return Some(Quorum::merge(env, Merger::Forwarder(allowed), table, key.into(), facts.to_facts()));
+            }
+            ToReplica::Check { facts, waits_for_thaw } => {
+                let check = Quorum::new(env, table, key.into(), Stage::Check { waits_for_thaw }, facts.to_facts());
+                return Some(Quorum { merger: Some(Merger::Forwarder(allowed)), ..check });
             }
             ToReplica::Read => (Stage::Read, FactsRef::default()),
             ToReplica::Fence { token, .. } => (Stage::Fence { token }, FactsRef::default()),
@@ -199,18 +212,14 @@ impl Quorum {
             _ => peers.incarnations(env, self.shard),
         };
         self.choose_recipients(env, peers);
-        if self.merger == Some(Merger::Ordinary)
-            && self.allowed & peers.behind(env, self.shard, self.facts.len()) != 0
-            && !planted(Bug::NobodyIsBehind)
-        {
-            covered("checked for room beside a replica that is behind");
-            self.stage = Stage::Check { waits_for_thaw: true };
-        }
-        let is_direct =
-            matches!(self.stage, Stage::Probe { .. } | Stage::Check { .. } | Stage::Reserve { .. }) || self.is_claim();
+        let is_direct = match self.stage {
+            Stage::Check { .. } => self.merger != Some(Merger::Ordinary),
+            Stage::Probe { .. } | Stage::Reserve { .. } => true,
+            _ => self.is_claim(),
+        };
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
         if let Some(coordinator) = self.coordinator {
-            self.asked = self.merger.map_or(0, |_| self.allowed);
+            self.asked = if self.merger.is_some() && self.needs_room() { self.allowed } else { 0 };
             let key = KeyRef { table: self.table, key: &self.key };
             let forwarded = Forwarded::Quorum(key, self.request(), self.allowed);
             return env.outbox.send(coordinator, &Message::Forward(correlation_id, forwarded));
@@ -219,6 +228,7 @@ impl Quorum {
         peers.ping_the_silent(env, self.shard);
         let replica_mask = match self.stage {
             Stage::Read => peers.readers(env, self.shard, correlation_id.rpc as usize),
+            Stage::Check { .. } => self.begin_check(env, peers, correlation_id),
             Stage::Merge { .. } if matches!(self.merger, None | Some(Merger::Forwarder(_))) => present,
             _ => u8::MAX,
         };
@@ -251,15 +261,13 @@ impl Quorum {
     /// Resends the request to the replicas that have not voted. A coordinator is not tried twice, so that from now on
     /// nothing depends on any one replica, or on the replicas' reaching each other.
     pub fn retry(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
-        // A coordinator never says `full`, so its silence is no sign that another replica is needed.
-        let has_no_need_of_more = self.coordinator.is_some() && self.merger == Some(Merger::Ordinary);
         if let Some(coordinator) = self.coordinator.take() {
             covered("went around a coordinator");
             // If the coordinator is finishing other sub-requests, this one is more likely waiting for a frozen key.
             if !peers.is_working(env, coordinator) {
                 peers.lagged(env, coordinator);
             }
-        } else if let Stage::Read = self.stage {
+        } else if let Stage::Read | Stage::Check { .. } = self.stage {
             let silent = self.asked & !self.votes & !self.frozen;
             let replicas = env.replicas(self.shard).iter().enumerate();
             replicas
@@ -268,8 +276,9 @@ impl Quorum {
         }
         self.frozen = 0;
         self.choose_recipients(env, peers);
-        if has_no_need_of_more {
-            self.allowed &= self.asked | !peers.behind(env, self.shard, self.facts.len());
+        // A check that has waited in vain for the replicas of an overlap makes do with any majority.
+        if replace(&mut self.tally.awaited, 0) != 0 && matches!(self.stage, Stage::Check { .. }) {
+            (self.votes, self.flagged) = (0, 0);
         }
         self.ask(env, peers, correlation_id, !self.votes);
     }
@@ -284,11 +293,12 @@ impl Quorum {
             Stage::Merge { forced: true } | Stage::ReadRepair => {
                 ToReplica::Merge { facts, suppliers: Some(self.suppliers()) }
             }
-            Stage::Check { .. } => ToReplica::Check { facts },
+            &Stage::Check { waits_for_thaw } => ToReplica::Check { facts, waits_for_thaw },
             Stage::Reserve { reserver: Reserver::Replica, forced: false } => ToReplica::HasReserved { facts },
             &Stage::Reserve { forced, .. } => {
                 ToReplica::Reserve { facts, forced: self.founding.filter(|_| forced).map(|it| (self.suppliers(), it)) }
             }
+            Stage::Read if self.reads_past_a_freeze() => ToReplica::Peek,
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => {
                 let heard = std::array::from_fn(|index| self.first_incarnations[index].max(self.incarnations[index]));
@@ -350,8 +360,8 @@ impl Quorum {
 
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {
         let outcome = match self.stage {
-            Stage::Merge { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
-            Stage::Merge { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),
+            Stage::Merge { .. } | Stage::Check { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
+            Stage::Merge { .. } | Stage::Check { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),
             _ => None,
         };
         let before = Box::new((replace(&mut self.stage, Stage::Read), replace(&mut self.facts, facts.to_facts())));
@@ -372,7 +382,7 @@ impl Quorum {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
         (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
-            commit @ Stage::SealDecision { .. } => (commit, std::mem::take(&mut self.facts)),
+            same @ (Stage::SealDecision { .. } | Stage::Check { .. }) => (same, std::mem::take(&mut self.facts)),
             // A promotion has no caller that still waits for its facts, so they may only be forced.
             Stage::Merge { .. } if self.merger.is_none() && self.founding.take().is_some() => {
                 (Stage::Reserve { reserver: Reserver::Replica, forced: false }, std::mem::take(&mut self.facts))
@@ -424,6 +434,9 @@ impl Quorum {
     }
 
     fn gather(&mut self, voter: u8, facts: FactsRef) {
+        if self.interrupted.is_some() {
+            self.tally.counts[voter.trailing_zeros() as usize].facts = facts.iter().count() as u32;
+        }
         self.votes |= voter;
         self.suppliers |= voter;
         if !self.facts.view().covers(facts) {

@@ -17,6 +17,9 @@ pub enum Merger {
     Checked(Time),
     /// A workflow that may have sent the merge before, from another leader or before it was suspended.
     Inherited,
+    /// A workflow that has found no room in this key, which may have been frozen. It sends nothing, and only waits to
+    /// learn whether the key is sealed or merely full.
+    Refused,
     /// A rule that spreads facts which its own replica has. They may never be admitted elsewhere as new, since their
     /// client may be told `full` if this replica loses them. So it alone is asked, and they are forced on its word.
     Holder,
@@ -31,6 +34,7 @@ impl Merger {
             Merger::Ordinary => peers.present(env, shard, Time::MIN),
             Merger::Checked(at) => peers.present(env, shard, at),
             Merger::Inherited => u8::MAX,
+            Merger::Refused => 0,
             Merger::Holder => env.shard_and_index(env.config.node).map_or(0, |(_, replica_index)| 1 << replica_index),
             Merger::Forwarder(mask) => mask,
         }

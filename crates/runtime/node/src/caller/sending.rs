@@ -101,7 +101,11 @@ impl Caller {
         let is_forwarded = self.rpcs.get(id.rpc).is_some_and(|rpc| matches!(rpc.owner, Some(Owner::Coordinator(..))));
         let SubRequest { exchange, target, account, cost, sending } =
             self.rpcs.sub_request(id).expect("it is in flight");
-        let is_first = sending.sent_at.replace(env.now).is_none();
+        let last_sent_at = sending.sent_at.replace(env.now);
+        let is_first = last_sent_at.is_none();
+        // A check that turns to the other replicas has not timed out, and must not put off the merge's first resends.
+        let is_hedge = last_sent_at.is_some_and(|at| env.now < at + RESEND_DELAY)
+            && matches!(exchange, Exchange::Quorum(quorum) if quorum.is_checking());
         sending.tries = sending.tries.saturating_add(1);
         sending.vain_tries = sending.vain_tries.saturating_add(1);
         // A follower's sends take no credits, so it leaves resending to the request's owner, and only awaits a late reply.
@@ -118,7 +122,7 @@ impl Caller {
         env.counts.resends += u64::from(!is_first && !only_waits);
         sending.credits = self.windows.of(*target).take(self.debts.of(*account).last_cost.max(*cost));
         let due = env.now + exchange.stretched(sending.backoff);
-        if !is_first {
+        if !is_first && !is_hedge {
             sending.backoff = (2 * sending.backoff).min(LONGEST_BACKOFF);
         }
         self.rpcs.schedule(id, due);
@@ -138,6 +142,14 @@ impl Caller {
             self.windows.of(*target).answered_late_at = Some(now);
         }
         *sending = Sending { sent_at: sending.sent_at, ..Sending::NEW };
+    }
+
+    /// Sends the next stage of a sub-request as if it were new, but under the credits that the last one held.
+    pub(super) fn advance(&mut self, env: &mut Env, id: CorrelationId) {
+        let has_credits = self.rpcs.sub_request(id).is_some_and(|it| it.sending.credits > 0);
+        self.stop_sending(env.now, id);
+        self.rpcs.sub_request(id).expect("it is in flight").sending = Sending::NEW;
+        if has_credits { self.send(env, id) } else { self.offer(env, id) }
     }
 
     /// Leaves a sub-request alone until it is woken, or its lease ends.

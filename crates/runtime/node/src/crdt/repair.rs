@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::large::is_large;
-use super::missed::Missed;
 use super::{Replica, Source};
 use crate::caller::Responder;
 use crate::env::Env;
@@ -55,7 +54,6 @@ struct PeerBacklog {
     /// Buckets in which a key may have changed at its size limit since the peer last agreed on them; and since they were
     /// last offered.
     filled: [Bits; 2],
-    missed: Missed,
     /// Buckets to send. They go in order, round and round, so that after a long absence they come in runs.
     differing: BTreeSet<u32>,
     next_differing: u32,
@@ -77,7 +75,7 @@ struct Debt {
 /// An exchange about some of the differing buckets, with its number.
 enum Push {
     Comparing(u64, Vec<u32>),
-    Sent(u64, Vec<u32>),
+    Sent(u64),
 }
 
 impl Repair {
@@ -100,23 +98,7 @@ impl Repair {
     pub(super) fn filled(&mut self, bucket: u32) {
         for backlog in self.peers.iter_mut().flatten() {
             backlog.filled.iter_mut().for_each(|filled| _ = filled.replace(bucket, true));
-            backlog.missed.note_filled(bucket);
         }
-    }
-
-    /// The peers that are [behind](super::missed), as a mask of replica indexes.
-    pub fn behind(&self) -> u8 {
-        self.peers_whose(Missed::has_a_full_key)
-    }
-
-    /// The same for those that are lagging.
-    pub fn lagging(&self) -> u8 {
-        self.peers_whose(Missed::may_have_anything)
-    }
-
-    fn peers_whose(&self, missed: fn(&Missed) -> bool) -> u8 {
-        let is_one = |backlog: &Option<PeerBacklog>| backlog.as_ref().is_some_and(|it| missed(&it.missed));
-        self.peers.iter().enumerate().filter(|it| is_one(it.1)).fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
     /// The peers that have durably held each of this bucket's full keys just as it is here, as a mask of replica indexes.
@@ -137,9 +119,6 @@ impl Repair {
             if !differs && !backlog.filled[1].get(bucket) {
                 backlog.filled[0].replace(bucket, false);
             }
-            if !differs {
-                backlog.missed.note_received(bucket, !backlog.filled[1].get(bucket));
-            }
             if differs && (!suspect || backlog.puts_off_repair(bucket)) {
                 backlog.suspect.replace(bucket, true);
                 backlog.enqueue(bucket);
@@ -151,9 +130,8 @@ impl Repair {
 
     pub fn handle_receipt(&mut self, env: &Env, replica_index: usize, number: u64) {
         let Some(backlog) = &mut self.peers[replica_index] else { return };
-        let is_awaited = |push: &mut Push| matches!(push, Push::Sent(sent, _) if *sent == number);
-        if let Some(Push::Sent(_, buckets)) = backlog.push.take_if(is_awaited) {
-            buckets.into_iter().for_each(|bucket| backlog.missed.note_received(bucket, false));
+        let is_awaited = |push: &mut Push| matches!(push, Push::Sent(sent) if *sent == number);
+        if backlog.push.take_if(is_awaited).is_some() {
             backlog.push_at = env.now + BULK_PAUSE;
         }
     }
@@ -193,13 +171,7 @@ impl Replica {
         self.follow_incarnations(&lifecycle.identity.incarnations);
         for &(replica_index, node) in &lifecycle.peers {
             let Some(backlog) = &mut self.repair.peers[replica_index] else { continue };
-            let is_serving = lifecycle.peer_is_serving(env.now, replica_index);
-            if !self.limits.is_empty() {
-                let offered = backlog.offer.iter().flat_map(|offer| &offer.1);
-                let unconfirmed = backlog.queue.iter().chain(&backlog.differing).chain(offered).copied();
-                backlog.missed.follow(is_serving, lifecycle.peer_may_be_left_out(env.now, replica_index), unconfirmed);
-            }
-            if !is_serving || planted(Bug::NoAntiEntropy) {
+            if !lifecycle.peer_is_serving(env.now, replica_index) || planted(Bug::NoAntiEntropy) {
                 continue;
             }
             self.repair.next_number += 1;
@@ -262,7 +234,6 @@ impl PeerBacklog {
             queued: Bits::new(buckets),
             suspect: Bits::new(buckets),
             filled: [Bits::new(buckets), Bits::new(buckets)],
-            missed: Missed::default(),
             differing: BTreeSet::new(),
             next_differing: 0,
             debts: BTreeMap::new(),
@@ -326,21 +297,20 @@ impl PeerBacklog {
     /// Sends the stored values whose fingerprints the peer lacks. Each bucket is then offered again, so a lost repair
     /// is noticed.
     fn push(&mut self, env: &mut Env, disk: &Disk, to: NodeId, number: u64, buckets: &[u32], theirs: &[Fingerprints]) {
-        let (mut entries, mut sent) = (Entries::new(), Vec::new());
+        let mut entries = Entries::new();
         for ((stored_values, &bucket), theirs) in stored_values(env, disk, buckets).into_iter().zip(buckets).zip(theirs)
         {
             self.charge(bucket, &stored_values, env.config.tuning.large_bytes);
             let lacking =
                 |(key, value): &(Bytes, Bytes)| theirs.binary_search(&fingerprint(disk, number, key, value)).is_err();
             entries.extend(stored_values.into_iter().filter(lacking));
-            sent.push(bucket);
             self.differing.remove(&bucket);
             self.next_differing = bucket + 1;
             self.enqueue(bucket);
         }
         env.counts.repair_bytes += size(&entries) as u64;
         env.outbox.send_durably(to, &Message::Peer(PeerMessage::Repair { number, entries }));
-        (self.push, self.push_at) = (Some(Push::Sent(number, sent)), env.now + GIVE_UP);
+        (self.push, self.push_at) = (Some(Push::Sent(number)), env.now + GIVE_UP);
     }
 }
 

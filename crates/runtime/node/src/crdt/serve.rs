@@ -5,7 +5,7 @@ use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::Disk;
 use crate::storage::key::Key;
-use crate::wire::{CorrelationId, FromReplica, KeyRef, Message, Phase, SealPayload, ToReplica};
+use crate::wire::{CorrelationId, Count, FromReplica, KeyRef, Message, Phase, SealPayload, ToReplica};
 use crate::{FencingToken, NodeId, Seen, TableKind};
 
 impl Replica {
@@ -26,7 +26,10 @@ impl Replica {
         }
         if disk.lacks_room_for(
             &key,
-            !matches!(request, ToReplica::Read | ToReplica::Watch { .. } | ToReplica::Subscribe { .. }),
+            !matches!(
+                request,
+                ToReplica::Read | ToReplica::Peek | ToReplica::Watch { .. } | ToReplica::Subscribe { .. }
+            ),
         ) {
             return covered("heavy value waited for a checkpoint");
         }
@@ -48,7 +51,7 @@ impl Replica {
         ) {
             self.large.write_back(&mut disk.cache, &key);
         }
-        let (mut full, mut merged) = (false, MergeResult::Unchanged);
+        let (mut full, mut merged, mut count) = (false, MergeResult::Unchanged, Count::default());
         match request {
             ToReplica::Merge { facts, suppliers } => {
                 // The last incarnation may have said that the key was full. It is full here again only once this
@@ -65,16 +68,17 @@ impl Replica {
                 env.counts.merges += 1;
                 env.counts.duplicate_merges += u64::from(merged == MergeResult::Unchanged);
             }
-            ToReplica::Check { facts } => {
+            ToReplica::Check { facts, .. } => {
                 let (stored, added) = self.large.lacking(&mut disk.cache, &key, facts, self.large_bytes);
                 full = !added.is_empty() && limit.is_some_and(|limit| stored + added.len() > limit);
+                count = Count { facts: stored as u32, new: added.len() as u32 };
             }
             ToReplica::Reserve { facts, .. } | ToReplica::HasReserved { facts } if !is_catching_up => {
                 let Some(limit) = limit else { return };
                 let reply = self.reserve(disk, &key, facts, limit, request);
                 return self.reply(env, &key, (to, correlation_id), reply, disk.is_durable(env.now, &key));
             }
-            ToReplica::Read if !is_catching_up => env.counts.reads += 1,
+            ToReplica::Read | ToReplica::Peek if !is_catching_up => env.counts.reads += 1,
             ToReplica::Watch { .. } | ToReplica::Subscribe { .. } => {}
             ToReplica::Fence { .. } if planted(Bug::NoFence) => {}
             ToReplica::Fence { token: token @ FencingToken(1..=0x7fff_ffff_ffff_fffe), .. } => {
@@ -115,7 +119,7 @@ impl Replica {
         let as_full = if full { self.peers_as_full(disk, &key) } else { 0 };
         let is_read = matches!(request, ToReplica::Read);
         let durable = disk.is_durable(env.now, &key) || is_read && planted(Bug::ReadShowsUnsynced);
-        let is_mute = self.frozen.is_mute(disk, &key);
+        let (is_mute, is_stalled) = (self.frozen.is_mute(disk, &key), disk.is_stalled(env.now));
         let StoredValue { phase, payload, facts } = StoredValue::decode(disk.cache.get(&key));
         let reply = match request {
             ToReplica::SealDecision { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
@@ -137,8 +141,11 @@ impl Replica {
             ToReplica::Merge { suppliers: Some(_), .. } if planted(Bug::ReadRepairIntoFrozen) => {
                 FromReplica::Stored(phase)
             }
+            ToReplica::Peek => FromReplica::Facts(phase, facts),
+            ToReplica::Check { waits_for_thaw: false, .. } if full => FromReplica::Full(phase, as_full),
+            ToReplica::Check { waits_for_thaw: false, .. } => FromReplica::Counted(phase, count),
             _ if is_mute => FromReplica::Frozen(phase),
-            ToReplica::Merge { facts: new, .. } | ToReplica::Check { facts: new }
+            ToReplica::Merge { facts: new, .. } | ToReplica::Check { facts: new, .. }
                 if !phase.is_open() && !facts.covers(new) =>
             {
                 FromReplica::Frozen(phase)
@@ -147,13 +154,19 @@ impl Replica {
             _ if full => FromReplica::Full(phase, as_full),
             _ if merged == MergeResult::MustBeForced => FromReplica::Room(phase),
             _ if merged == MergeResult::PlacesAreReserved => FromReplica::Frozen(phase),
-            ToReplica::Check { .. } => FromReplica::Room(phase),
+            ToReplica::Check { .. } => FromReplica::Counted(phase, count),
             ToReplica::Merge { .. } => FromReplica::Stored(phase),
             ToReplica::Reserve { .. } | ToReplica::HasReserved { .. } | ToReplica::Claim { .. } => {
                 unreachable!("these do not get here")
             }
         };
-        self.reply(env, &key, (to, correlation_id), reply, durable)
+        match reply {
+            // Callers pass an open phase on to other replicas, so one that may not be durable is left out.
+            FromReplica::Counted(..) if !durable && !is_stalled => {
+                self.reply(env, &key, (to, correlation_id), FromReplica::Counted(Phase::default(), count), true)
+            }
+            _ => self.reply(env, &key, (to, correlation_id), reply, durable),
+        }
     }
 
     /// Sends a reply at once if what it says is `durable`, and otherwise after the next sync.

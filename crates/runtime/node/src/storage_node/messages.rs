@@ -92,10 +92,6 @@ impl StorageNode {
             shard == self.lifecycle.shard && replica_index != self.lifecycle.replica_index
         });
         if let (Message::Peer(PeerMessage::Heartbeat(heartbeat)), Some((_, replica_index))) = (&message, peer) {
-            let own = self.lifecycle.replica_index;
-            let note = |by: &mut u8, named: u8| *by = *by & !(1 << replica_index) | (named >> own & 1) << replica_index;
-            note(&mut self.called_behind_by, header.replicas.behind());
-            note(&mut self.called_lagging_by, header.replicas.lagging());
             return self.handle_heartbeat(env, caller, replica_index, header, heartbeat);
         }
         if !self.lifecycle.is_trusted() {

@@ -6,22 +6,18 @@ use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Leader;
 use crate::storage::Record;
-use crate::wire::{Header, ReplicaTroubles};
+use crate::wire::Header;
 use crate::{Status, Time};
 
 impl StorageNode {
     pub fn header(&self, env: &Env) -> Header {
         let absent = self.lifecycle.peers.iter().filter(|peer| !self.lifecycle.peer_is_serving(env.now, peer.0));
         let absent_peers = absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index);
-        // A caller whose coordinator is behind hears from no other replica.
-        let itself = |called_by: u8| u8::from(called_by & !absent_peers != 0) << self.lifecycle.replica_index;
-        let behind = self.replica.repair.behind() | itself(self.called_behind_by);
-        let lagging = self.replica.repair.lagging() | itself(self.called_lagging_by);
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
             serving: self.lifecycle.is_serving(),
             is_held: env.held.is_some(),
-            replicas: ReplicaTroubles::new(absent_peers, behind, lagging),
+            absent_peers,
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),

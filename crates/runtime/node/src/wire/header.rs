@@ -18,7 +18,8 @@ pub struct Header {
     pub serving: bool,
     /// Whether the sender's shard is held after a forced recovery, so that nothing irreversible may rest on its word.
     pub is_held: bool,
-    pub replicas: ReplicaTroubles,
+    /// The sender's peers that are silent or not serving, as a mask of replica indexes.
+    pub absent_peers: u8,
     /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
     /// draining, has only just come back, or has a slow disk.
     pub last_resort: bool,
@@ -39,31 +40,6 @@ pub struct Header {
     /// The furthest log position that the sender has seen from the receiver. A receiver whose log is shorter has been
     /// rolled back, and must start a new incarnation.
     pub last_seen: LastSeen,
-}
-
-/// Three masks of replica indexes, which usually take one byte together.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ReplicaTroubles(u32);
-
-impl ReplicaTroubles {
-    pub fn new(absent: u8, behind: u8, lagging: u8) -> ReplicaTroubles {
-        ReplicaTroubles(u32::from_le_bytes([absent, behind, lagging, 0]))
-    }
-
-    /// The sender's peers that are silent or not serving.
-    pub fn absent(self) -> u8 {
-        self.0.to_le_bytes()[0]
-    }
-
-    /// The replicas that were away while some key filled, and may still find room in it.
-    pub fn behind(self) -> u8 {
-        self.0.to_le_bytes()[1]
-    }
-
-    /// The replicas that have been away, and may lack any facts from that time.
-    pub fn lagging(self) -> u8 {
-        self.0.to_le_bytes()[2]
-    }
 }
 
 /// A packet's last byte is the length of its header, unless it is this. The two bytes before it then have that length.

@@ -29,10 +29,12 @@ pub enum ToReplica<'a> {
         /// repair: it ignores the size limit.
         suppliers: Option<Suppliers>,
     },
-    /// Asks what a merge of these facts would be told, and stores nothing.
+    /// Asks what a merge of these facts would be told, and stores nothing. A replica that has room says `Counted`.
     Check {
         #[serde(borrow)]
         facts: FactsRef<'a>,
+        /// Unless this is set, a frozen key answers as an open one would.
+        waits_for_thaw: bool,
     },
     Read,
     /// Asks to be told when the key differs from what a read saw, which had this digest.
@@ -95,6 +97,15 @@ pub enum ToReplica<'a> {
         #[serde(borrow)]
         facts: FactsRef<'a>,
     },
+    /// A read that no freeze holds up, for a check that does not wait for a thaw. Its facts are counted, and never shown.
+    Peek,
+}
+
+/// How many facts a replica has in a key, and how many paths a merge would add to those.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Count {
+    pub facts: u32,
+    pub new: u32,
 }
 
 /// The incarnation of each replica from which the facts of a forced write come, and `NONE` for the others.
@@ -130,8 +141,8 @@ pub enum FromReplica<'a> {
     Stored(Phase),
     /// The key has no room. Nor has it at the peers in this mask of replica indexes, for which the sender vouches.
     Full(Phase, u8),
-    /// The answer to a check of facts that fit, or that the replica has already. Also the answer to a merge that has
-    /// only better values for a key that is past its limit: nothing is stored until they are forced.
+    /// The answer to a merge that has only better values for a key that is past its limit: nothing is stored until they
+    /// are forced.
     Room(Phase),
     /// The forced write, the fence, the claim or the reopening was refused, because incarnations or a founding that it names have ended.
     Outdated,
@@ -151,4 +162,7 @@ pub enum FromReplica<'a> {
         has_values: bool,
         founding: u64,
     },
+    /// The answer to a check of facts that fit, or that the replica has already. It waits for no sync, since a count that
+    /// is too high lets nothing in.
+    Counted(Phase, Count),
 }

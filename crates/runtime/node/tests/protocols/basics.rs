@@ -25,7 +25,7 @@ fn a_write_without_a_majority_is_unknown_at_first_then_refused_and_never_appears
     let mut cluster = Cluster::new();
     cluster.ask("add k a");
     cluster.cut_off.extend(&SETS[1..]);
-    assert_eq!([cluster.ask("add k b"), cluster.ask("add k c")], ["504", "503"]);
+    assert_eq!([cluster.ask_checked("add k b"), cluster.ask("add k c")], ["504", "503"]);
     cluster.cut_off.clear();
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open ab");
@@ -60,11 +60,11 @@ fn a_request_that_has_spent_all_of_its_time_at_the_door_is_refused_at_once() {
 fn full_is_said_only_when_every_replica_is() {
     let mut cluster = Cluster::new();
     assert_eq!(
-        ["a", "b", "c", "d", "a"].map(|x| cluster.ask(&format!("add k {x}"))),
+        ["a", "b", "c", "d", "a"].map(|x| cluster.ask_checked(&format!("add k {x}"))),
         ["Done", "Done", "Done", "Full", "Done"]
     );
     cluster.kill(SETS[0]);
-    assert_eq!(cluster.ask("add k d"), "504");
+    assert_eq!(cluster.ask_checked("add k d"), "504");
 }
 
 #[test]
@@ -298,12 +298,12 @@ fn every_disk_can_be_lost_in_turn() {
 fn data_ahead_of_its_anchor_is_anchored_before_it_is_vouched_for() {
     let mut cluster = Cluster::new();
     let stale = cluster.anchors[&SETS[0]];
-    cluster.ask("add k a");
+    cluster.ask_checked("add k a");
     cluster.quiesce();
     let reached = cluster.anchors.insert(SETS[0], stale).unwrap();
     cluster.start(SETS[0]);
     cluster.kill(SETS[1]);
-    assert_eq!(cluster.ask("add k a"), "Done");
+    assert_eq!(cluster.ask_checked("add k a"), "Done");
     assert!(cluster.anchors[&SETS[0]] >= reached);
 }
 

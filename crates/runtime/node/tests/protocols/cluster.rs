@@ -386,6 +386,17 @@ impl Cluster {
         self.send_to(GATE, target)
     }
 
+    /// Sends a merge as if its check had found room earlier, and it had been delayed until now. So it may race with the
+    /// merges that have filled its key, or reach fewer replicas than a check needs.
+    pub fn send_checked(&mut self, target: &str) -> RequestId {
+        sim_hooks::with_planted(sim_hooks::Bug::NoCheckForRoom, || self.send(target))
+    }
+
+    pub fn ask_checked(&mut self, target: &str) -> String {
+        let id = self.send_checked(target);
+        self.answer(id)
+    }
+
     pub fn send_to(&mut self, node: NodeId, target: &str) -> RequestId {
         self.requests += 1;
         let request = Request { method: "POST", target, authorization: None, body: None };

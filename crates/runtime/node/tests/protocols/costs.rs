@@ -121,7 +121,7 @@ fn a_store_that_is_quick_is_read_on_the_nodes_own_thread() {
 fn the_messages_of_one_turn_share_a_packet() {
     let mut cluster = Cluster::new();
     cluster.history.clear();
-    assert_eq!(cluster.ask("add_to_each a,b,c,d x"), "Done");
+    assert_eq!(cluster.ask_checked("add_to_each a,b,c,d x"), "Done");
     assert_eq!(cluster.packets(&[GATE], &[SETS[0]]).len(), 1);
 }
 

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use becalm_node::*;
 
 use crate::cluster::{Cluster, Data, GATE, SETS};
-use crate::program::ROLES;
+use crate::program::{GATEWAY, ROLES};
 
 thread_local! {
     pub static FACTS_SEEN: Cell<usize> = const { Cell::new(0) };
@@ -27,6 +27,19 @@ pub static WATCHED_SETS: Program = Program {
     earlier: &[],
 };
 
+/// A gateway that knows these sets to have no limit.
+pub static GATEWAY_WITHOUT_A_LIMIT: Program = Program {
+    schema: &Schema {
+        tables: &[
+            Table { ..WATCHED_SETS.schema.tables[0] },
+            Table { ..GATEWAY.schema.tables[1] },
+            Table { ..GATEWAY.schema.tables[2] },
+        ],
+        ..*GATEWAY.schema
+    },
+    ..GATEWAY
+};
+
 fn distributing(prefix: &[u8; 1]) -> RuleInput {
     RuleInput { prefix: prefix[..].into(), distributes: true }
 }
@@ -44,7 +57,8 @@ fn join(_: &Settings, _: &[u8], facts: &Facts, _: RuleSlice) -> (Vec<Derived>, R
 
 fn watched() -> Cluster {
     let mut cluster = Cluster::tuned(|tuning| *tuning = Tuning { bucket_bits: 14, ..Tuning::default() });
-    cluster.edited_sets = Some(&WATCHED_SETS);
+    (cluster.edited_sets, cluster.edited_gateway) = (Some(&WATCHED_SETS), Some(&GATEWAY_WITHOUT_A_LIMIT));
+    cluster.start(GATE);
     SETS.into_iter().for_each(|node| cluster.start(node));
     cluster.quiesce();
     cluster

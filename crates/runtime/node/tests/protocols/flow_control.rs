@@ -21,9 +21,9 @@ fn with_a_frozen_key() -> Cluster {
 fn a_frozen_key_is_read_at_once_and_acknowledges_what_it_holds() {
     let mut cluster = with_a_frozen_key();
     let began = cluster.now;
-    assert_eq!([cluster.ask("read k"), cluster.ask("add k a")], ["open a", "Done"]);
+    assert_eq!([cluster.ask("read k"), cluster.ask_checked("add k a")], ["open a", "Done"]);
     assert!(cluster.now < began + MILLISECOND);
-    assert_eq!(cluster.ask("add k b"), "504");
+    assert_eq!(cluster.ask_checked("add k b"), "504");
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn with_four_credits() -> Cluster {
 fn a_silent_shard_is_sent_only_its_credits_and_holds_up_no_other() {
     let mut cluster = with_four_credits();
     cluster.disconnect(&[GATE], &SETS);
-    let adds: Vec<_> = (0..200).map(|n| cluster.send(&format!("add k{n} a"))).collect();
+    let adds: Vec<_> = (0..200).map(|n| cluster.send_checked(&format!("add k{n} a"))).collect();
     cluster.drain();
     assert_eq!(cluster.lost.len(), 4 * SETS.len());
     let began = cluster.now;
@@ -173,7 +173,7 @@ fn hanging_up_gives_no_credits_back() {
     let mut cluster = with_four_credits();
     cluster.disconnect(&[GATE], &SETS);
     for n in 0..20 {
-        let id = cluster.send(&format!("add k{n} a"));
+        let id = cluster.send_checked(&format!("add k{n} a"));
         cluster.input(GATE, Input::HungUp { id });
     }
     cluster.drain();
@@ -202,14 +202,14 @@ fn workflows_that_wait_hold_no_credits() {
 fn a_full_key_says_so_while_a_replica_is_away() {
     for away in SETS {
         let mut cluster = Cluster::new();
-        cluster.ask("add k a,b,c");
+        cluster.ask_checked("add k a,b,c");
         cluster.quiesce();
         cluster.cut_off.insert(away);
         for _ in 0..11 {
-            cluster.ask("add j a");
+            cluster.ask_checked("add j a");
             cluster.wait(SECOND / 10);
         }
-        assert_eq!(cluster.ask("add k d"), "Full");
+        assert_eq!(cluster.ask_checked("add k d"), "Full");
     }
 }
 
@@ -218,7 +218,7 @@ fn a_merge_that_was_sent_to_a_silent_replica_is_not_called_full() {
     let mut cluster = Cluster::new();
     cluster.ask("add k a,b,c");
     cluster.cut_off.insert(SETS[2]);
-    assert_eq!(cluster.ask("add k d"), "504");
+    assert_eq!(cluster.ask_checked("add k d"), "504");
 }
 
 #[test]

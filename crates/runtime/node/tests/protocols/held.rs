@@ -19,7 +19,7 @@ fn with_a_stray_fact(holder: NodeId) -> Cluster {
 /// Asks through a gateway that reaches no other replicas of `k` than these.
 fn ask_only(cluster: &mut Cluster, replicas: &[NodeId], request: &str) -> String {
     cluster.cut_from_gateway.extend(SETS.into_iter().filter(|node| !replicas.contains(node)));
-    let answer = cluster.ask(request);
+    let answer = cluster.ask_checked(request);
     cluster.cut_from_gateway.clear();
     answer
 }
@@ -42,10 +42,13 @@ fn pay(cluster: &mut Cluster, buy: RequestId) -> String {
 #[test]
 fn a_held_key_shows_and_acknowledges_what_it_has_and_nothing_else() {
     let mut cluster = stocked(1);
-    assert_eq!(cluster.ask("add k a"), "Done");
+    assert_eq!(cluster.ask_checked("add k a"), "Done");
     let buy = hold(&mut cluster);
-    assert_eq!([cluster.ask("read k"), cluster.ask("add k a")], ["open a", "Done"]);
-    assert_eq!([cluster.ask("add k b"), cluster.ask("add k a,b"), cluster.ask("read k")], ["504", "504", "open a"]);
+    assert_eq!([cluster.ask("read k"), cluster.ask_checked("add k a")], ["open a", "Done"]);
+    assert_eq!(
+        [cluster.ask_checked("add k b"), cluster.ask_checked("add k a,b"), cluster.ask("read k")],
+        ["504", "504", "open a"]
+    );
     assert_eq!([pay(&mut cluster, buy), cluster.ask("read k")], ["sealed a"; 2]);
 }
 
@@ -110,7 +113,7 @@ fn merge_across_a_second_fence([loser, other, holder]: [NodeId; 3]) -> [String; 
     assert_eq!(cluster.ask("add k a"), "Done");
     separate_the_replicas(&mut cluster);
     cluster.cut_from_gateway.extend([loser, other]);
-    let add = cluster.send("add k b");
+    let add = cluster.send_checked("add k b");
     cluster.disconnect(&FLOWS, &[holder]);
     let buy = hold(&mut cluster);
     cluster.cut_links.clear();

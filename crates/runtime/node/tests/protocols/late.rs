@@ -164,10 +164,12 @@ fn a_replica_that_is_catching_up_takes_no_fact_that_its_last_incarnation_refused
     let mut cluster = Cluster::new();
     let [new, first, second] = SETS;
     let keys = Vec::from_iter((0..50).map(|n| format!("k{n}"))).join(",");
-    ["a", "b", "c"].iter().for_each(|fact| assert_eq!(cluster.ask(&format!("add_to_each {keys} {fact}")), "Done"));
+    ["a", "b", "c"]
+        .iter()
+        .for_each(|fact| assert_eq!(cluster.ask_checked(&format!("add_to_each {keys} {fact}")), "Done"));
     cluster.quiesce();
     cluster.history.clear();
-    assert_eq!(cluster.ask(&format!("add_to_each {keys} d")), "Full");
+    assert_eq!(cluster.ask_checked(&format!("add_to_each {keys} d")), "Full");
     let (refused, digest) = (cluster.history.clone(), cluster.status(first).digest);
 
     cluster.restart_with(new, Data::default());
@@ -178,7 +180,7 @@ fn a_replica_that_is_catching_up_takes_no_fact_that_its_last_incarnation_refused
     cluster.wait(SECOND);
     assert_eq!((cluster.status(new).digest, cluster.status(new).ready), (digest, false));
 
-    assert_eq!(cluster.ask("add j a"), "Done");
+    assert_eq!(cluster.ask_checked("add j a"), "Done");
     cluster.cut_links.clear();
     cluster.quiesce();
     assert_eq!(cluster.status(new).digest, cluster.status(first).digest);

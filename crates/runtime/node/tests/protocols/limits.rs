@@ -174,7 +174,7 @@ fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
         cluster.quiesce();
         cluster.cut_off.insert(away);
         cluster.wait(2 * SECOND);
-        assert_eq!(["add k d", "add j a", "add k d"].map(|it| cluster.ask(it)), ["Full", "Done", "Full"]);
+        assert_eq!(["add k d", "add j a", "add k d"].map(|it| cluster.ask_checked(it)), ["Full", "Done", "Full"]);
     }
 }
 
@@ -187,10 +187,10 @@ fn a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut(
         cluster.quiesce();
         cluster.cut_from_gateway.insert(cut);
         for _ in 0..20 {
-            assert_eq!(cluster.ask("add j a"), "Done");
+            assert_eq!(cluster.ask_checked("add j a"), "Done");
             cluster.wait(100 * MILLISECOND);
         }
-        assert_eq!(cluster.ask("add k d"), "Full", "the link has been cut for two seconds");
+        assert_eq!(cluster.ask_checked("add k d"), "Full", "the link has been cut for two seconds");
     }
 }
 
@@ -203,7 +203,7 @@ fn a_gateway_is_told_full_while_a_replica_catches_up() {
         cluster.run_until(|cluster| cluster.anchors[&loser].incarnation > incarnation);
         cluster.disconnect(&[loser], &[slow]);
         cluster.wait(2 * SECOND);
-        assert_eq!(["add k d"; 3].map(|it| cluster.ask(it)), ["Full"; 3]);
+        assert_eq!(["add k d"; 3].map(|it| cluster.ask_checked(it)), ["Full"; 3]);
         assert!(!cluster.status(loser).ready);
     }
 }
@@ -215,7 +215,7 @@ fn store_at_one_replica(cluster: &mut Cluster, loser: NodeId) {
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.cut_links.remove(&(GATE, loser));
     cluster.disconnect(&[loser], &[GATE]);
-    cluster.send("add k d");
+    cluster.send_checked("add k d");
     cluster.wait(MILLISECOND);
 }
 
@@ -305,14 +305,22 @@ fn a_read_starts_again_when_a_replica_that_it_has_read_loses_its_disk() {
     assert_eq!([cluster.answer(ship), cluster.ask("read k")], ["open abc"; 2]);
 }
 
-// Expected to fail: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "a majority is enough to say `full`")]
 fn a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent() {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.cut_off.insert(SETS[0]);
     assert_eq!(cluster.ask("add k d"), "Full", "a majority is enough to say `full`");
+}
+
+// Expected to fail: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "a majority is enough to say `full`")]
+fn an_add_that_loses_the_race_for_the_last_place_is_told_full_as_a_replica_goes_silent() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.cut_off.insert(SETS[0]);
+    assert_eq!(cluster.ask_checked("add k d"), "Full", "a majority is enough to say `full`");
 }
 
 #[test]
@@ -321,8 +329,8 @@ fn a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_to
         let mut cluster = with_a_full_key();
         cluster.cut_off.insert(silent);
         // Some of these share the key's bucket, which the silent replica then no longer has in full.
-        (0..50).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
-        assert_eq!(cluster.ask("add k d"), "Full");
+        (0..50).for_each(|n| assert_eq!(cluster.ask_checked(&format!("add j{n} a")), "Done"));
+        assert_eq!(cluster.ask_checked("add k d"), "Full");
     }
 }
 
@@ -344,9 +352,9 @@ fn peers_vouch_for_a_replica_again_once_its_disk_has_been_replaced() {
     let mut cluster = with_a_full_key();
     cluster.restart_with(SETS[0], Data::default());
     cluster.quiesce();
-    assert_eq!(cluster.ask("add j a"), "Done");
+    assert_eq!(cluster.ask_checked("add j a"), "Done");
     cluster.cut_off.insert(SETS[0]);
-    assert_eq!(cluster.ask("add k d"), "Full");
+    assert_eq!(cluster.ask_checked("add k d"), "Full");
 }
 
 #[test]
@@ -358,7 +366,7 @@ fn nobody_vouches_for_a_replica_that_has_missed_the_last_fact() {
     cluster.disconnect(&[SETS[1], SETS[2], GATE], &SETS[..1]);
     assert_eq!(cluster.ask("add k c"), "Done");
     cluster.cut_links.remove(&(GATE, SETS[0]));
-    assert_eq!(cluster.ask("add k d"), "504");
+    assert_eq!(cluster.ask_checked("add k d"), "504");
     cluster.cut_links.clear();
     cluster.quiesce();
     assert_eq!(cluster.ask("read k"), "open abcd");
@@ -375,7 +383,7 @@ fn a_replica_cannot_tell_an_acknowledged_fact_from_one_that_its_peers_had_no_roo
         assert_eq!(cluster.ask(missed), "Done");
         cluster.cut_links.remove(&(GATE, silent));
         cluster.disconnect(&[silent], &[GATE]);
-        assert_eq!(cluster.ask("add k d"), answer);
+        assert_eq!(cluster.ask_checked("add k d"), answer);
         let digest = cluster.status(silent).digest;
 
         peers.into_iter().for_each(|node| _ = mount(&mut cluster, node, Volume::default()));
@@ -397,7 +405,7 @@ fn a_merge_of_facts_that_were_all_acknowledged_is_not_full() {
     // Each of two facts takes the last place at one replica, and only the one between them gets both.
     for (absent, request) in [(SETS[2], "add k paid"), (SETS[0], "add k tipped")] {
         cluster.cut_off.insert(absent);
-        assert_eq!(cluster.ask(request), "Done");
+        assert_eq!(cluster.ask_checked(request), "Done");
         cluster.wait(MILLISECOND);
         cluster.cut_off.clear();
     }
@@ -409,7 +417,7 @@ fn a_merge_of_facts_that_were_all_acknowledged_is_not_full() {
 fn add_beside_a_replica_that_does_not_sync(its_clock_stops: bool) -> Option<String> {
     // A check for room would give `full` whether or not that replica was left out.
     #[cfg(feature = "sim")]
-    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NobodyIsBehind));
+    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NoCheckForRoom));
     let mut cluster = Cluster::new();
     cluster.fast.insert(SETS[0], 3600 * SECOND);
     assert_eq!(cluster.ask("add k a,b"), "Done");

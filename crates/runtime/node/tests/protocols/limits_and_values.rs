@@ -9,7 +9,7 @@ use crate::quorums::separate_the_replicas;
 #[test]
 fn a_late_copy_of_a_full_merge_does_not_raise_a_path_that_another_merge_has_brought() {
     // The replica that is left out must admit a fact later, as it would if nobody had noticed its absence.
-    plant(Some(Bug::NobodyIsBehind));
+    plant(Some(Bug::NoCheckForRoom));
     let [first, _, absent] = SETS;
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);

@@ -15,7 +15,7 @@ pub fn separate_the_replicas(cluster: &mut Cluster) {
 
 fn add_without(cluster: &mut Cluster, absent: NodeId, request: &str) {
     cluster.cut_off.insert(absent);
-    assert_eq!(cluster.ask(request), "Done");
+    assert_eq!(cluster.ask_checked(request), "Done");
     cluster.wait(MILLISECOND);
     cluster.cut_off.clear();
 }
@@ -51,7 +51,7 @@ fn a_fact_that_one_replica_had_room_for_is_pushed_past_the_limit_of_the_others()
     separate_the_replicas(&mut cluster);
     assert_eq!([cluster.ask("add k a"), cluster.ask("add k b")], ["Done", "Done"]);
     add_without(&mut cluster, SETS[2], "add k c");
-    assert_eq!(cluster.ask("add k d"), "Done");
+    assert_eq!(cluster.ask_checked("add k d"), "Done");
     assert_eq!(cluster.figure(GATE, "resends"), 0);
     cluster.kill(SETS[2]);
     assert_eq!(cluster.ask("read k"), "open abcd");
@@ -61,9 +61,9 @@ fn a_fact_that_one_replica_had_room_for_is_pushed_past_the_limit_of_the_others()
 fn an_acknowledgement_stops_counting_when_its_replica_loses_its_disk() {
     for [loser, second, third] in ROTATIONS {
         let mut cluster = Cluster::new();
-        cluster.ask("add j a");
+        cluster.ask_checked("add j a");
         cluster.cut_from_gateway.extend([second, third]);
-        let add = cluster.send("add k a");
+        let add = cluster.send_checked("add k a");
         cluster.wait(MILLISECOND);
         cluster.cut_from_gateway.insert(loser);
         lose_the_disk(&mut cluster, loser);
@@ -80,7 +80,7 @@ fn a_late_acknowledgement_from_a_disk_that_has_been_lost_does_not_count() {
         cluster.wait(MILLISECOND);
         cluster.cut_links.insert((loser, GATE));
         cluster.cut_from_gateway.extend([second, third]);
-        let add = cluster.send("add k a");
+        let add = cluster.send_checked("add k a");
         cluster.wait(MILLISECOND);
         let late = std::mem::take(&mut cluster.lost);
         assert_eq!(late.len(), 1);
@@ -128,6 +128,7 @@ fn a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_that_needs_i
         cluster.disconnect(&FLOWS, &[frozen]);
         assert!(cluster.answer(buy).starts_with("Short"));
         cluster.kill(dead);
+        cluster.input(GATE, becalm_node::Input::Disconnected { peer: dead });
         let began = cluster.now;
         assert_eq!(cluster.ask("add k b"), "Done");
         assert!(cluster.now - began < MILLISECOND);
@@ -148,10 +149,10 @@ fn a_sealed_value_has_what_any_majority_has() {
 #[test]
 fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_sealed_value_missed() {
     let mut cluster = crate::stocked(1);
-    cluster.ask("add k a");
+    cluster.ask_checked("add k a");
     separate_the_replicas(&mut cluster);
     cluster.cut_from_gateway.extend(&SETS[..2]);
-    assert_eq!(cluster.ask("add k b"), "504");
+    assert_eq!(cluster.ask_checked("add k b"), "504");
     assert_eq!(cluster.ask("buy k 1"), "sealed a");
     // The read needs a majority, and a replica that has the fact is one of the two.
     cluster.cut_from_gateway.remove(&SETS[1]);
@@ -167,7 +168,7 @@ fn merges_that_wait_at_a_full_key_do_not_pass_its_limit_when_a_replica_is_replac
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.kill(SETS[2]);
-    let waiting = ["d", "e", "f"].map(|fact| cluster.send(&format!("add k {fact}")));
+    let waiting = ["d", "e", "f"].map(|fact| cluster.send_checked(&format!("add k {fact}")));
     cluster.wait(100 * MILLISECOND);
     lose_the_disk(&mut cluster, SETS[2]);
     assert_eq!(waiting.map(|add| cluster.answer(add)), ["504"; 3]);
@@ -179,7 +180,7 @@ fn merges_that_wait_at_a_full_key_do_not_pass_its_limit_when_a_replica_is_replac
 fn a_merge_that_was_told_full_does_not_land_on_a_replica_that_has_half_caught_up() {
     // A check for room would keep the merge from being sent at all.
     #[cfg(feature = "sim")]
-    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NobodyIsBehind));
+    becalm_node::sim_hooks::plant(Some(becalm_node::sim_hooks::Bug::NoCheckForRoom));
     let [loser, away, other] = SETS;
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);

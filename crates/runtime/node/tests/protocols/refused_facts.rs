@@ -23,7 +23,18 @@ fn fill_all_but(cluster: &mut Cluster, holder: NodeId, keys: &[&str]) {
 fn freeze(cluster: &mut Cluster, key: &str) {
     cluster.disconnect(&FLOWS, &UNITS);
     cluster.send(&format!("buy {key} 1"));
-    cluster.wait(100 * MILLISECOND);
+    cluster.wait(10 * MILLISECOND);
+}
+
+/// Starts a workflow whose check finds room, but which hears so only after what happens `meanwhile`.
+fn check_before(cluster: &mut Cluster, request: &str, meanwhile: impl FnOnce(&mut Cluster)) {
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.send(request);
+    cluster.wait(10 * MILLISECOND);
+    let replies = std::mem::take(&mut cluster.lost);
+    cluster.cut_links.clear();
+    meanwhile(cluster);
+    replies.iter().for_each(|(from, to, bytes)| cluster.input(*to, becalm_node::Input::Packet { from: *from, bytes }));
 }
 
 /// Lets the workflow's requests reach `holder`, which then has a stand-in. Once the workflow has been told `full`, the shard
@@ -48,9 +59,10 @@ fn recover_from_the_old_volume(mut cluster: Cluster, holder: NodeId, request: &s
 /// The workflow has met `k` frozen with no place left, and has merged into `j`. It is then inherited, and so asks `holder` too.
 fn with_a_frozen_key_among_several(holder: NodeId, request: &str) -> Cluster {
     let mut cluster = Cluster::new();
-    fill_all_but(&mut cluster, holder, &["k"]);
-    freeze(&mut cluster, "k");
-    cluster.send(request);
+    check_before(&mut cluster, request, |cluster| {
+        fill_all_but(cluster, holder, &["k"]);
+        freeze(cluster, "k");
+    });
     cluster.wait(100 * MILLISECOND);
     assert_ne!(cluster.ask("read j"), "open ", "a frozen key does not hold up the others");
     cluster.start(cluster.leader(FLOWS));
@@ -86,16 +98,15 @@ fn a_deferred_reservation_of_several_facts_does_not_wait_for_a_replica_that_it_n
     for away in SETS {
         let mut cluster = Cluster::new();
         assert_eq!(cluster.ask("pay i 1"), "Done");
-        fill_all_but(&mut cluster, away, &["j", "k"]);
-        ["j", "k"].into_iter().for_each(|key| freeze(&mut cluster, key));
         // The check takes some time, in which one replica does not answer it.
-        cluster.disconnect(&SETS, &FLOWS);
-        let (tip, leader) = (cluster.send("tip j,k 1"), cluster.leader(FLOWS));
+        cluster.disconnect(&FLOWS, &[away]);
+        check_before(&mut cluster, "tip j,k 1", |cluster| {
+            fill_all_but(cluster, away, &["j", "k"]);
+            ["j", "k"].into_iter().for_each(|key| freeze(cluster, key));
+        });
         cluster.wait(10 * MILLISECOND);
-        cluster.cut_links.retain(|&(from, to)| from == away || !FLOWS.contains(&to));
-        next_round(&mut cluster, leader);
         cluster.cut_links.retain(|&(from, to)| from == away || to == away);
-        assert_eq!(cluster.answer(tip), "Full");
+        assert_eq!(cluster.ask("tip j,k 1"), "Full");
     }
 }
 
@@ -122,13 +133,14 @@ fn several_facts_that_wait_for_a_silent_replica_are_not_refused_and_do_not_hold_
 fn one_deferred_reservation_does_not_hold_up_another() {
     let [holder, ..] = SETS;
     let mut cluster = stocked(1);
-    assert_eq!(cluster.ask("add k a,b,c"), "Done");
-    (cluster.stuck, cluster.hangs) = (Some("k"), true);
-    cluster.send("buy k 1");
-    cluster.wait(100 * MILLISECOND);
-    fill_all_but(&mut cluster, holder, &["j"]);
-    freeze(&mut cluster, "j");
-    cluster.send("share j,k 1");
+    check_before(&mut cluster, "share j,k 1", |cluster| {
+        assert_eq!(cluster.ask("add k a,b,c"), "Done");
+        (cluster.stuck, cluster.hangs) = (Some("k"), true);
+        cluster.send("buy k 1");
+        cluster.wait(10 * MILLISECOND);
+        fill_all_but(cluster, holder, &["j"]);
+        freeze(cluster, "j");
+    });
     cluster.wait(100 * MILLISECOND);
     cluster.cut_links.retain(|(from, to)| !FLOWS.contains(to) && !FLOWS.contains(from) || UNITS.contains(to));
     cluster.wait(2 * SECOND);
@@ -154,8 +166,14 @@ fn with_a_committed_grant(mut cluster: Cluster, request: &str) -> Cluster {
 #[test]
 fn an_add_does_not_wait_for_a_workflow_that_has_reserved_several_places() {
     let mut cluster = Cluster::new();
-    assert_eq!(cluster.ask("add k a"), "Done");
-    let mut cluster = with_a_committed_grant(cluster, "tip k 1");
+    check_before(&mut cluster, "tip k 1", |cluster| {
+        assert_eq!(cluster.ask("add k a"), "Done");
+        cluster.disconnect(&SETS, &FLOWS);
+    });
+    cluster.wait(10 * MILLISECOND);
+    cluster.disconnect(&FLOWS, &SETS);
+    let leader = cluster.leader(FLOWS);
+    next_round(&mut cluster, leader);
     assert_eq!(["read k", "add k b", "read k"].map(|it| cluster.ask(it)), ["open a", "Full", "open apaidtipped"]);
     cluster.cut_links.clear();
     assert_eq!(cluster.ask("tip k 1"), "Done");

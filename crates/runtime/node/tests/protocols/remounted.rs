@@ -71,7 +71,7 @@ pub fn store_only_at(cluster: &mut Cluster, replicas: &[NodeId], requests: &[&st
     others.retain(|node| !replicas.contains(node));
     cluster.disconnect(replicas, &others);
     cluster.disconnect(&[GATE], &others);
-    for id in Vec::from_iter(requests.iter().map(|request| cluster.send(request))) {
+    for id in Vec::from_iter(requests.iter().map(|request| cluster.send_checked(request))) {
         assert_eq!(cluster.answer(id), "504");
     }
     cluster.cut_links.retain(|link| link.0 != GATE);

@@ -32,6 +32,8 @@ fn check_for_room(cluster: &mut Cluster) -> NodeId {
 fn with_the_last_place_reserved(mut cluster: Cluster) -> Cluster {
     assert_eq!(cluster.ask("add k a,b"), "Done");
     let leader = check_for_room(&mut cluster);
+    // The counts leave no room, so the check reads the key.
+    next_round(&mut cluster, leader);
     next_round(&mut cluster, leader);
     cluster.disconnect(&FLOWS, &SETS);
     assert_eq!(cluster.ask("read k"), "open ab", "no read shows a reservation");
@@ -126,7 +128,7 @@ fn promote_what_was_refused(holder: NodeId) -> String {
     let mut cluster = with_a_refused_reservation(holder);
     cluster.cut_links.retain(|&link| link != (GATE, holder) && link != (holder, holder));
     cluster.disconnect(&[GATE], &Vec::from_iter(SETS.into_iter().filter(|&node| node != holder)));
-    assert_eq!(cluster.ask("add k x,y,z"), "504");
+    assert_eq!(cluster.ask_checked("add k x,y,z"), "504");
     // Its requests arrive before any repair could.
     let requests = Vec::from_iter(cluster.lost.extract_if(.., |it| it.0 == holder && SETS.contains(&it.1)));
     cluster.cut_links.clear();
@@ -148,7 +150,7 @@ fn a_reservation_that_was_refused_lets_no_other_merge_in() {
     let mut cluster = with_a_refused_reservation(SETS[0]);
     cluster.cut_links.clear();
     assert_all_have(&mut cluster, "k", "open abc");
-    assert_eq!(["add k paid", "pay k 2", "read k"].map(|it| cluster.ask(it)), ["Full", "Full", "open abc"]);
+    assert_eq!(["add k paid", "pay k 2", "read k"].map(|it| cluster.ask_checked(it)), ["Full", "Full", "open abc"]);
 }
 
 #[test]
@@ -156,9 +158,9 @@ fn an_add_is_told_full_although_a_replica_that_waits_for_its_reservation_cannot_
     for holder in SETS {
         let mut cluster = with_a_refused_reservation(holder);
         cluster.cut_links.retain(|&(from, to)| from != GATE && to != GATE);
-        assert_eq!(cluster.ask("add j a"), "Done");
+        assert_eq!(cluster.ask_checked("add j a"), "Done");
         cluster.wait(200 * MILLISECOND);
-        assert_eq!(cluster.ask("add k x,y,z"), "Full");
+        assert_eq!(cluster.ask_checked("add k x,y,z"), "Full");
     }
 }
 
@@ -169,7 +171,7 @@ fn a_forced_recovery_voids_the_reservations() {
         if is_promoting {
             cluster.cut_links.retain(|&link| link != (GATE, holder) && link != (holder, holder));
             cluster.disconnect(&[holder], &[GATE]);
-            assert_eq!(cluster.ask("add k x,y,z"), "504");
+            assert_eq!(cluster.ask_checked("add k x,y,z"), "504");
         }
         lost.into_iter().for_each(|node| _ = mount(&mut cluster, node, Volume::default()));
         cluster.cut_links.clear();

@@ -122,7 +122,7 @@ fn a_replica_that_missed_the_commit_of_a_seal_is_not_thawed() {
     cluster.stuck = Some("kept");
     cluster.send("buy kept 1");
     cluster.wait(3 * SECOND);
-    let add = cluster.send("add kept x");
+    let add = cluster.send_checked("add kept x");
     cluster.drain();
 
     cluster.cut_links.retain(|(from, _)| !FLOWS.contains(from));

@@ -9,7 +9,7 @@ fn roll_back(before_it_starts: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::new();
     let (data, anchor) = (cluster.data(SETS[0]), cluster.anchors[&SETS[0]]);
     cluster.kill(SETS[2]);
-    assert_eq!(cluster.ask("add k a"), "Done");
+    assert_eq!(cluster.ask_checked("add k a"), "Done");
     cluster.wait(SECOND);
     cluster.kill(SETS[0]);
     before_it_starts(&mut cluster);
@@ -90,7 +90,7 @@ fn an_observer_keeps_its_evidence_while_the_replica_writes_past_it() {
 #[track_caller]
 fn assert_exposed_after_writing(mut cluster: Cluster) {
     let incarnation = cluster.anchors[&SETS[0]].incarnation;
-    (0..20).for_each(|n| assert_eq!(cluster.ask(&format!("add j{n} a")), "Done"));
+    (0..20).for_each(|n| assert_eq!(cluster.ask_checked(&format!("add j{n} a")), "Done"));
     cluster.wait(SECOND);
     cluster.cut_links.clear();
     cluster.wait(SECOND);
@@ -101,7 +101,7 @@ fn assert_exposed_after_writing(mut cluster: Cluster) {
 fn roll_back_with_memory() -> Cluster {
     let (mut earlier, mut cluster) = (Cluster::new(), Cluster::new());
     cluster.cut_off.insert(SETS[2]);
-    assert_eq!(cluster.ask("add k a"), "Done");
+    assert_eq!(cluster.ask_checked("add k a"), "Done");
     cluster.wait(SECOND);
     cluster.swap(SETS[0], earlier.swap(SETS[0], None));
     cluster.put_data(SETS[0], earlier.data(SETS[0]));

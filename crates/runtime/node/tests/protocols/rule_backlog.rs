@@ -2,8 +2,8 @@
 
 use becalm_node::{SECOND, Tuning};
 
-use crate::cluster::{Cluster, SETS};
-use crate::deltas::{FACTS_SEEN, WATCHED_SETS};
+use crate::cluster::{Cluster, GATE, SETS};
+use crate::deltas::{FACTS_SEEN, GATEWAY_WITHOUT_A_LIMIT, WATCHED_SETS};
 
 const BUDGET: usize = 1 << 20;
 /// From each post follow this many writes, which take about 100 KB.
@@ -21,7 +21,8 @@ fn roomy(tuning: &mut Tuning) {
 /// A cluster whose replicas take writes but cannot reach each other, so that no pass of a rule can end.
 fn stalled(tune: fn(&mut Tuning)) -> Cluster {
     let mut cluster = Cluster::tuned(tune);
-    cluster.edited_sets = Some(&WATCHED_SETS);
+    (cluster.edited_sets, cluster.edited_gateway) = (Some(&WATCHED_SETS), Some(&GATEWAY_WITHOUT_A_LIMIT));
+    cluster.start(GATE);
     SETS.into_iter().for_each(|node| cluster.start(node));
     cluster.quiesce();
     cluster.disconnect(&SETS, &SETS);

@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, SETS};
-use crate::deltas::WATCHED_SETS;
+use crate::cluster::{Cluster, GATE, SETS};
+use crate::deltas::{GATEWAY_WITHOUT_A_LIMIT, WATCHED_SETS};
 
 thread_local! {
     static ROUNDS: Cell<usize> = const { Cell::new(0) };
@@ -60,7 +60,8 @@ fn small(tuning: &mut Tuning) {
 
 fn paired(tune: fn(&mut Tuning)) -> Cluster {
     let mut cluster = Cluster::tuned(tune);
-    cluster.edited_sets = Some(&PAIRED_SETS);
+    (cluster.edited_sets, cluster.edited_gateway) = (Some(&PAIRED_SETS), Some(&GATEWAY_WITHOUT_A_LIMIT));
+    cluster.start(GATE);
     restart(&mut cluster);
     cluster.quiesce();
     cluster

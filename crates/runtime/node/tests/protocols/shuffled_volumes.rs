@@ -47,7 +47,7 @@ impl Schedule {
         let key = self.below(self.keys);
         let others = Vec::from_iter(self.replicas.iter().copied().filter(|node| !reached.contains(node)));
         self.cluster.disconnect(&[GATE], &others);
-        let answer = self.cluster.ask(&format!("add k{key} {fact}"));
+        let answer = self.cluster.ask_checked(&format!("add k{key} {fact}"));
         if answer == "Done" && others.len() == self.replicas.len() / 2 {
             reached.iter().for_each(|&node| _ = self.acknowledged.entry(node).or_default().insert((key, fact)));
         }

@@ -153,7 +153,7 @@ fn a_volume_that_has_been_vetted_and_has_served_again_is_kept_whole() {
 fn a_frozen_key_does_not_acknowledge_a_fact_that_it_was_handed() {
     let [replica, holder, _] = SETS;
     let mut cluster = stocked(1);
-    assert_eq!(cluster.ask("add k a"), "Done");
+    assert_eq!(cluster.ask_checked("add k a"), "Done");
     store_only_at(&mut cluster, &[holder], &["add k x"]);
     cluster.disconnect(&[holder], &FLOWS);
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
@@ -162,7 +162,7 @@ fn a_frozen_key_does_not_acknowledge_a_fact_that_it_was_handed() {
     mount(&mut cluster, replica, Volume::default());
     cluster.cut_links.clear();
     cluster.run_until(|cluster| cluster.status(replica).ready);
-    assert_eq!(cluster.ask("add k x"), "504");
+    assert_eq!(cluster.ask_checked("add k x"), "504");
     cluster.answer_calls();
     assert_eq!(cluster.answer(buy), "sealed a");
 }
@@ -195,7 +195,7 @@ fn a_disk_that_is_replaced_during_the_handing_does_not_vouch_for_what_it_missed(
     for packets in 0..100 {
         let mut cluster = Cluster::with_shards(1, vec![vec![five.into()], vec![FLOWS.into()], vec![UNITS.into()]]);
         cluster.disconnect(&[GATE, replica, holder, replaced], &lackers);
-        keys.iter().for_each(|key| assert_eq!(cluster.ask(&format!("add {key} a")), "Done"));
+        keys.iter().for_each(|key| assert_eq!(cluster.ask_checked(&format!("add {key} a")), "Done"));
         let volume = mount(&mut cluster, replica, Volume::default());
         cluster.cut_links.retain(|link| link.0 != replica);
         await_admission(&mut cluster, replica);

@@ -1,6 +1,6 @@
 //! Whether the merges, reads and seals of each lattice key are ones that the single program could have given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::StateKind;
 
@@ -14,7 +14,8 @@ use crate::history::Moment;
 pub fn check(judge: &Judge, ledger: &Ledger, derivable: &Derivable) -> Result<(), Violation> {
     for state_key in ledger.lattices.keys() {
         let key = Key::new(judge, ledger, derivable, state_key);
-        key.reads().and_then(|()| key.seals()).map_err(|violation| violation.at(judge.name(state_key)))?;
+        let verdict = key.reads().and_then(|()| key.seals()).and_then(|()| key.stays_full());
+        verdict.map_err(|violation| violation.at(judge.name(state_key)))?;
     }
     Ok(())
 }
@@ -158,6 +159,31 @@ impl<'l> Key<'l> {
                 Sealing::Unavailable => {}
             }
         }
+        Ok(())
+    }
+
+    /// Merges that race may pass the limit. But each path must have come with some merge that fitted beside all that was
+    /// known when it began.
+    fn stays_full(&self) -> Result<(), Violation> {
+        if self.limit == usize::MAX {
+            return Ok(());
+        }
+        let mut known_from = BTreeMap::new();
+        for (span, path) in self.known.iter().flat_map(|(span, facts)| facts.0.keys().map(move |path| (span, path))) {
+            known_from.entry(path).and_modify(|from: &mut Moment| *from = span.ended.min(*from)).or_insert(span.ended);
+        }
+        let fits = |write: &&Write| {
+            let others = known_from
+                .iter()
+                .filter(|(path, from)| **from < write.span.began && !write.facts.0.contains_key(**path));
+            others.count() + write.facts.0.len() <= self.limit
+        };
+        let admitted = self.log.writes.iter().filter(fits);
+        let sources = admitted.map(|write| &write.facts).chain(self.derivable.iter().map(|(_, facts)| facts));
+        let justified = BTreeSet::from_iter(sources.flat_map(|facts| facts.0.keys()));
+        let intruder =
+            known_from.keys().find(|path| !justified.contains(**path)).map(|path| path.escape_ascii().to_string());
+        require!(intruder.is_none(), "a full key takes no new fact", "{intruder:?} got in, of {:?}", self.log.writes);
         Ok(())
     }
 

@@ -89,7 +89,7 @@ impl World<'_> {
             self.wait("a new gateway becomes ready", LIVENESS_TIMEOUT, |world| world.unready(world.nodes()))?;
             self.schedule_request(request, vec![self.now]);
             self.poll_after(10 * MILLISECOND)?;
-            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path)) {
+            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || *path == "counts left no room") {
                 disturbed.push(self.clients.attempts);
             }
         }

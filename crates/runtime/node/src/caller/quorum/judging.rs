@@ -9,7 +9,7 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, Phase, SealPayload, ToReplica};
 use crate::{Bytes, FactsRef, FencingToken, MILLISECOND, Micros, Outcome};
 
-/// How long a read waits for the rest of its majority, once one has answered, before it asks the other replicas.
+/// How long a read or a check waits for the rest of its majority, once one has answered, before it asks the other replicas.
 const HEDGE: Micros = 4 * MILLISECOND;
 
 impl Quorum {
@@ -48,6 +48,9 @@ impl Quorum {
             Stage::Fence { .. } | Stage::FenceRepair { .. } if enough => {
                 return SubRequestStatus::Done(Outcome::SealedValue(std::mem::take(&mut self.facts)));
             }
+            Stage::Read if enough && self.has_read_that_there_is_room(env) => {
+                return SubRequestStatus::Done(Outcome::Done);
+            }
             Stage::Read if enough && !majority(self.flagged) && !planted(Bug::ReadWithoutRepair) => {
                 covered("read repair");
                 env.counts.read_repairs += 1;
@@ -57,18 +60,14 @@ impl Quorum {
             Stage::Read | Stage::ReadRepair if enough => {
                 return SubRequestStatus::Done(Outcome::Facts(vec![std::mem::take(&mut self.facts)]));
             }
-            Stage::Check { .. } if majority(self.flagged) && self.must_reread() => self.reread(env, correlation_id),
-            Stage::Check { .. } if enough && self.flagged != 0 && !majority(self.flagged) && !self.has_reread => {
-                self.reread(env, correlation_id)
-            }
-            Stage::Check { .. } if enough => return self.end_check(env, correlation_id, majority(self.flagged)),
+            Stage::Check { .. } if enough => return self.judge_check(env, correlation_id),
             // A coordinator may be one of several for the same merge, so what to do at a size limit is left to the owner.
             Stage::Merge { .. } if matches!(self.merger, Some(Merger::Forwarder(_))) => {}
             Stage::Merge { forced: false } if self.is_full(replicas) && !self.stays_unknown() => {
                 if !self.must_reread() {
                     return SubRequestStatus::Done(Outcome::Full);
                 }
-                self.reread(env, correlation_id);
+                self.reread(env, correlation_id, u8::MAX);
             }
             Stage::Merge { forced: false }
                 if self.votes != 0 && (self.flagged != 0 || self.merger == Some(Merger::Holder)) =>
@@ -79,24 +78,6 @@ impl Quorum {
             _ => {}
         }
         self.wait(env, correlation_id)
-    }
-
-    /// Gives a check's outcome, or goes on to the merge that it came before.
-    pub(super) fn end_check(
-        &mut self,
-        env: &mut Env,
-        correlation_id: CorrelationId,
-        is_full: bool,
-    ) -> SubRequestStatus {
-        SubRequestStatus::Done(match self.merger {
-            None => Outcome::FullKeys(Vec::from_iter(is_full.then(|| self.key.clone()))),
-            Some(_) if is_full => Outcome::Full,
-            Some(_) => {
-                (self.stage, self.asked, self.has_reread) = (Stage::Merge { forced: false }, 0, false);
-                self.begin_round(env, correlation_id);
-                return SubRequestStatus::Waiting;
-            }
-        })
     }
 
     /// Acts on a majority's replies to a probe. What follows is a new round, in which its late replies do not count.
@@ -142,6 +123,9 @@ impl Quorum {
             // No majority can be had until some replica thaws, and says so.
             _ if replicas - self.frozen.count_ones() <= replicas / 2 => SubRequestStatus::Parked,
             Stage::Read | Stage::Sealed { .. } if self.asked.trailing_ones() < replicas => {
+                SubRequestStatus::RetryIn(HEDGE)
+            }
+            Stage::Check { .. } if self.asked.trailing_ones() < replicas && self.tally.awaited == 0 => {
                 SubRequestStatus::RetryIn(HEDGE)
             }
             _ => SubRequestStatus::Waiting,

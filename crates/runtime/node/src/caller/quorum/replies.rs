@@ -62,15 +62,17 @@ impl Quorum {
             | (FromReplica::Final(..), Stage::Probe(Probe { purpose: Purpose::Reopen | Purpose::EndDoubt, .. })) => {
                 return SubRequestStatus::Waiting;
             }
-            // The merge itself will find out what becomes of facts that a sealed or a frozen key is sent.
-            (FromReplica::Final(..), Stage::Check { .. }) => {
-                return self.end_check(env, correlation_id, false);
-            }
-            (FromReplica::Frozen(_), Stage::Check { waits_for_thaw: false }) => self.votes |= voter,
-            (FromReplica::Room(phase) | FromReplica::Full(phase, _), Stage::Check { .. }) => {
+            // A workflow's merge will find out for itself what becomes of facts that a sealed key is sent.
+            (FromReplica::Final(..), Stage::Check { .. }) if self.merger.is_none() => return self.end_check(false),
+            (FromReplica::Counted(phase, count), Stage::Check { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
-                self.flagged |= if let FromReplica::Full(..) = reply { voter } else { 0 };
+                self.tally.counts[from.replica_index] = count;
+            }
+            (FromReplica::Full(phase, _), Stage::Check { .. }) => {
+                self.learn_phase(phase);
+                self.votes |= voter;
+                self.flagged |= voter;
             }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
             (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),

@@ -109,7 +109,7 @@ impl Quorum {
             }
             // A promotion goes on once it has heard from the replica that has the reservations.
             Reserver::Replica => {}
-            _ if majority(self.flagged) && self.must_reread() => self.reread(env, correlation_id),
+            _ if majority(self.flagged) && self.must_reread() => self.reread(env, correlation_id, u8::MAX),
             _ if majority(self.flagged) && (self.facts.len() == 1 || self.is_full(replicas)) => {
                 covered("reservation refused");
                 return self.end_reservation(Reserved::Refused);

@@ -11,6 +11,8 @@
 //!
 //! The holder of one key's seal may be waiting for the facts of another. So a reservation that has to wait is *deferred*:
 //! it goes on beside the merges into the other keys. When some are decided, that is committed, and all of this begins again.
+//! Nor does the check of several keys wait for a frozen one. If that has no room, it is sent nothing, and the step learns
+//! beside the other merges whether it ends as sealed or as full.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,23 +32,13 @@ impl Workflow {
         self.state = State::Checking { step, rpc, merge: Box::new(merge) };
     }
 
-    /// The outcome of the pending step, given that of its RPC, which left out any keys that were found full.
-    pub(super) fn with_full_keys(&self, outcome: Outcome) -> Outcome {
-        match &self.obligations.pending {
-            Some((_, Intent::Op { full_keys, .. })) if !full_keys.is_empty() && outcome == Outcome::Done => {
-                Outcome::Full
-            }
-            _ => outcome,
-        }
-    }
-
-    /// Ends the step if no key has room, and otherwise journals the merge.
+    /// Ends the step if its one key has no room, and otherwise journals the merge.
     pub(super) fn checked(&mut self, cx: &mut Context, shared: &mut SchedulerState, outcome: Outcome) {
         let State::Checking { step, ref merge, .. } = self.state else {
             unreachable!("only a workflow that has asked is answered")
         };
         let full_keys = if let Outcome::FullKeys(keys) = outcome { keys } else { Vec::new() };
-        if matches!(&**merge, Op::Merge { writes, .. } if !writes.is_empty() && writes.len() == full_keys.len()) {
+        if matches!(&**merge, Op::Merge { writes, .. } if writes.len() == 1 && full_keys.len() == 1) {
             covered("merge found full with nothing sent");
             return self.end_step(cx, shared, Outcome::Full);
         }
@@ -60,16 +52,16 @@ impl Workflow {
         &self,
         env: &Env,
         table: TableId,
-        mut writes: Vec<(Bytes, Facts)>,
+        writes: Vec<(Bytes, Facts)>,
         full_keys: &[Bytes],
         is_inherited: bool,
     ) -> Work {
         let merger = if is_inherited { Merger::Inherited } else { Merger::Checked(self.wait.since) };
         let (has_one_key, full_keys) = (writes.len() == 1, BTreeSet::from_iter(full_keys));
-        writes.retain(|(key, _)| !full_keys.contains(key));
+        let (refused, writes): (Vec<_>, Vec<_>) = writes.into_iter().partition(|(key, _)| full_keys.contains(key));
         let skips_reserving = planted(Bug::NoReservation) || is_inherited && planted(Bug::InheritedMergeIsForced);
         if !env.has_limit(table) || writes.is_empty() || skips_reserving {
-            return Work::merge_for(env, merger, table, writes);
+            return Work::merge_for(env, merger, table, writes).beside_refused(env, table, refused);
         }
         let Some(reserved) = &self.obligations.reserved else {
             return Work::reserve(env, merger, table, writes, has_one_key);
@@ -80,11 +72,12 @@ impl Workflow {
             None => Reserved::Deferred { asked: asked(key) },
         };
         Work::claim(env, merger, table, writes.into_iter().map(|(key, facts)| (place(&key), key, facts)))
+            .beside_refused(env, table, refused)
     }
 
     /// Ends the step if no key has room, and otherwise journals which reservations have been decided.
     pub(super) fn reserved(&mut self, cx: &mut Context, shared: &mut SchedulerState, keys: Vec<(Bytes, Reserved)>) {
-        let Some((_, Intent::Op { op: Op::Merge { writes, .. }, full_keys, .. })) = &self.obligations.pending else {
+        let Some((_, Intent::Op { op: Op::Merge { writes, .. }, .. })) = &self.obligations.pending else {
             unreachable!("only a merge reserves")
         };
         let (mut granted, mut refused, mut deferred) = (Vec::new(), Vec::new(), BTreeMap::new());
@@ -102,7 +95,7 @@ impl Workflow {
             }
         }
         self.deferred = deferred;
-        if full_keys.len() + refused.len() == writes.len() {
+        if refused.len() == writes.len() {
             return self.end_step(cx, shared, Outcome::Full);
         }
         self.log(cx, shared, &encode(&JournalEntry::Reserved { granted: granted.clone(), refused: refused.clone() }));

@@ -15,7 +15,11 @@ impl Builder<'_> {
         }
         let busy = self.fault_phase.lasts;
         self.fault_phase.lasts += 3 * SECOND;
-        let from = if self.random.chance(0.5) { self.inherit_merges(busy / 2) } else { 0 };
+        let from = match self.random.below(3) {
+            0 => self.inherit_merges(busy / 2),
+            1 => self.find_room_together((busy / 2).min(SECOND)),
+            _ => 0,
+        };
         for shard in self.shards.clone() {
             if self.has_a_limit(shard) {
                 self.reach_one_at_a_time(shard, from, busy);
@@ -26,6 +30,20 @@ impl Builder<'_> {
             }
         }
         self.read_again(busy, 3 * SECOND);
+    }
+
+    /// Every merge that begins before the moment `told` hears then that its key has room, so that they all race.
+    fn find_room_together(&mut self, told: Micros) -> Micros {
+        let everyone = Vec::from_iter(0..self.scenario.machines as NodeId);
+        for shard in self.shards.clone().into_iter().filter(|&shard| self.has_a_limit(shard)).collect::<Vec<_>>() {
+            let replicas = self.scenario.layout.replicas(shard);
+            let from = Vec::from_iter(everyone.iter().copied().filter(|it| !replicas.contains(it)));
+            for &node in replicas {
+                let (victim, from, treatment) = (Victim::Node(node), from.clone(), Treatment::Hold);
+                self.add(0, told, FaultKind::Isolate { victim, from, outward: true, inward: false, treatment });
+            }
+        }
+        told + 50 * MILLISECOND
     }
 
     /// Workflows check for room in keys that no gateway can reach, and all hear at the moment `told` that there is some.
