@@ -1,7 +1,7 @@
 # Formats that outlast a release
 
 ## The problem
-At commit 6791b508 one number, `FORMAT`, covered all that nodes store and send, and a node refused a folder of any other. It had reached 18 within days, so a
+At commit 6791b508 one number, `FORMAT`, covered all that nodes store and send, and a node refused a folder of any other. It had reached 18, and a
 build refused the data of the build from the day before. Nothing could be changed for a user who had data.
 
 Reading the code showed three traps besides.
@@ -25,7 +25,7 @@ None of the others was built, so they have no numbers.
 ## The rules
 - `DISK` and `WIRE` are separate. Stored types are in `node/src/stored`, which names nothing above it, and `tidy.rs` keeps it so.
 - The identity stores the owner. The upgrade writes the new identity beside the old, syncs it, and renames it, before anything is logged. From then on 6791b508 refuses the folder.
-- **A new folder takes the owner that format 18 would have computed.** The first design drew it from the new identity. But a node whose disk is replaced keeps its anchor, and one whose
+- **A new folder takes the owner that format 18 would have computed.** The obvious choice is a digest of the new identity. But a node whose disk is replaced keeps its anchor, and one whose
   identity is damaged keeps its set-aside store, and both were written under the old owner. With another, the anchor would look blank and a backup would look damaged.
   When edits may change the fingerprint, a node that loses its folder after an edit will not know its anchor. That is safe, since it then waits as a blank one does.
 - Each batch begins with its format, and each checkpoint has it under a key of its own. That is one byte a batch. A list of positions in the identity would have cost nothing, but

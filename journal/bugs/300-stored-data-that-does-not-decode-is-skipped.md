@@ -10,4 +10,4 @@ A lattice's value was read as empty. So a later release that misread a suspended
 
 **Tests.** `crates/runtime/node/tests/protocols/undecodable.rs`.
 
-**What it cost.** A follower decodes seven more kinds of value, all of them written only for suspended workflows, large folds and seals. It was not measured.
+**What it cost.** A follower decodes nine more kinds of value. An ordinary checkout writes one of them, which is a single byte. It was not measured.
