@@ -159,7 +159,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 247 | [Numbers with a fraction were read through a float](247-numbers-read-through-a-float.md) | Fixed |
 | 248 | [Pipelined requests pass their deadline](248-pipelined-requests-pass-the-deadline.md) | **Partly open** |
 | 250 | [A second `resolve` that was refused was reported as accepted](250-refused-resolve-reported-as-accepted.md) | Fixed |
-| 251 | [After a change of leader, `status` said healthy although a call was stuck](251-healthy-after-a-change-of-leader.md) | **Partly open** |
+| 251 | [After a change of leader, `status` said healthy although a call was stuck](251-healthy-after-a-change-of-leader.md) | Fixed |
 | 252 | [Commands that ran at once failed, and blamed the `admin_key`](252-commands-use-up-challenges.md) | Fixed |
 | 253 | [A workflow whose fold awaits a missing version cannot be cancelled](253-pending-fold-cannot-be-cancelled.md) | **Open** |
 | 255 | [Long responses took replicas to many times their memory](255-long-responses-fill-memory.md) | Fixed |
@@ -204,3 +204,5 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 351 | [`resolve` overruled an attempt that a proxy had failed](351-resolve-overrules-an-attempt-behind-a-proxy.md) | Fixed |
 | 352 | [Stripe's current API would have refused every charge](352-charge-invalid-for-current-stripe.md) | Fixed |
 | 353 | [The manual said to look a payment up by a key that the provider had forgotten](353-runbook-asks-by-a-forgotten-key.md) | Fixed |
+| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | **Partly open** |
+| 338 | [After a forced recovery a refused fact appeared, at any later time](338-forgotten-reservation.md) | Fixed |

@@ -37,7 +37,9 @@ class Backups(Aftermath):
                 for node in map(c.nodes.get, bad):
                     shutil.rmtree(node.data)
                     Path(node.data + ".old").rename(node.data)
-                    Path(node.anchor + ".old").rename(node.anchor)
+                    # In place, as a disk is reverted. The node would see for itself that another file is a copy.
+                    Path(node.anchor).write_bytes(Path(node.anchor + ".old").read_bytes())
+                    Path(node.anchor + ".old").unlink()
                 c.unsure.update(bad)
                 c.revive(bad + behind + c.of("checkout"))
             await asyncio.sleep(4)

@@ -28,7 +28,7 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
     for ((writes, damages), incarnation) in incarnations.into_iter().take(5).chain([Default::default()]).zip(0..) {
         // A missing anchor is made blank, as by `becalm prepare`.
         fs::File::options().create(true).append(true).open(&anchor_path).unwrap();
-        let (mut anchors, found) = AnchorFile::open(&anchor_path, 7).unwrap();
+        let (mut anchors, found) = AnchorFile::open(&anchor_path, 7, None).unwrap();
         if let Some(found) = found {
             assert!(anchored.contains(&found.anchor));
             found.patch.apply(&folder).unwrap();

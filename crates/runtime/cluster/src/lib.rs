@@ -84,7 +84,7 @@ pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
-pub use storage::{LOCK_FILE, Storage};
+pub use storage::{ANCHOR_BYTES, LOCK_FILE, Storage};
 pub use usable::{Endpoint, token};
 
 /// The longest that a node drains for after SIGTERM. Clients have a third of it to send their last requests, which then

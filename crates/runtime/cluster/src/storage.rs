@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf, absolute};
 const MARKER_FILE: &str = "prepared";
 /// The file in a data folder that its node keeps locked while it runs.
 pub const LOCK_FILE: &str = "lock";
+/// The length of an anchor's file, without the note at its end of which file and disk it was written to.
+pub const ANCHOR_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Storage {
@@ -71,6 +73,15 @@ impl Storage {
             TryLockError::Error(error) => error,
         })?;
         File::options().write(true).truncate(true).open(&self.anchor)?.sync_all()
+    }
+
+    /// Makes the node believe its anchor at its next start, although that may be a copy. A missing one stays missing.
+    pub fn adopt_anchor(&self) -> io::Result<()> {
+        if !self.find()?.1 {
+            return Ok(());
+        }
+        let file = File::options().write(true).open(&self.anchor)?;
+        file.set_len(file.metadata()?.len().min(ANCHOR_BYTES))
     }
 
     /// Whether the data folder exists, and whether the anchor does.

@@ -7,14 +7,14 @@
 //! also remembers each replica's latest incarnation, and believes no earlier one.
 //!
 //! An observer with a disk logs those incarnations, and has the positions in its checkpoints, so that a power cut of the
-//! whole cluster does not make it forget. A stale position is still one that was reached, and raises no false alarm.
+//! whole cluster does not make it forget. It also logs its own peers' positions, with whatever else it writes. A stale position is still one that was reached, and raises no false alarm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::stored::LastSeen;
-use crate::{Incarnation, NodeId, Position};
+use crate::{Incarnation, MILLISECOND, Micros, NodeId, Position, Time};
 
 /// How far a replica's log is durable.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -27,12 +27,16 @@ pub struct LogProgress {
     pub position: Position,
 }
 
+/// The peers' positions are logged at most this often.
+const LOG_PEERS_EVERY: Micros = 100 * MILLISECOND;
+
 pub struct RollbackDetector {
     own: NodeId,
     /// The furthest log position seen from each node, by node id.
     seen: Vec<LastSeen>,
     /// The nodes whose latest incarnations have not been logged.
     unlogged: BTreeSet<NodeId>,
+    log_peers_at: Time,
 }
 
 impl LastSeen {
@@ -45,7 +49,12 @@ impl LastSeen {
 
 impl RollbackDetector {
     pub fn new(own: NodeId, nodes: usize) -> RollbackDetector {
-        RollbackDetector { own, seen: vec![LastSeen::default(); nodes], unlogged: BTreeSet::new() }
+        RollbackDetector {
+            own,
+            seen: vec![LastSeen::default(); nodes],
+            unlogged: BTreeSet::new(),
+            log_peers_at: Time::MIN,
+        }
     }
 
     /// Takes what the last checkpoint had. Only replicas are in it, and their ids never change.
@@ -58,6 +67,32 @@ impl RollbackDetector {
     pub fn replay(&mut self, node: NodeId, incarnation: Incarnation) {
         self.learn(node, incarnation);
         self.unlogged.remove(&node);
+    }
+
+    pub fn replay_seen(&mut self, node: NodeId, seen: LastSeen) {
+        if seen.incarnation >= self.seen[node as usize].incarnation {
+            self.seen[node as usize] = seen;
+        }
+    }
+
+    /// Whether it is time to log the peers' positions again, which the caller must then do.
+    pub fn take_turn_to_log_peers(&mut self, now: Time) -> bool {
+        let is_due = now >= self.log_peers_at;
+        if is_due {
+            self.log_peers_at = now + LOG_PEERS_EVERY;
+        }
+        is_due
+    }
+
+    /// Whether a majority of these replicas have had incarnations that are later than those in `baseline`, as after a forced
+    /// recovery. If so, those are the new baseline.
+    pub fn take_renewal(&self, replicas: &[NodeId], baseline: &mut BTreeMap<NodeId, Incarnation>) -> bool {
+        let known = replicas.iter().map(|&node| (node, self.last_seen(node).incarnation));
+        let is_new = |&(node, now): &(_, Incarnation)| now.is_real() && Some(&now) > baseline.get(&node);
+        let renewed = Vec::from_iter(known.filter(is_new));
+        let is_majority = 2 * renewed.len() > replicas.len();
+        baseline.extend(renewed.into_iter().filter(|_| is_majority));
+        is_majority
     }
 
     pub fn has_unlogged(&self) -> bool {

@@ -152,6 +152,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("POST", "/corrections") => reconcile::correct(now, node, body),
         ("GET", target) if let Some(id) = target.strip_prefix("/findings?of=") => reconcile::findings(node, id),
         ("POST", "/commit-takes") => reconcile::commit_takes(now, node, body),
+        ("POST", "/acknowledge-rollback") => acknowledge_rollback(node),
         ("POST", "/roll-call") => {
             node.into_iter().for_each(|node| node.call_the_roll(now));
             Response::json(200, &b"{}"[..])
@@ -219,6 +220,18 @@ fn confirm(node: Option<&Node>, body: &[u8]) -> Response<'static> {
         _ => return Response::problem(400, "invalid", "Send the body of a /resolve or a /cancel."),
     };
     Response::json(200, node.is_some_and(|node| node.confirms(workflow, &decision)).to_string().into_bytes())
+}
+
+fn acknowledge_rollback(node: Option<&mut Node>) -> Response<'static> {
+    if !node.is_none_or(Node::acknowledge_rollback) {
+        return Response::problem(
+            409,
+            "conflict",
+            "This replica still waits for its peers. Try again once it is ready.",
+        );
+    }
+    tracing::warn!("an operator acknowledged that this node may have served after a rollback");
+    Response::json(200, &b"{}"[..])
 }
 
 fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {

@@ -42,6 +42,7 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
     ("server/src/disk/format.rs", &["FORMAT_KEY", "untag"]),
     ("server/src/disk/identity.rs", &["first_owner", "with_checksum"]),
+    ("server/src/disk/origin.rs", &["encode"]),
     ("server/src/disk/segment.rs", &["path", "record", "checksum"]),
     ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
     ("server/src/peers/frame.rs", &["put"]),

@@ -1,5 +1,6 @@
 //! The `becalm` command. Each subcommand is a module with its `Args` and a `run`.
 
+mod acknowledge_rollback;
 mod build;
 mod cancel;
 mod certs;
@@ -82,6 +83,8 @@ enum Command {
     Reconcile(reconcile::Args),
     /// End the hold that follows a forced recovery, once you have reconciled
     Resume(resume::Args),
+    /// End a replica's report that it has served with data that was rolled back
+    AcknowledgeRollback(acknowledge_rollback::Args),
     /// Lay programs out in the standard way
     Fmt(fmt::Args),
     /// Serve an editor, on standard input and output
@@ -112,6 +115,7 @@ fn main() -> ExitCode {
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Reconcile(args) => reconcile::run(args),
         Command::Resume(args) => resume::run(args),
+        Command::AcknowledgeRollback(args) => acknowledge_rollback::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),
     };

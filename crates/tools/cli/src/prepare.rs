@@ -8,8 +8,8 @@ use std::path::PathBuf;
 
 #[derive(clap::Args)]
 #[command(
-    override_usage = "becalm prepare CLUSTER <--machine MACHINE|--node NODE> --dir DIR [--restored]\n       \
-                      becalm prepare --data DIR --anchor FILE [--restored]",
+    override_usage = "becalm prepare CLUSTER <--machine MACHINE|--node NODE> --dir DIR [--restored|--moved]\n       \
+                      becalm prepare --data DIR --anchor FILE [--restored|--moved]",
     after_help = "This is for a new machine or a replaced disk. Mount the volumes first: an unmounted volume looks like a \
                   new disk. What exists is left as it is, so it is safe to run again."
 )]
@@ -34,16 +34,27 @@ pub struct Args {
     // machine is restored. There is no gain to measure. See `journal/prepare-and-init.md`.
     #[arg(long)]
     restored: bool,
+    /// The anchors were copied here while their nodes were stopped, and those have not run since, so believe them
+    // This lets a majority of a shard move to new disks at once, with no forced recovery. It is off because a node cannot
+    // tell such a copy from a backup. Turn it on once, after a move. See `journal/bugs/337-machine-from-a-snapshot.md`.
+    #[arg(long, conflicts_with = "restored")]
+    moved: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     for storage in args.storages()? {
+        if args.moved {
+            storage.check()?;
+        }
         let made = storage.prepare()?;
         made.iter().for_each(|path| println!("{} is made, and blank", path.display()));
         let (data, anchor) = (storage.data.display(), storage.anchor.display());
         if args.restored {
             storage.erase_anchor().with_context(|| format!("cannot erase the anchor {anchor}"))?;
             println!("{anchor} is erased");
+        } else if args.moved {
+            storage.adopt_anchor().with_context(|| format!("cannot change the anchor {anchor}"))?;
+            println!("{anchor} will be believed at the node's next start");
         } else if made.is_empty() {
             println!("{data} and {anchor} were there already");
         }

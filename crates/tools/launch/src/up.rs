@@ -88,6 +88,8 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     }
     cluster.settings = settings.store(program, dir)?;
     Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
+    // The whole cluster is in this folder, so a copy of it has no replica that is older than the others.
+    cluster.nodes.iter().try_for_each(|node| Storage::under(dir, &node.name).adopt_anchor())?;
     let nodes = nodes::start(&group, &cluster, program, &binaries, dir)?;
     let mut running = Running { group, cluster, settings, nodes, stubs, stop };
     let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };

@@ -93,6 +93,15 @@ impl<'a> Admin<'a> {
         self.with_each(|node| if node.keeps_data() { tell(node) } else { Ok(()) })
     }
 
+    /// Ends a replica's report that it has served after a rollback. Returns whether it had one.
+    pub fn acknowledge_rollback(&self, node: &Node) -> Result<bool> {
+        let status = self.ask(node).with_context(|| format!("cannot ask `{}`", node.name))?;
+        if status.served_after_rollback {
+            self.tell(node, "/acknowledge-rollback", "")?;
+        }
+        Ok(status.served_after_rollback)
+    }
+
     fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
         let (nodes, next) = (&self.cluster.nodes, AtomicUsize::new(0));
         let work = || {

@@ -33,6 +33,11 @@ pub struct Status {
     pub held: Option<u64>,
     /// Whether this replica's role has a `once`.
     pub runs_workflows: bool,
+    /// Whether the replica was found to have been rolled back after it had served, and no operator has acknowledged that.
+    pub served_after_rollback: bool,
+    /// The keys with reservations from before some shard's forced recovery that have yet to become facts here; and one more
+    /// while the replica is still looking for such keys.
+    pub unpromoted_reservations: u64,
     /// How often the snapshots that this node is fetching have had to begin again, because they fell behind the writes.
     pub snapshot_restarts: u64,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
@@ -104,7 +109,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 19] {
+    pub fn problems(&self) -> [(&'static str, u64); 21] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -113,6 +118,8 @@ impl Status {
             ("data_missing", self.data_missing.into()),
             ("another_history", self.another_history.into()),
             ("held", self.held.is_some().into()),
+            ("served_after_rollback", self.served_after_rollback.into()),
+            ("unpromoted_reservations", self.unpromoted_reservations),
             ("snapshot_restarts", self.snapshot_restarts),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("unreachable_shards", self.unreachable_shards),

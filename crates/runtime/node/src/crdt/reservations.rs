@@ -51,6 +51,10 @@ impl Reservations {
         self.are_in_use.then(|| Meta::HasReservations.entry(&true))
     }
 
+    pub(super) fn are_in_use(&self) -> bool {
+        self.are_in_use
+    }
+
     /// Notes that the value under this stored key has changed.
     pub(super) fn changed(&mut self, key: &[u8]) {
         self.are_in_use |= self.are_stored_at(key);
@@ -69,6 +73,13 @@ impl Reservations {
         let mut stored = under_table(self.table, key);
         stored.extend(self.founding.to_be_bytes());
         stored
+    }
+
+    /// The key whose reservations are stored under this one, unless it has none or they are void.
+    pub(super) fn key_reserved_at(&self, disk: &Disk, stored: &[u8]) -> Option<Key> {
+        let (_, rest) = split(Space::Lattice, stored).filter(|(table, _)| *table == self.table)?;
+        let (table, name) = rest.strip_suffix(&self.founding.to_be_bytes())?.split_first_chunk()?;
+        Some(disk.keys.lattice(TableId::from_be_bytes(*table), name))
     }
 
     /// Begins to promote the reservations for which a request has just been told to wait.
@@ -173,6 +184,38 @@ impl Replica {
         }
     }
 
+    /// Whether these reservations can no longer change the key: it has them as facts, or is full or sealed. Until a promotion
+    /// has ended, its facts may be on too few replicas for every read to see them.
+    pub(super) fn is_settled(&mut self, disk: &mut Disk, key: &[u8], reserved: &Facts) -> bool {
+        let number = disk.keys.digest(key, &[0]);
+        self.large.write_back(&mut disk.cache, key);
+        let StoredValue { phase, facts, .. } = StoredValue::decode(disk.cache.get(key));
+        let is_full = self.limit_at(key).is_none_or(|limit| facts.iter().count() >= limit);
+        (phase == Phase::SEALED || is_full || facts.covers(reserved.view()))
+            && self.reservations.promotions.iter().all(|it| it.0 != number)
+    }
+
+    /// Promotes the key's reservations as soon as it is open and there is room. Returns false once `reserved` are settled.
+    pub(super) fn promote_unless_settled(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        caller: &mut Caller,
+        key: &[u8],
+        reserved: &Facts,
+    ) -> bool {
+        // This shard's own forced recovery may have voided them since they were found.
+        if self.is_settled(disk, key, reserved) || !self.reserved(disk, key).covers(reserved) {
+            return false;
+        }
+        // The other half is for the requests that wait.
+        if self.reservations.promotions.len() < MAX_PROMOTIONS / 2 {
+            self.note_in_the_way(disk, key);
+            self.reservations.promote(env, caller);
+        }
+        true
+    }
+
     /// Whether the key's facts and reservations have all of these values between them.
     fn holds(&mut self, disk: &mut Disk, key: &[u8], facts: FactsRef) -> bool {
         let reserved = self.reserved(disk, key);
@@ -180,7 +223,7 @@ impl Replica {
         StoredValue::decode(disk.cache.get(key)).facts.union(reserved.view()).view().covers(facts)
     }
 
-    fn reserved(&mut self, disk: &mut Disk, key: &[u8]) -> Facts {
+    pub(super) fn reserved(&mut self, disk: &mut Disk, key: &[u8]) -> Facts {
         let key = self.reservations.key_of(key);
         self.large.write_back(&mut disk.cache, &key);
         StoredValue::decode(disk.cache.get(&key)).facts.to_facts()

@@ -11,6 +11,7 @@
 //!
 //! `journal/starting.md` has the rules in full.
 
+mod exposure;
 mod founding;
 mod heartbeat;
 mod history;
@@ -28,6 +29,7 @@ use crate::env::Env;
 use crate::last_seen::{LastSeen, LogProgress};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::{Disk, Identity, Record, Stage};
+use crate::stored::record::Rollback;
 use crate::wire::{Founding, Header, MAX_REPLICAS};
 use crate::{Anchor, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
 
@@ -37,6 +39,7 @@ pub struct Lifecycle {
     /// The other replicas: their replica indexes and nodes.
     pub peers: Vec<(usize, NodeId)>,
     pub identity: Identity,
+    pub rollback: Rollback,
     startup_state: StartupState,
     /// Whether this process found an anchor that had ever been written, or has written one since.
     is_anchored: bool,
@@ -94,6 +97,7 @@ impl Lifecycle {
             replica_index,
             peers: env.replicas(shard).iter().copied().enumerate().filter(|peer| peer.0 != replica_index).collect(),
             identity,
+            rollback: Rollback::NoSign,
             startup_state: StartupState::Probation,
             is_anchored: anchor.is_some(),
             start: disk.position(),
@@ -189,6 +193,7 @@ impl Lifecycle {
         let known = self.known_to(header, is_peer);
         let has_ended = !self.is_waiting() && self.is_contradicted(disk, known, &header.last_seen);
         if has_ended {
+            self.note_exposure(env, disk);
             self.end_incarnation(disk);
         }
         if has_ended || self.offer().is_some_and(|offer| offer <= known) {
@@ -234,6 +239,7 @@ impl Lifecycle {
         (self.identity.incarnations[self.replica_index], self.identity.stage) = (offer, Stage::CatchingUp);
         (self.identity.delegated, self.identity.founding) = (Default::default(), founding);
         env.clocks.begin_incarnation(offer);
+        self.end_unchecked(disk);
         self.publish(env, disk);
     }
 

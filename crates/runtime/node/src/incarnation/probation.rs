@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Lifecycle, StartupState};
 use crate::env::Env;
 use crate::storage::Disk;
+use crate::stored::record::Rollback;
 use crate::wire::Message;
 use crate::{MILLISECOND, Micros, NodeId, SECOND, Time};
 
@@ -95,6 +96,9 @@ impl Lifecycle {
         if let Some(at) = silent.iter().position(|it| it.0 == witness).filter(|_| nonce == *asked) {
             silent.remove(at);
             *last_round = ROUNDS.max(round.saturating_add(ROUNDS_AFTER_AN_ANSWER));
+            if self.rollback == Rollback::Unchecked {
+                self.note_unheard_peers(disk);
+            }
             self.end_probation_if_due(env, disk);
         }
     }
@@ -113,6 +117,7 @@ impl Lifecycle {
     fn end_probation_if_due(&mut self, env: &Env, disk: &mut Disk) {
         if self.is_on_probation() && !self.witnesses.are_awaited() {
             self.become_trusted(env, disk);
+            self.note_unheard_peers(disk);
         }
     }
 

@@ -36,6 +36,11 @@ impl Node {
         self.storage_node.iter_mut().for_each(|storage_node| storage_node.call_the_roll(&self.env));
     }
 
+    /// Ends the report of [`Status::served_after_rollback`]. Returns false if the replica must catch up first.
+    pub fn acknowledge_rollback(&mut self) -> bool {
+        self.storage_node.as_mut().is_none_or(|storage_node| storage_node.acknowledge_rollback())
+    }
+
     /// Describes the node for operators and metrics. This takes some hundred microseconds.
     pub fn status(&self, now: Time) -> Status {
         let mut status =

@@ -6,6 +6,7 @@ use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Leader;
 use crate::storage::Record;
+use crate::stored::record::Rollback;
 use crate::wire::Header;
 use crate::{Status, Time};
 
@@ -48,6 +49,10 @@ impl StorageNode {
             self.disk.log(&Record::Nothing);
         }
         self.lifecycle.call_the_roll(env);
+    }
+
+    pub fn acknowledge_rollback(&mut self) -> bool {
+        self.lifecycle.acknowledge_rollback(&mut self.disk)
     }
 
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
@@ -95,6 +100,8 @@ impl StorageNode {
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
         status.held = env.held.filter(|_| !self.is_waiting());
         status.runs_workflows = self.program.has_workflows();
+        status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;
+        status.unpromoted_reservations = replica.promotion_sweep.outstanding();
         status.digest = replica.digest();
         status.quiescent &= self.is_ready()
             && self.disk.is_idle()

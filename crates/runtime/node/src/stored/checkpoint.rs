@@ -29,6 +29,9 @@ pub enum Meta {
     HasReservations,
     /// Whether the shard is held. Data that lacks this is not.
     Held,
+    Rollback,
+    /// A [`SavedSweep`] of the reservations. It is present only with [`Meta::HasReservations`].
+    PromotionSweep,
 }
 
 impl Meta {
@@ -41,6 +44,8 @@ impl Meta {
             Meta::LastSeen => 64,
             Meta::HasReservations => 65,
             Meta::Held => 66,
+            Meta::Rollback => 70,
+            Meta::PromotionSweep => 71,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]
@@ -51,7 +56,7 @@ impl Meta {
     }
 }
 
-/// How far the rules have been run again on every key. It is a part of [`Meta::RuleBacklog`].
+/// How far a pass over every key has got. That of the rules is a part of [`Meta::RuleBacklog`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct SavedSweep {
     /// The incarnation that each replica of a target was known to have, when its shard last made a sweep begin.

@@ -53,6 +53,17 @@ pub enum Name<'a> {
         founding: u64,
         to: u64,
     },
+    /// The group's [`Findings`], in its first partition.
+    Findings(#[serde(skip)] Partition),
+}
+
+/// What a leader has found for an operator, which its successor could not see in the group's own state.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// The first of the keys in doubt, each after the token that froze it.
+    pub keys_in_doubt: Vec<(WorkflowId, TableId, Bytes)>,
+    /// The groups whose audits for forgotten takes have not ended.
+    pub audited: Vec<GroupId>,
 }
 
 /// What is stored under [`Name::Answer`].
@@ -81,6 +92,7 @@ impl Name<'_> {
     pub const SEALED: u8 = 12;
     pub const STORED_HOLD: u8 = 13;
     pub const BARRED: u8 = 14;
+    pub const FINDINGS: u8 = 16;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -97,6 +109,7 @@ impl Name<'_> {
             | Name::Sealed(partition, _)
             | Name::StoredHold(partition, _)
             | Name::Barred(partition, _)
+            | Name::Findings(partition)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key::Hashes;
 use super::raft::{LogEnd, RaftEntry, RaftHardState, SnapshotMeta};
-use super::{ClockReadings, ClockState, Entries, Founding, Incarnations, PerGroup, Phase};
+use super::{ClockReadings, ClockState, Entries, Founding, Incarnations, LastSeen, PerGroup, Phase};
 use crate::{Bytes, FactsRef, Incarnation, NodeId, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
@@ -37,6 +37,20 @@ pub enum Record<'a> {
     },
     /// Whether the shard is held, under the founding that the identity has at the end of this batch.
     Held(bool),
+    /// How far a peer's log is known to have got. See [`crate::last_seen`].
+    Seen(NodeId, LastSeen),
+    Rollback(Rollback),
+}
+
+/// What a replica knows of having served with data that was rolled back.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rollback {
+    #[default]
+    NoSign,
+    /// It has served since a start, and some peer has yet to say what it remembers.
+    Unchecked,
+    /// It had served when a witness exposed it, and no operator has acknowledged that.
+    Exposed,
 }
 
 /// What a replica must remember of itself and its peers. See [`crate::incarnation`].

@@ -274,6 +274,12 @@ impl Cluster {
         self.nodes.get_mut(&node).unwrap().call_the_roll(now);
     }
 
+    pub fn acknowledge_rollback(&mut self, node: NodeId) -> bool {
+        let is_done = self.nodes.get_mut(&node).unwrap().acknowledge_rollback();
+        self.flush(node);
+        is_done
+    }
+
     pub fn dispensable_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.nodes[&node].dispensable_incarnation(self.clock(node))
     }

@@ -131,7 +131,6 @@ fn a_new_leader_never_seems_well_while_a_take_that_its_shard_forgot_is_held() {
 }
 
 #[test]
-#[should_panic(expected = "the new leader seems well")]
 fn a_new_leader_never_seems_well_while_a_take_whose_settlement_was_forgotten_is_held() {
     let mut cluster = stocked(1);
     cluster.stuck = Some("k");

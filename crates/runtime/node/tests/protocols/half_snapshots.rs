@@ -83,6 +83,20 @@ fn a_stored_lock_does_not_outlast_its_workflow() {
     });
 }
 
+/// Sends an order again. If that starts a workflow in place of a forgotten one, and no replica was intact, its call is
+/// left to an operator, who resolves it.
+fn repeat(cluster: &mut Cluster, number: usize) -> String {
+    let (order, leader) = (format!("order k{number} 1"), cluster.leader(FLOWS));
+    let started = cluster.figure(leader, "workflows");
+    let answer = cluster.ask(&order);
+    let is_readmitted = cluster.figure(leader, "workflows") > started;
+    let call = cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call).max_by_key(|it| it.workflow);
+    let Some(call) = call.filter(|it| is_readmitted && it.may_have_been_decided) else { return answer };
+    assert_eq!(answer, "504");
+    cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
+    cluster.ask(&order)
+}
+
 #[test]
 fn a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered() {
     let suspended_meanwhile = |cluster: &mut Cluster, founder| {
@@ -101,7 +115,7 @@ fn a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered() {
             for call in cluster.workflows(leader).into_iter().filter_map(|it| it.stuck_call) {
                 cluster.resolve_by_hand(leader, call.workflow, call.idempotency_key);
             }
-            (0..3).for_each(|n| assert_eq!(cluster.ask(&format!("order k{n} 1")), "open a", "after {packets} packets"));
+            (0..3).for_each(|n| assert_eq!(repeat(&mut cluster, n), "open a", "after {packets} packets"));
             assert_eq!(BTreeSet::from_iter(&cluster.calls).len(), 3, "a call was made under a new key");
         });
     }

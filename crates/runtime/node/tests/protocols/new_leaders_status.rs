@@ -42,7 +42,6 @@ fn a_new_leader_never_seems_well_while_a_suspended_workflow_has_errored() {
 }
 
 #[test]
-#[should_panic(expected = "the new leader seems well")]
 fn a_new_leader_never_seems_well_while_a_key_is_in_doubt() {
     let mut cluster = running(&DECLINES);
     cluster.stuck = Some("k");

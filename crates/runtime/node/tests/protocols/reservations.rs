@@ -21,7 +21,7 @@ pub fn next_round(cluster: &mut Cluster, leader: NodeId) {
 }
 
 /// Starts a workflow whose check has been answered, and gives its leader. That has not heard the answers yet.
-fn check_for_room(cluster: &mut Cluster) -> NodeId {
+pub fn check_for_room(cluster: &mut Cluster) -> NodeId {
     cluster.disconnect(&SETS, &FLOWS);
     cluster.send("pay k 1");
     cluster.wait(10 * MILLISECOND);

@@ -4,20 +4,24 @@
 //! An anchor must not be durable before its batches are, which seems to need two syncs, one after the other. But it
 //! can carry a copy of the log's last write. Then one sync does for both: if a power cut keeps the anchor and loses
 //! that write, the copy puts it back. An older data folder still falls short of the anchor, as it should.
+//!
+//! After the two copies comes the file's [`Origin`]. A file that has none is believed, and is given one.
 
 use std::fs;
 use std::io;
 use std::path::Path;
 
+use becalm_cluster::ANCHOR_BYTES;
 use becalm_node::{Anchor, Incarnation, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents};
 use super::log::Log;
+use super::origin::Origin;
 use super::segment::{Patch, Segment};
 
-const COPY_BYTES: usize = 128 << 10;
+const COPY_BYTES: usize = ANCHOR_BYTES as usize / 2;
 /// The length of a copy's header, which is a checksum and then eight numbers.
 const HEADER: usize = 9 * 8;
 
@@ -26,6 +30,8 @@ pub struct AnchorFile {
     /// Identifies this node. It seeds the checksum, so that another node's anchor fails the check.
     owner: u64,
     writes: u64,
+    /// The origin that the file has yet to be given.
+    unwritten: Option<Origin>,
 }
 
 pub struct Found {
@@ -47,14 +53,23 @@ impl Found {
 }
 
 impl AnchorFile {
-    /// Opens a file that must exist. It holds no anchor if it is blank, damaged or another node's, and is then
-    /// left as it is until the first commit.
-    pub fn open(path: &Path, owner: u64) -> io::Result<(AnchorFile, Option<Found>)> {
+    /// Opens a file that must exist. It holds no anchor if it is blank, damaged or another node's, or if it was written
+    /// elsewhere than `here`. It is then left as it is until the first commit.
+    pub fn open(path: &Path, owner: u64, here: Option<Origin>) -> io::Result<(AnchorFile, Option<Found>)> {
         let mut bytes = fs::read(path)?;
-        bytes.truncate(2 * COPY_BYTES);
-        let found = bytes.chunks(COPY_BYTES).filter_map(|copy| decode(copy, owner)).max_by_key(|found| found.writes);
+        let origin = Origin::decode(&bytes.split_off(bytes.len().min(2 * COPY_BYTES)));
+        let is_copy = origin.zip(here).is_some_and(|(origin, here)| origin.differs_from(&here));
+        let mut found = bytes.chunks(COPY_BYTES).filter_map(|copy| decode(copy, owner)).max_by_key(|it| it.writes);
+        if found.take_if(|_| is_copy).is_some() {
+            tracing::warn!(
+                "the anchor {} is a copy, as from a backup, so it counts as blank; only if it and the data were moved \
+                 while the node was stopped, and it has not run elsewhere since, run `becalm prepare --moved`",
+                path.display()
+            );
+        }
+        let unwritten = here.filter(|_| origin.is_none() || is_copy);
         let writes = found.as_ref().map_or(0, |found| found.writes);
-        let mut anchors = AnchorFile { file: BlockFile::open(path)?, owner, writes };
+        let mut anchors = AnchorFile { file: BlockFile::open(path)?, owner, writes, unwritten };
         make_private(path)?;
         if found.is_some() {
             anchors.fill(&bytes)?;
@@ -66,7 +81,14 @@ impl AnchorFile {
     /// Writes the whole file, which leaves no holes. Filling one would need a sync of this file's own.
     fn fill(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.file.write(0, &[bytes], 2 * COPY_BYTES as u64)?;
-        self.file.sync()
+        self.file.sync()?;
+        // A copied anchor has been erased by now, so no crash can leave it with this origin.
+        if let Some(origin) = self.unwritten {
+            self.file.write(ANCHOR_BYTES, &[&origin.encode()], 0)?;
+            self.file.sync()?;
+            self.unwritten = None;
+        }
+        Ok(())
     }
 
     /// Makes durable what has been appended to `log`, and with it `anchor`. That takes one sync if the log's sync also
@@ -138,7 +160,7 @@ mod tests {
     fn the_anchor_is_found_after_a_commit_that_only_just_fits_its_half_of_the_file_or_does_not() {
         let folder = tempfile::tempdir().unwrap();
         fs::write(folder.path().join("anchor"), "").unwrap();
-        let open = || AnchorFile::open(&folder.path().join("anchor"), 1).unwrap();
+        let open = || AnchorFile::open(&folder.path().join("anchor"), 1, None).unwrap();
         let mut log = Log::recover(&folder.path().join("log"), Mark::origin(1), 64 << 20).unwrap();
         // The first commit begins the segment. The log adds a few bytes to each batch, so the rest start well short.
         for (size, position) in [1].into_iter().chain(COPY_BYTES - HEADER - 32..=COPY_BYTES).zip(1..) {

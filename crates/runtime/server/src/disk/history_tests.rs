@@ -249,6 +249,40 @@ fn anchors_that_were_swapped_can_be_swapped_back() {
     }
 }
 
+/// Puts a copy of the anchor in its place, as the restoring of a backup does.
+fn replace_anchor_by_a_copy(machine: &Machine) {
+    fs::copy(&machine.1.storage.anchor, machine.path("copy")).unwrap();
+    fs::rename(machine.path("copy"), &machine.1.storage.anchor).unwrap();
+}
+
+#[test]
+fn a_copied_anchor_counts_as_blank_until_it_is_written_again_or_adopted() {
+    let mut machine = Machine::new("a");
+    machine.1.detects_copies = true;
+    machine.run(|node| _ = node.commit(3, 10));
+    assert!(machine.is_trusted());
+    replace_anchor_by_a_copy(&machine);
+    assert_eq!([(); 2].map(|()| machine.is_trusted()), [false; 2]);
+    machine.1.storage.adopt_anchor().unwrap();
+    assert!(machine.is_trusted());
+
+    replace_anchor_by_a_copy(&machine);
+    assert!(!machine.is_trusted(), "adoption serves for one move");
+    machine.run(|node| _ = node.commit(1, 10));
+    assert!(machine.is_trusted());
+}
+
+#[test]
+fn an_anchor_from_before_origins_is_believed_wherever_it_is_and_is_then_given_one() {
+    let mut machine = Machine::new("a");
+    machine.run(|node| _ = node.commit(3, 10));
+    machine.1.detects_copies = true;
+    for is_trusted in [true, false] {
+        replace_anchor_by_a_copy(&machine);
+        assert_eq!(machine.is_trusted(), is_trusted);
+    }
+}
+
 /// Otherwise its owner would find the older of its two copies, and take that for its anchor.
 #[test]
 fn the_first_write_to_anothers_anchor_erases_all_of_it() {

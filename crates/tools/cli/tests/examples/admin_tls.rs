@@ -87,3 +87,13 @@ fn the_files_for_prometheus_get_the_metrics_and_tls_alone_does_not() {
     assert!(scrape(&fs::read_to_string(file("token")).unwrap()).contains("becalm_ready 1"));
     assert!(scrape("guess").contains("unauthorized"));
 }
+
+#[test]
+fn a_node_that_offers_no_tls_is_not_asked_in_the_clear_and_the_cause_is_named() {
+    let fleet = Fleet::plan();
+    let file = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    fs::write(fleet.path("plain.toml"), file.replace("tls = \"certificates\"\n", "")).unwrap();
+    fleet.prepare(1);
+    assert!(fleet.start_from("plain.toml", 1).status.success());
+    wait_for(|| fleet.status()["nodes"][0]["error"].as_str().filter(|it| it.contains("does not speak TLS")).map(drop));
+}

@@ -130,6 +130,85 @@ fn a_replaced_machine_does_not_count_as_one_that_has_its_data() {
     assert_nothing_was_lost(&fleet);
 }
 
+fn copy(fleet: &Fleet, from: &str, to: &str) {
+    assert!(
+        std::process::Command::new("cp").arg("-a").args([from, to]).current_dir(&fleet.dir).status().unwrap().success()
+    );
+}
+
+#[test]
+fn a_machine_that_is_restored_from_a_backup_with_its_anchor_waits_for_the_peer_that_knows_better() {
+    let fleet = Fleet::running();
+    send(&fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
+    fleet.stop(1);
+    copy(&fleet, "m1", "backup");
+    fleet.start_all();
+    fleet.await_health();
+    fleet.stop(3);
+    note(&fleet, 1);
+    assert!(draw(&fleet, 1));
+    [1, 2].into_iter().for_each(|machine| fleet.stop(machine));
+    fs::remove_dir_all(fleet.path("m1")).unwrap();
+    copy(&fleet, "backup", "m1");
+
+    [1, 3].into_iter().for_each(|machine| fleet.start_prepared(machine));
+    wait_for(|| (fleet.status()["nodes"][2]["state"] != "down").then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(matches!(fleet.client(3).attempt(NOTES).0, 503 | 504), "the backup was believed");
+    assert!(fleet.log(1, "desk").contains("is a copy"));
+    fleet.start_all();
+    assert_nothing_was_lost(&fleet);
+}
+
+#[test]
+fn a_disk_that_is_reverted_in_place_and_serves_is_reported_when_its_witness_returns() {
+    let fleet = Fleet::running();
+    fleet.stop(1);
+    copy(&fleet, "m1", "snapshot");
+    fleet.start_all();
+    fleet.await_health();
+    fleet.stop(3);
+    for number in 1..=100 {
+        note(&fleet, number);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    [1, 2].into_iter().for_each(|machine| fleet.stop(machine));
+    fs::remove_dir_all(fleet.path("m1/data")).unwrap();
+    copy(&fleet, "snapshot/data", "m1/data");
+    fs::copy(fleet.path("snapshot/anchors/desk-1"), fleet.path("m1/anchors/desk-1")).unwrap();
+    [1, 3].into_iter().for_each(|machine| fleet.start_prepared(machine));
+    assert_eq!(fleet.client(3).ok(NOTES), json!([]), "nobody can know better yet");
+
+    fleet.start_all();
+    fleet.ok("status . --ready --wait 60");
+    assert_eq!(send(&fleet, NOTES).as_array().unwrap().len(), 100);
+    fleet.stop(1);
+    fleet.start_all();
+    fleet.ok("status . --ready --wait 60");
+    assert!(fleet.fails("status .").contains("served with data that was rolled back"));
+    assert!(fleet.ok("acknowledge-rollback . desk-2").contains("does not report"));
+    assert!(fleet.ok("acknowledge-rollback . desk-1").contains("no longer reports"));
+    fleet.await_health();
+}
+
+#[test]
+fn a_whole_cluster_that_has_moved_to_new_disks_goes_on_when_it_is_told_so() {
+    let fleet = stopped_with_one_behind();
+    for machine in MACHINES {
+        fs::rename(fleet.path(&format!("m{machine}")), fleet.path(&format!("old{machine}"))).unwrap();
+        copy(&fleet, &format!("old{machine}"), &format!("m{machine}"));
+    }
+    fleet.start_all();
+    assert_stalls(&fleet);
+    assert!(fleet.fails("status .").contains("`--moved`"));
+    for machine in MACHINES {
+        fleet.stop(machine);
+        fleet.ok(&format!("prepare . --node desk-{machine} --dir m{machine} --moved"));
+    }
+    fleet.start_all();
+    assert_nothing_was_lost(&fleet);
+}
+
 /// Only the gateways run throughout, so only they know that the volumes are out of date.
 #[test]
 fn old_volumes_are_not_believed_after_each_replica_was_rebuilt_without_its_own() {

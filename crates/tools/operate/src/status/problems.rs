@@ -58,6 +58,15 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "It may have forgotten payments and sales. Reconcile it by the steps in docs/operations/recovery.md, beginning \
              with `becalm reconcile list`, and end with `becalm resume`.",
         ),
+        "served_after_rollback" => (
+            "A replica has served with data that was rolled back",
+            "It catches up by itself, but answers and seals since its restore may lack acknowledged writes. Check that period, \
+             as the manual says, and then run `becalm acknowledge-rollback CLUSTER NODE`.",
+        ),
+        "unpromoted_reservations" => (
+            "Facts of requests that a forced recovery may have forgotten have yet to appear",
+            "This passes by itself, once each of their keys is no longer frozen. `becalm workflows` lists what holds those.",
+        ),
         "snapshot_restarts" => (
             "A node that is catching up has had to begin again, because it fell behind the writes",
             "Give it a faster disk or link, or lessen the load. Its shard is a replica short until it has finished.",
@@ -145,6 +154,8 @@ mod tests {
             (Status { data_missing: true, ..well() }, "mount it"),
             (Status { another_history: true, ..well() }, "move its data folder away"),
             (Status { held: Some(7), ..well() }, "`becalm resume`"),
+            (Status { served_after_rollback: true, ..well() }, "acknowledge-rollback"),
+            (Status { unpromoted_reservations: 1, ..well() }, "no longer frozen"),
             (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),

@@ -15,6 +15,7 @@ const IF_DOWN: &str =
 const IF_BLANK: &str = "If they have had data, mount its volumes and start the nodes again.\n  \
                         If they are new, `becalm init` starts them empty.";
 const IF_SHORT: &str = "First mount any missing volume, or unmount an old one that hides newer data, and start that node again.\n  \
+                        If a node's log says that its anchor is a copy, see `becalm prepare --help` for `--moved`.\n  \
                         Only if the data is permanently gone, read the manual, and run \
                         `becalm force-recover CLUSTER NODE --accept-loss` with the one that has the most. That loses writes.";
 const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";

@@ -25,6 +25,8 @@ mod targets;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::large::LargeValues;
+pub(super) use spilled::next_look;
+
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::Holder;

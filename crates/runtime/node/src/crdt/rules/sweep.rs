@@ -16,7 +16,7 @@ use crate::storage::Disk;
 use crate::storage::key::Space;
 pub use crate::stored::SavedSweep;
 use crate::wire::Message;
-use crate::{Bytes, Incarnation, Micros, NodeId, Rule, SECOND, Shard, Time};
+use crate::{Bytes, Micros, NodeId, Rule, SECOND, Shard, Time};
 
 const PING_EVERY: Micros = SECOND;
 
@@ -72,12 +72,8 @@ impl Sweep {
 
 impl SavedSweep {
     fn review(&mut self, replicas: &[NodeId], disk: &Disk, observed: &RollbackDetector) {
-        let known = replicas.iter().map(|&node| (node, observed.last_seen(node).incarnation));
-        let is_new = |&(node, now): &(_, Incarnation)| now.is_real() && Some(&now) > self.baseline.get(&node);
-        let renewed = Vec::from_iter(known.filter(is_new));
-        if 2 * renewed.len() > replicas.len() {
+        if observed.take_renewal(replicas, &mut self.baseline) {
             covered("rules began a sweep");
-            self.baseline.extend(renewed);
             self.next_hash = Some(disk.keys.hashes().start);
         }
     }

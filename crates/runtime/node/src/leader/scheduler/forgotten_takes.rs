@@ -71,6 +71,13 @@ impl ForgottenTakes {
         self.audits.values().any(|audit| !audit.has_reported)
     }
 
+    /// The groups that are being audited, in order.
+    pub fn audited(&self) -> Vec<GroupId> {
+        let mut groups = Vec::from_iter(self.audits.values().map(|audit| audit.group));
+        groups.sort();
+        groups
+    }
+
     pub fn numbers(&self) -> impl Iterator<Item = u64> {
         self.audits.values().flat_map(|audit| audit.listed.keys().copied())
     }
@@ -118,7 +125,7 @@ impl Scheduler {
     }
 
     /// Begins an audit of the takes so far, whose numbers are all below its own. It replaces any other of that group.
-    fn audit(&mut self, group: GroupId) {
+    pub(super) fn audit(&mut self, group: GroupId) {
         let earlier = self.forgotten_takes.audits.extract_if(.., |_, audit| audit.group == group).last();
         let (found_before, listed) = earlier.map(|(_, it)| (it.found_before, it.listed)).unwrap_or_default();
         let audit = Audit {

@@ -20,7 +20,7 @@ use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WorkflowId, WorkflowSu
 pub struct Thaws {
     by_token: HashMap<WorkflowId, Fence>,
     keys: HashMap<(TableId, Bytes), ()>,
-    /// The keys in doubt, by the token that froze them. Nothing is stored, because every probe finds that again.
+    /// The keys in doubt, by the token that froze them. Only the first are stored, because every probe finds that again.
     pub in_doubt: BTreeMap<WorkflowId, (TableId, Bytes)>,
     /// The settlements that were to reopen a key in doubt. Each is over only when an operator has done so.
     pub awaiting_operator: Vec<((TableId, Bytes), Owner)>,
