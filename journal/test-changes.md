@@ -823,3 +823,13 @@ The tests of certificates took any report but `Called(1, None)` for success. A r
 
 Testers who had written none of it checked each change in this section, mostly by reading, and found each as strict as before or stricter. The three tests that plant `NobodyIsBehind` each failed when the code that it guards was broken.
 They noted three gaps. The simulator never breaks a call off, ignores `Abandon`, and cannot see a replica that is behind. And without the feature `sim`, `a_merge_that_was_told_full_does_not_land_on_…` may test nothing; `cargo test --workspace` has that feature.
+
+## The hold after a forced recovery
+A recovered shard is now [held](the-hold.md), so every test that forces a recovery must resume it.
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| The scripted `Cluster`, and the simulator's operator | They resume a held shard with nothing reconciled: the first at once, and the second at its next look. | No verdict changed, and the nodes get no help that they lacked before. |
+| The audit's `found_from`, and three places in `cli/tests/examples` | They check that `status` fails, and then resume with nothing reconciled. | Likewise. |
+| `a_key_is_paid_for_once_when_every_disk_…`, `a_request_is_paid_for_in_one_way_when_every_disk_…` | They were expected to fail. They now mark the key or bar the request, and resume. | The faults and the count of charges are the same. |
+| `verify/models/recovery.rs` | The operator bars what it refunds, and a repeat that is confirmed after a refund is a violation. | Every earlier mistake is still found, with an operator who may reconcile nothing. |

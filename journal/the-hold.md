@@ -27,6 +27,13 @@ Each of these is reasoned, and only the chosen one was built.
 - A call that only a deposed leader had logged counts as begun, and its confirmation passes if the key's shard has forgotten the release too. It is halted.
 - `resume` at first waited for gateways, which an operator may well have stopped, and for forgotten takes, whose units stay held anyway.
 - Waiting for every forgotten take can be a deadlock: its workflow may wait for a fold at the held shard, and a pending fold cannot be cancelled. `--open-takes-are-sold` is the way out.
+- The model first let the operator pass over a request that had an answer. It then found a second charge: an inherited workflow that had paid in what was forgotten released its key, and answered that it had not. So `bar` shows each answer, and the manual says to refund those.
+- With an operator who reconciles everything, the model no longer needed a workflow to confirm its seal before a call. That rule stays for what the operator misses, so the cases that keep the key's replicas let the operator resume at any time.
+
+## What was run
+- The model holds in 3.1 million states when the key's replicas survive, and in 5.1 million when one shard loses everything. It finds a second charge with no hold, with calls that begin while held, with a mark that spares holders, and with no mark; and an order with no money if a refund comes with no bar.
+- On real processes with three groups, eight clients bought from 120 units while Stock lost two disks, with eight payments open whose takes it forgot. `lower` refused until those had ended. The counter was then lowered from 120 to 88, and after `resume` exactly 120 were sold in all. That is one run.
+- Of 44 ways to save one file of payments, 33 gave the same rows and none other rows. Semicolons and tabs were refused, and are now read. The other nine, such as a title above the columns, are refused with their cause.
 
 ## What is left
 - Whatever the operator leaves out can happen again. No node can know.

@@ -49,7 +49,7 @@ pub enum Finding {
     Lowered {
         from: u64,
     },
-    /// The counter has no more than so many units already.
+    /// The counter keeps its units. It has no more than it should, or has been added to since the same correction was made.
     NotLowered {
         units: u64,
     },

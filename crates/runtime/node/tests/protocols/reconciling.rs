@@ -270,7 +270,7 @@ fn a_counter_is_lowered_once_for_each_line_and_only_while_it_is_held() {
     assert_eq!(reconcile(&mut cluster, lowering(5)), Finding::NotLowered { units: 2 });
     assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::Lowered { from: 2 });
     assert_eq!(cluster.ask("increment u late"), "Done");
-    assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::AlreadyDone);
+    assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::NotLowered { units: 1 });
     let held = holds(&cluster);
     resume(&mut cluster);
     assert_eq!(cluster.reconcile(GATE, &held, lowering(0)), Finding::NotHeld);

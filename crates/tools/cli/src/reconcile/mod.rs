@@ -158,10 +158,7 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::Done, Correction::Bar { .. }) => ("barred", "a repeat is answered with 500 `abandoned`".into()),
         (Finding::AlreadyDone, Correction::Bar { .. }) => ("barred", "it had been barred before".into()),
         (Finding::Done, _) => ("marked", "it will not be sealed again".into()),
-        (Finding::AlreadyDone, Correction::MarkSealed { .. }) => {
-            ("known", "it had been sealed or marked before".into())
-        }
-        (Finding::AlreadyDone, _) => ("unchanged", "this line had been carried out before".into()),
+        (Finding::AlreadyDone, _) => ("known", "it had been sealed or marked before".into()),
         (Finding::NothingForgotten | Finding::Forgotten, _) => {
             ("unchanged", "the shard that decides this was never recovered, so it has forgotten nothing".into())
         }
@@ -170,6 +167,9 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("running", format!("workflow {workflow} has made its call: let it end, and run this again"))
         }
         (Finding::Lowered { from }, _) => ("lowered", format!("it had {from}")),
+        (Finding::NotLowered { units }, Correction::Lower { to, .. }) if units > *to => {
+            ("grown", format!("it has {units}, since it has been added to after this line was carried out"))
+        }
         (Finding::NotLowered { units }, _) => ("unchanged", format!("it has {units}")),
         (Finding::TooManyHeld { held }, _) => {
             ("too_many_held", format!("workflows hold {held}, and nothing else is left: end some, and run this again"))

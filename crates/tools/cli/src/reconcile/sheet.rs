@@ -28,7 +28,14 @@ pub fn read(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Ro
 
 fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> {
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
-    let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text.as_bytes());
+    // Spreadsheets use semicolons or tabs in many countries.
+    let first_line = text.trim_start().lines().next().unwrap_or_default();
+    let delimiter = first_line.bytes().find(|byte| b",;\t".contains(byte));
+    let mut reader = csv::ReaderBuilder::new()
+        .delimiter(delimiter.unwrap_or(b','))
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(text.as_bytes());
     let records = reader.records().collect::<Result<Vec<_>, _>>()?;
     let mut records = records.iter().filter(|record| record.iter().any(|cell| !cell.trim().is_empty()));
     let header = records.next().context("it is empty")?;
@@ -38,7 +45,7 @@ fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> 
             (Some(at), None) => Ok(at),
             (Some(_), Some(_)) => bail!("it has two columns named `{name}`"),
             (None, _) => bail!(
-                "it has no column `{name}`. Its first line must name the columns, with commas between them, as in `{}`. \
+                "it has no column `{name}`. Its first line must name the columns, as in `{}`. \
                  That line is {:?}",
                 Vec::from_iter(columns.iter().map(|it| &*it.name)).join(","),
                 Vec::from_iter(header).join(",")
@@ -107,6 +114,8 @@ mod tests {
         assert_eq!(clean, [(2, "tea".into(), 3), (3, "a,b".into(), 0)]);
         let saved = [
             "\u{feff}sku,unsold\r\ntea,3\r\n\"a,b\",0\r\n\r\n,\r\n",
+            "sku;unsold\ntea;3\na,b;0\n",
+            "sku\tunsold\ntea\t3\na,b\t0\n",
             "sku,unsold\rtea,3\r\"a,b\",0",
             "Unsold ,note,SKU\n 3,,tea\n0,x,\"a,b\",\n",
         ];
@@ -117,7 +126,7 @@ mod tests {
     fn a_file_that_could_be_misread_is_refused_with_its_cause() {
         let cases = [
             ("tea,3\n", "no column `sku`"),
-            ("sku;unsold\ntea;3\n", "with commas between them"),
+            ("sku;unsold\ntea;1.000\n", "line 2 has \"1.000\""),
             ("sku,unsold\n\n\ntea,1,000\n", "line 4 has more cells"),
             ("sku,unsold\ntea,-1\n", "line 2 has \"-1\" for `unsold`"),
             ("sku,unsold\ntea\n", "it is empty"),

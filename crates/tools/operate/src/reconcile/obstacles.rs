@@ -99,7 +99,13 @@ impl Admin<'_> {
                 let (leader, count) = (leader.name.clone(), status.forgotten_takes.len());
                 all.extend((count > 0).then_some(Obstacle::ForgottenTakes { leader, count }));
             }
-            all.extend(self.uncounted_takes(&held)?);
+            // A recovered shard's founder hands its groups back just now, which spoils a listing.
+            all.extend(loop {
+                match self.uncounted_takes(&held) {
+                    Err(_) if Instant::now() < deadline => std::thread::sleep(BETWEEN_LOOKS),
+                    found => break found?,
+                }
+            });
         }
         Ok(Obstacles { held, all })
     }
@@ -124,9 +130,7 @@ impl Admin<'_> {
     /// A held shard gives no new take, so these only grow fewer.
     fn uncounted_takes(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
         let (leaders, mut takers) = (self.leaders(), BTreeMap::new());
-        if !leaders.leaderless.is_empty() {
-            return Ok(vec![Obstacle::NotReady]);
-        }
+        ensure!(leaders.leaderless.is_empty(), "{}", Obstacle::NotReady);
         // A list misses a workflow that is suspended between two of its pages.
         for (leader, groups) in leaders.nodes.iter().chain(&leaders.nodes) {
             let listed = self.workflows(leader, groups)?.into_values().filter(|it| !it.open_takes.is_empty());
