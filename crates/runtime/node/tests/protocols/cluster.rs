@@ -339,7 +339,7 @@ impl Cluster {
     }
 
     pub fn last_refusal(&self, node: NodeId, workflow: u64) -> Option<ResolveRefusal> {
-        self.nodes[&node].last_refusal(workflow)
+        self.nodes.get(&node)?.last_refusal(workflow)
     }
 
     pub fn confirms(&self, node: NodeId, workflow: u64, decision: &Decision) -> bool {
@@ -494,21 +494,6 @@ impl Cluster {
         }
     }
 
-    /// A `resolve` that is refused has halted its call, so the operator here gives it again after the quiet time.
-    pub fn input(&mut self, node: NodeId, input: Input) {
-        if let Input::Resolve { workflow, idempotency_key, status, body } = &input {
-            let (workflow, status) = (*workflow, *status);
-            let (idempotency_key, body) = (idempotency_key.clone(), body.clone());
-            self.input_once(node, Input::Resolve { workflow, idempotency_key, status, body });
-            let refusal = self.nodes.get(&node).and_then(|running| running.last_refusal(workflow));
-            if refusal != Some(ResolveRefusal::MayBeInFlight) {
-                return;
-            }
-            self.wait(QUIET_TIME + SECOND);
-        }
-        self.input_once(node, input)
-    }
-
     pub fn input_once(&mut self, node: NodeId, input: Input) {
         let now = self.clock(node);
         if let Some(running) = self.nodes.get_mut(&node) {
@@ -598,19 +583,6 @@ impl Cluster {
         let Some((anchor, last)) = batches.pop() else { return };
         self.disks[&node].0.borrow_mut().log.extend(batches.into_iter().map(|(anchor, it)| (anchor.position, it)));
         self.sync(node, anchor, last);
-    }
-
-    /// Halts every call of this leader's, and waits out the quiet time.
-    pub fn halt_calls(&mut self, leader: NodeId) {
-        for mut listed in self.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Call) {
-            let (workflow, idempotency_key) = (listed.workflow, listed.calls.pop().unwrap());
-            self.input(leader, Input::HaltCall { workflow, idempotency_key });
-        }
-        self.wait(QUIET_TIME + SECOND);
-    }
-
-    pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {
-        self.input(node, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
     }
 }
 

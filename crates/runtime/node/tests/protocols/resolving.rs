@@ -1,0 +1,35 @@
+//! How the tests' operator halts and resolves calls.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, QUIET_TIME};
+
+impl Cluster {
+    /// A `resolve` that is refused has halted its call, so the operator here gives it again after the quiet time.
+    pub fn input(&mut self, node: NodeId, input: Input) {
+        if let Input::Resolve { workflow, idempotency_key, status, body } = &input {
+            let (workflow, status) = (*workflow, *status);
+            let (idempotency_key, body) = (idempotency_key.clone(), body.clone());
+            self.input_once(node, Input::Resolve { workflow, idempotency_key, status, body });
+            let refusal = self.last_refusal(node, workflow);
+            if refusal != Some(ResolveRefusal::MayBeInFlight) {
+                return;
+            }
+            self.wait(QUIET_TIME + SECOND);
+        }
+        self.input_once(node, input)
+    }
+
+    /// Halts every call of this leader's, and waits out the quiet time.
+    pub fn halt_calls(&mut self, leader: NodeId) {
+        for mut listed in self.workflows(leader).into_iter().filter(|it| it.waits_for == WaitsFor::Call) {
+            let (workflow, idempotency_key) = (listed.workflow, listed.calls.pop().unwrap());
+            self.input(leader, Input::HaltCall { workflow, idempotency_key });
+        }
+        self.wait(QUIET_TIME + SECOND);
+    }
+
+    pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {
+        self.input(node, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
+    }
+}
