@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use becalm_cluster::{Cluster, Node, certificate_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
@@ -52,14 +52,7 @@ impl<'a> AdminPorts<'a> {
         let uri = format!("{scheme}://{}{target}", certificate_name(&node.name));
         let request = Request::builder().method(method).uri(uri).header("Host", endpoint(self.cluster, node));
         let request = authorization.into_iter().fold(request, |request, value| request.header("Authorization", value));
-        match self.agent.run(request.body(body)?) {
-            Err(ureq::Error::Io(error)) if is_not_tls(&error) => {
-                bail!(
-                    "it does not speak TLS: it runs release 0.1.0, or was started with a cluster file that has no `tls`"
-                )
-            }
-            outcome => Ok(outcome?),
-        }
+        Ok(self.agent.run(request.body(body)?)?)
     }
 }
 
@@ -69,10 +62,6 @@ impl Resolver for Endpoints {
         let uri = format!("http://{endpoint}").parse().map_err(|_| ureq::Error::BadUri(endpoint.clone()))?;
         DefaultResolver::default().resolve(&uri, config, timeout)
     }
-}
-
-fn is_not_tls(error: &std::io::Error) -> bool {
-    matches!(error.get_ref().and_then(|cause| cause.downcast_ref()), Some(rustls::Error::InvalidMessage(_)))
 }
 
 fn endpoint(cluster: &Cluster, node: &Node) -> String {

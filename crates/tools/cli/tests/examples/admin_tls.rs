@@ -95,5 +95,5 @@ fn a_node_that_offers_no_tls_is_not_asked_in_the_clear_and_the_cause_is_named() 
     fs::write(fleet.path("plain.toml"), file.replace("tls = \"certificates\"\n", "")).unwrap();
     fleet.prepare(1);
     assert!(fleet.start_from("plain.toml", 1).status.success());
-    wait_for(|| fleet.status()["nodes"][0]["error"].as_str().filter(|it| it.contains("does not speak TLS")).map(drop));
+    wait_for(|| fleet.status()["nodes"][0]["error"].as_str().filter(|it| it.contains("answers without TLS")).map(drop));
 }
