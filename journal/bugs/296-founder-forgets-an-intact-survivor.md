@@ -13,4 +13,4 @@ When the command was repeated, the survivor had stopped, and so no longer counte
 No fix has been tried, as it was found last. A survivor that is still stopped for this founder's earlier intent has missed nothing since, so the founder could go on counting it. A mistake there would bring back [bug 131](131-forced-recovery-forgets-a-resolve.md).
 
 ## Test
-`a_survivor_is_still_intact_when_its_founder_begins_again`, in `protocols/interrupted_recovery.rs`, is expected to fail. It scripts the schedule, since the seed stopped showing it when the checkpoints moved.
+`a_survivor_is_still_intact_when_its_founder_begins_again`, is expected to fail, both in `sim-tests/tests/examples.rs`, which has the seed, and in `protocols/interrupted_recovery.rs`, which scripts the schedule. The seed can stop showing it when checkpoints move.

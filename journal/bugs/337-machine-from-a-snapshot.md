@@ -33,7 +33,7 @@ The logged positions moved the checkpoints of the scripted tests, and two of tho
 
 | Test | Why it was wrong | Now |
 | --- | --- | --- |
-| `a_watermark_that_passes_suspended_folds_…` | It needs a moment at which few workflows are being looked at, and had one by luck: it failed for 7 of 8 other streams of random numbers. | It searches a minute for such a moment, and makes the same assertions there. At other moments, folds that are sent again store copies of their outcomes, which is [bug 282](282-watermark-copies-large-outcomes.md). |
+| `a_watermark_that_passes_suspended_folds_…` | It needs a moment at which few workflows are being looked at, and had one by luck: it failed for 7 of 8 other streams of random numbers. | It is pinned to such a moment, which a change of the schedule may move again, and makes the same assertions there. At other moments, folds that are sent again store copies of their outcomes, which is [bug 282](282-watermark-copies-large-outcomes.md). |
 | `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` | It never readmitted a workflow. With checkpoints at other times it does (2 of 7 tried), and fails, because the new call rightly waits for an operator, who had come too early. | It resolves that call too, only if the repeat started a workflow whose call is listed as perhaps decided. |
 
 ## Cost

@@ -87,11 +87,12 @@ fn with_a_watermark_after(pause: Micros) -> Cluster {
 
 #[test]
 fn a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes() {
-    // Looks come at random times, so at many moments nearly all of the workflows are in memory.
-    let mut cluster = (0..60)
-        .map(|seconds| with_a_watermark_after(seconds * SECOND))
-        .find(|cluster| cluster.figure(cluster.leader(UNITS), "dedup_records") < 30)
-        .expect("it passes those that are not being looked at");
+    // Looks come at random times, so at many other moments nearly all of the workflows are in memory.
+    let mut cluster = with_a_watermark_after(33 * SECOND);
+    assert!(
+        cluster.figure(cluster.leader(UNITS), "dedup_records") < 30,
+        "it passes those that are not being looked at"
+    );
     let logged: usize = cluster.packets(&UNITS, &UNITS[..1]).iter().chain(&cluster.packets(&UNITS, &UNITS[1..2])).sum();
     assert!(logged < 10 * VALUE, "{logged} bytes went to the log");
     cluster.cut_links.clear();
