@@ -113,7 +113,7 @@ class Cluster:
         self.states.append(self.state("calm"))
 
     def of(self, *roles):
-        return [name for name, node in self.nodes.items() if node.role in roles]
+        return [name for name, node in self.nodes.items() if set(node.role.split("+")) & set(roles)]
 
     def find_shards(self, role):
         """A replica that starts connects to every node, so the shards cannot be told from outside, and are taken from `status`."""

@@ -66,7 +66,7 @@ class Faults:
         self.bad_disks = self.columns()[0]
 
     def shards_of(self, roles=None):
-        return [shard for role in roles or self.cluster.shards for shard in self.cluster.shards[role]]
+        return list(dict.fromkeys(shard for role in roles or self.cluster.shards for shard in self.cluster.shards[role]))
 
     def columns(self, roles=None):
         shards = [self.rng.sample(shard, len(shard)) for shard in self.shards_of(roles)]

@@ -190,7 +190,7 @@ class World:
                 for node in state["down"] + state["unsure"] + sum(state["cuts"], [])}
 
     def untouched(self, role, start, end):
-        return not any(self.roles[node] == role for node in self.touched(start, end))
+        return not any(role in self.roles[node].split("+") for node in self.touched(start, end))
 
     def only_hubs_fail(self, start, end):
         """Whether one fault held all this time, and nothing but hubs had failed for a while before it."""

@@ -61,9 +61,11 @@ pub struct Package {
     pub files: Vec<(String, String)>,
     /// For each role and then the gateway: the path of the file with its `main`.
     pub mains: Vec<String>,
+    /// The same for the binary that has all roles, if there are several.
+    pub all_roles: Option<String>,
 }
 
-/// One binary for each role and one for the gateway. Each also carries its part of the `earlier` versions, which must
+/// One binary for each role, one for the gateway, and one for nodes that roles share. Each also carries its part of the `earlier` versions, which must
 /// have the same fingerprint: a role to run their workflows, and the gateway to serve one of them if it is told to.
 /// The gateway's code is in the library, because a role's node runs it too if it is a front.
 pub fn package(source: Source, earlier: &[Source]) -> Package {
@@ -84,11 +86,11 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
         files.push((format!("src/{name}"), format!("{:#}\n", openapi(source))));
     }
     let mains: Vec<_> = parts.iter().map(|part| format!("src/bin/{}.rs", part.name)).collect();
+    let documents = documents.iter().map(|name| format!("../{name}"));
+    let openapi = quote!(&[#(include_str!(#documents)),*]);
+    let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi) });
     for (Module { role, items, .. }, path) in parts.iter().zip(&mains) {
-        let documents = documents.iter().map(|name| format!("../{name}"));
-        let openapi = quote!(&[#(include_str!(#documents)),*]);
         let (header, gap) = (emitter.header(*role), emitter.printer.gap());
-        let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi) });
         let mut body = quote!(use shared::*; #items);
         if role.is_none() {
             files.push(("src/gateway.rs".to_owned(), emitter.printer.file(quote!(#header use crate::*; #items))));
@@ -98,7 +100,12 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
         }
         files.push((path.clone(), emitter.printer.file(quote!(#header #body #gap #main))));
     }
-    Package { files, mains }
+    let all_roles = (source.program.roles.len() > 1).then(|| "src/bin/all-roles.rs".to_owned());
+    if let Some(path) = &all_roles {
+        let items = emitter.all_roles();
+        files.push((path.clone(), emitter.printer.file(quote!(#items #main))));
+    }
+    Package { files, mains, all_roles }
 }
 
 /// The whole program as the contents of one module, for running all of its roles in one process.

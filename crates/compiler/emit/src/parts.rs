@@ -80,6 +80,31 @@ impl Emitter<'_> {
         }
     }
 
+    /// The items of a binary that has each role's own file as a module.
+    pub fn all_roles(&mut self) -> TokenStream {
+        let (header, gap, roles) = (self.preamble("All roles"), self.printer.gap(), &self.globals.roles);
+        let paths = roles.iter().map(|role| format!("{role}.rs"));
+        let program = |version: TokenStream, earlier: &[TokenStream]| {
+            quote! {
+                becalm_node::Program {
+                    schema: #version gateway::PROGRAM.schema,
+                    earlier: &[#(&#earlier),*],
+                    part: becalm_node::Part::AllRoles(&[#(#version #roles::PROGRAM.part),*]),
+                }
+            }
+        };
+        let earlier: Vec<_> = self.earlier.iter().map(|name| program(quote!(::shared::#name::), &[])).collect();
+        let program = program(quote!(), &earlier);
+        quote! {
+            #header
+            use ::shared::gateway;
+            #(#gap #[path = #paths] mod #roles;)*
+            #gap
+            static PROGRAM: becalm_node::Program = #program;
+            #gap
+        }
+    }
+
     /// The request's route, and its flow.
     fn handler(&mut self, Handler { request, body }: &Handler) -> (TokenStream, TokenStream) {
         let (in_path, others) = parameters(request);

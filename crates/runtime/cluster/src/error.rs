@@ -66,6 +66,18 @@ pub enum Error {
          would take two replicas of a shard"
     )]
     SharedMachine { machine: String, role: String, shards: usize },
+    #[error("`{tier}` cannot be a tier, since the program has no role `{role}`; its roles are {known}")]
+    NoSuchRoleInTier { tier: String, role: String, known: String },
+    #[error("the role `{role}` is in two tiers, `{first}` and `{second}`: all of its nodes must have the same roles")]
+    TwoTiers { role: String, first: String, second: String },
+    #[error("`{0}` cannot be a tier, since roles that share nodes must keep the same number of replicas")]
+    UnequalReplicas(String),
+    #[error(
+        "node `{0}` shares a gateway's or a hub's role with another: to let a replica serve clients, give it `http`"
+    )]
+    MixedTier(String),
+    #[error("the roles of `{0}` share their nodes, so they cannot have different numbers of them")]
+    TwoCounts(String),
     #[error("`through_hubs` or `serves` names the role `{0}`, which no node has")]
     NoSuchRoleForHubs(String),
     #[error("the program has no setting `{0}`")]

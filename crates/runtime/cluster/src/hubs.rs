@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use becalm_node::NodeId;
 
+use crate::tiers::roles_in;
 use crate::{Cluster, Node};
 
 /// A cluster needs hubs from this many nodes. In a smaller one, each node has few enough peers to fill its packets.
@@ -57,7 +58,8 @@ impl Cluster {
             pools.entry((zone(hub), node(hub).serves.as_deref().map(str::to_lowercase))).or_default().push(hub);
         }
         let pool_of = |leaf: NodeId| {
-            let dedicated = pools.get(&(zone(leaf), Some(node(leaf).role.to_lowercase())));
+            let dedicated =
+                roles_in(&node(leaf).role).find_map(|role| pools.get(&(zone(leaf), Some(role.to_lowercase()))));
             dedicated.or(pools.get(&(zone(leaf), None))).unwrap_or(&all)
         };
         let mut by_pool: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();

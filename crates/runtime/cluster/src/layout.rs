@@ -1,8 +1,9 @@
-//! Groups each role's nodes into shards.
+//! Groups each tier's nodes into shards.
 
-use becalm_node::{Layout, NodeId, PARTITIONS, Schema};
+use becalm_node::{Layout, NodeId, PARTITIONS, Schema, TierId};
 
-use crate::{Cluster, Error, GATEWAY, HUB};
+use crate::tiers::roles_in;
+use crate::{Cluster, Error, GATEWAY, HUB, Tier};
 
 impl Cluster {
     /// The number of Raft groups in each shard.
@@ -10,12 +11,13 @@ impl Cluster {
         self.groups.unwrap_or(1)
     }
 
-    /// The layout that nodes run with. A role with only lattices runs no Raft, so its shards are not split into groups.
+    /// The layout that nodes run with. A tier with only lattices runs no Raft, so its shards are not split into groups.
     pub fn layout_of(&self, schema: &Schema, seed: u64) -> Result<Layout, Error> {
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
-        let Layout { version, roles, nodes, .. } = self.layout(&roles)?;
-        let groups = |role| if schema.roles[role as usize].coordinated { self.groups() } else { 1 };
-        Ok(Layout::new(version, seed, roles, nodes, groups))
+        let layout = self.layout(&roles)?;
+        let groups = |tier| if schema.is_any_coordinated(layout.roles_in(tier)) { self.groups() } else { 1 };
+        Ok(Layout::new(layout.version, seed, layout.tiers.clone(), layout.nodes, groups)
+            .with_roles_in(layout.tier_of.clone()))
     }
 
     /// `roles` are the program's, in order: each one's name and number of replicas.
@@ -25,19 +27,27 @@ impl Cluster {
     ///
     /// This says which nodes are in each shard. To place keys, use [`Cluster::layout_of`].
     pub fn layout(&self, roles: &[(&str, usize)]) -> Result<Layout, Error> {
+        let tiers = Tier::all(roles, self.nodes.iter().map(|node| node.role.as_str()))?;
         let known = || roles.iter().map(|&(name, _)| name).chain([GATEWAY, HUB]);
         if let Some(node) = self.nodes.iter().find(|node| !known().any(|role| node.has_role(role))) {
             let known = known().collect::<Vec<_>>().join(", ");
             return Err(Error::UnknownRole { node: node.name.clone(), role: node.role.clone(), known });
         }
-        let roles = roles.iter().map(|&(role, replicas)| self.shards(role, replicas)).collect::<Result<_, _>>()?;
-        Ok(Layout::new(self.version, 0, roles, self.nodes.len(), |_| self.groups()))
+        let shards = tiers.iter().map(|tier| self.shards(tier)).collect::<Result<_, _>>()?;
+        let tier_of =
+            |role| tiers.iter().position(|tier| tier.has_role(role)).expect("every role has a tier") as TierId;
+        let layout = Layout::new(self.version, 0, shards, self.nodes.len(), |_| self.groups());
+        Ok(layout.with_roles_in(roles.iter().map(|&(role, _)| tier_of(role)).collect()))
     }
 
     /// Lines the nodes up by zone and machine, and deals them out like cards: a run of neighbours no longer than the
     /// number of shards never meets itself.
-    fn shards(&self, role: &str, replicas: usize) -> Result<Vec<Vec<NodeId>>, Error> {
-        let members = self.nodes.iter().zip(0..).filter(|(node, _)| node.has_role(role));
+    fn shards(&self, tier: &Tier) -> Result<Vec<Vec<NodeId>>, Error> {
+        let (role, replicas) = (tier.name.as_str(), tier.replicas);
+        let members = self.nodes.iter().zip(0..).filter(|(node, _)| tier.includes(&node.role));
+        if let Some((node, _)) = members.clone().find(|(node, _)| !roles_in(role).all(|role| node.has_role(role))) {
+            return Err(Error::TwoTiers { role: node.role.clone(), first: role.into(), second: node.role.clone() });
+        }
         let mut line: Vec<_> = members.map(|(node, id)| (&self.machine_of(node).zone, &node.machine, id)).collect();
         line.sort();
         if line.is_empty() || !line.len().is_multiple_of(replicas) {

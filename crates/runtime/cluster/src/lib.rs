@@ -28,14 +28,14 @@
 //!
 //! [[node]]
 //! name = "gateway-1"
-//! role = "gateway"            # or "hub", or a role of the program
+//! role = "gateway"            # or "hub", or a role of the program, or several: "store+ledger"
 //! machine = "m1"
 //! peer_port = 7000
 //! admin_port = 7001
 //! http = "0.0.0.0:8080"       # a gateway needs it; a node of a role that has it is a front
 //! ```
 //!
-//! Each node is the binary of its role, started as
+//! Each node is the binary of its role, or [`ALL_ROLES`] if it has several. It is started as
 //!
 //! ```text
 //! BINARY --cluster FILE --name NODE [--data DIR --anchor FILE] [--memory SIZE]
@@ -62,6 +62,7 @@ mod size;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod tiers;
 mod usable;
 mod validate;
 
@@ -85,6 +86,7 @@ pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
 pub use size::Size;
 pub use storage::{ANCHOR_BYTES, LOCK_FILE, Storage};
+pub use tiers::{ALL_ROLES, Tier, has_role, node_stem};
 pub use usable::{Endpoint, token};
 
 /// The longest that a node drains for after SIGTERM. Clients have a third of it to send their last requests, which then
@@ -185,7 +187,7 @@ pub struct Machine {
 #[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
-    /// [`GATEWAY`], [`HUB`] or a role of the program, in either case of letters.
+    /// [`GATEWAY`], [`HUB`] or a role of the program, in either case of letters; or the name of a [`Tier`].
     pub role: String,
     pub machine: String,
     pub peer_port: u16,
@@ -279,11 +281,14 @@ impl Node {
 
     /// The name of the binary that it runs.
     pub fn binary(&self) -> String {
-        binary_name(if self.is_hub() { GATEWAY } else { &self.role })
+        match tiers::roles_in(&self.role).count() {
+            1 => binary_name(if self.is_hub() { GATEWAY } else { self.role.trim() }),
+            _ => ALL_ROLES.into(),
+        }
     }
 
     pub fn has_role(&self, role: &str) -> bool {
-        self.role.eq_ignore_ascii_case(role)
+        tiers::has_role(&self.role, role)
     }
 }
 

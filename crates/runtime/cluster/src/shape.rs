@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::str::FromStr;
 
-use crate::Error;
+use crate::{Error, Tier};
 
 /// The Raft groups of each shard in a new cluster, unless `--groups` says otherwise.
 ///
@@ -40,16 +40,17 @@ impl Fronts {
         }
     }
 
-    /// Picks the fronts' roles out of the program's, in lower case.
-    pub fn among<'a>(&self, roles: impl Iterator<Item = &'a str>) -> Result<Vec<String>, Error> {
-        let roles: Vec<_> = roles.map(str::to_lowercase).collect();
+    /// The names of the tiers whose nodes are fronts.
+    pub fn among(&self, tiers: &[Tier]) -> Result<Vec<String>, Error> {
+        let names: Vec<_> = tiers.iter().map(|tier| tier.name.clone()).collect();
+        let tier_of = |role: &String| match tiers.iter().find(|tier| tier.includes(role)) {
+            Some(tier) => Ok(tier.name.clone()),
+            None => Err(Error::NoSuchRoleForFronts { role: role.clone(), known: names.join(", ") }),
+        };
         match self {
             Fronts::None => Ok(Vec::new()),
-            Fronts::All => Ok(roles),
-            Fronts::Of(named) => match named.iter().find(|role| !roles.contains(role)) {
-                Some(role) => Err(Error::NoSuchRoleForFronts { role: role.clone(), known: roles.join(", ") }),
-                None => Ok(named.clone()),
-            },
+            Fronts::All => Ok(names.clone()),
+            Fronts::Of(named) => named.iter().map(tier_of).collect(),
         }
     }
 }

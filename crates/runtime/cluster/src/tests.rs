@@ -45,8 +45,8 @@ fn a_file_survives_the_round_trip() {
 fn replicas_are_in_different_zones() {
     let cluster = cluster(&[("m1", "a"), ("m1", "a"), ("m2", "b"), ("m3", "c"), ("m4", "d"), ("m5", "b")]);
     let layout = cluster.layout(&[("Store", 3)]).unwrap();
-    assert_eq!(layout.roles[0].len(), 2);
-    for shard in &layout.roles[0] {
+    assert_eq!(layout.tiers[0].len(), 2);
+    for shard in &layout.tiers[0] {
         let zones: HashSet<_> = shard.iter().map(|&id| &cluster.machine_of(&cluster.nodes[id as usize]).zone).collect();
         assert_eq!(zones.len(), 3);
     }

@@ -13,6 +13,10 @@ impl Cluster {
             return Err(Error::GroupCount(self.groups()));
         }
 
+        if let Some(node) = self.nodes.iter().find(|node| crate::tiers::is_mixed(&node.role)) {
+            return Err(Error::MixedTier(node.name.clone()));
+        }
+
         let mut named = self.through_hubs.iter().flatten().chain(self.nodes.iter().flat_map(|node| &node.serves));
         if let Some(role) = named.find(|role| !self.nodes.iter().any(|node| node.has_role(role))) {
             return Err(Error::NoSuchRoleForHubs(role.clone()));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Endpoint, GATEWAY, Secrets};
+use becalm_cluster::{ALL_ROLES, Cluster, Endpoint, GATEWAY, Secrets};
 use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning, WIRE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -64,9 +64,16 @@ impl NodeSetup {
         let role = match program.part {
             Part::Gateway { .. } => GATEWAY,
             Part::Role { role, .. } => schema.roles[role as usize].name,
+            Part::AllRoles(_) => ALL_ROLES,
         };
         let fits = node.binary().eq_ignore_ascii_case(role);
-        ensure!(fits, "`{}` has the role `{}`, but this binary is for `{role}`", node.name, node.role);
+        ensure!(
+            fits,
+            "`{}` has the role `{}`, but this binary is for `{role}`: run `{}`",
+            node.name,
+            node.role,
+            node.binary()
+        );
 
         let secrets = cluster.load_secrets()?;
         let layout = Arc::new(cluster.layout_of(schema, secrets.hash_seed)?);
@@ -77,7 +84,7 @@ impl NodeSetup {
             cluster: cluster.name.clone(),
             layout_version: layout.version,
             groups: layout.shards().map(|shard| layout.groups(shard).count()).max().unwrap_or(1),
-            shards: xxh3_64(&serde_json::to_vec(&(&layout.roles, &layout.ranges))?),
+            shards: digest_of_shards(&layout),
             seed: secrets.seed_fingerprint(),
             ..ClusterIdentity::of_program(schema, &settings[0])
         };
@@ -162,7 +169,7 @@ impl NodeSetup {
     /// Only a role that has workflows makes calls.
     fn bare_addresses(&self, data: &Path) -> BTreeMap<String, Vec<String>> {
         let served = self.program.versions().nth(self.served).expect("it is carried");
-        if !matches!(served.part, Part::Role { workflows: [_, ..], .. }) {
+        if !served.has_workflows_at(&self.layout, self.id) {
             return BTreeMap::new();
         }
         let endpoints = Endpoint::all_of(served.schema, &self.settings[self.served]);
@@ -211,13 +218,23 @@ impl ClusterIdentity {
                 other.groups, self.groups
             )
         } else if other.shards != self.shards {
-            "has another layout: the cluster file's stateful nodes, their order or their zones differ".into()
+            "has another layout: the cluster file's stateful nodes, their roles, their order or their zones differ"
+                .into()
         } else if other.seed != self.seed {
             "places keys under another `hash_seed`: every machine needs the cluster's original file of secrets".into()
         } else {
             return None;
         })
     }
+}
+
+/// Data folders have this digest. Roles that have a tier each add nothing to it.
+fn digest_of_shards(layout: &Layout) -> u64 {
+    let mut bytes = serde_json::to_vec(&(&layout.tiers, &layout.ranges)).expect("plain data");
+    if layout.tiers.len() < layout.tier_of.len() {
+        bytes.extend(layout.tier_of.iter().flat_map(|tier| tier.to_le_bytes()));
+    }
+    xxh3_64(&bytes)
 }
 
 /// Each external call in flight needs memory, a file and a port.

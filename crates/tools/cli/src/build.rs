@@ -1,4 +1,4 @@
-//! `becalm build`: compiles a program to one binary for each role, and one for the gateway.
+//! `becalm build`: compiles a program to one binary for each role, one for the gateway, and one for all roles.
 
 use crate::load::{Loaded, load};
 use crate::{optimise, versions};

@@ -4,7 +4,7 @@ use crate::load::{Source, load};
 use crate::up::count;
 use crate::{https, settings, shape};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, DEFAULT_GROUPS, Secrets, SettingValue, Size};
+use becalm_cluster::{Cluster, DEFAULT_GROUPS, Secrets, SettingValue, Size, Tier};
 use becalm_ir::Program;
 use becalm_launch::{CLUSTER_FILE, Values};
 use becalm_operate::place::{Ports, parse_machines, place};
@@ -112,9 +112,12 @@ pub fn run(args: Args) -> Result<()> {
         nodes: Vec::new(),
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
+    let fewest = if args.shape.combine { Tier::fewest(&roles) } else { Vec::new() };
+    let tiers = Tier::all(&roles, args.nodes.iter().map(|(name, _)| name).chain(&fewest).map(String::as_str))?;
     place(
         &mut cluster,
         &roles,
+        &tiers,
         &args.nodes,
         args.shape.fronts.as_ref(),
         Ports { first: args.first_port, http: args.http_port },
@@ -166,7 +169,7 @@ fn print_places(cluster: &Cluster, roles: &[(&str, usize)]) -> Result<()> {
         let zones = replicas.iter().map(|&id| &cluster.machine_of(&cluster.nodes[id as usize]).zone);
         zones.collect::<HashSet<_>>().len() < replicas.len()
     };
-    match layout.roles.iter().flatten().filter(crowded).count() {
+    match layout.tiers.iter().flatten().filter(crowded).count() {
         0 => {}
         shards => eprintln!("warning: there are too few zones, so {shards} shards have two replicas in one"),
     }

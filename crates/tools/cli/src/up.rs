@@ -18,7 +18,7 @@ pub struct Args {
     https: https::Args,
     #[command(flatten)]
     settings: settings::Args,
-    /// The number of nodes of a role, of `gateway` or of `hub` [default: as before, or to suit the cores]
+    /// The number of nodes of a role, of roles that are to share them (`ROLE+ROLE`), of `gateway` or of `hub` [default: as before, or to suit the cores]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
     #[command(flatten)]
@@ -35,10 +35,21 @@ pub fn run(Args { build, listen, https, settings, nodes, shape, memory, quiet_se
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
-    let shape::Args { groups, fronts } = shape;
+    let shape::Args { combine, groups, fronts } = shape;
     let (dir, https) = (build.dir(&loaded), https.checked()?);
-    let options =
-        becalm_launch::Options { folder, dir, listen, https, settings, nodes, groups, fronts, memory, quiet_seconds };
+    let options = becalm_launch::Options {
+        folder,
+        dir,
+        listen,
+        https,
+        settings,
+        nodes,
+        groups,
+        fronts,
+        combine,
+        memory,
+        quiet_seconds,
+    };
     let earlier = build.earlier(&loaded)?;
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)

@@ -106,6 +106,7 @@ fn each_role_is_built_under_the_name_that_its_nodes_look_for() {
         becalm.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache")).current_dir(&dir);
         assert!(becalm.args(words.split(' ')).status().unwrap().success(), "becalm {words}");
     }
+    assert!(dir.path().join("bin").join(becalm_cluster::ALL_ROLES).exists());
     for node in becalm_cluster::Cluster::load(&dir.path().join("cluster.toml")).unwrap().nodes {
         assert!(dir.path().join("bin").join(node.binary()).exists(), "nothing was built for {}", node.name);
     }

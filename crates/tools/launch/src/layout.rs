@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node};
+use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Tier, node_stem};
 use becalm_ir::Program;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Options;
 
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 8080);
 /// Below the ports that systems lend to outgoing connections, so that a node can always take its own again.
@@ -17,23 +19,19 @@ const BLOCKS_TRIED: usize = 64;
 const CORES_PER_SHARD: usize = 16;
 const MAX_NODES: usize = 1_000;
 
-/// The nodes of each role, in lower case. Gateways and hubs come last, so that their numbers can change.
+/// The nodes of each tier, in lower case. Gateways and hubs come last, so that their numbers can change.
 pub struct Sizes {
     counts: Vec<(String, usize)>,
-    /// The roles whose nodes are fronts.
+    /// The tiers whose nodes are fronts.
     fronts: Vec<String>,
 }
 
 impl Sizes {
-    /// What was `asked` for; or else what there was `before`; or else what suits the cores that we may use.
-    pub fn choose(
-        program: &Program,
-        asked: &[(String, usize)],
-        fronts: Option<&Fronts>,
-        before: Option<&Cluster>,
-    ) -> Result<Sizes> {
+    /// What was asked for; or else what there was `before`; or else what suits the cores that we may use.
+    pub fn choose(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Sizes> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut asked: BTreeMap<_, _> = asked.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
+        let mut asked: BTreeMap<_, _> =
+            options.nodes.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
         let had = |role: &str| before.map(|cluster| cluster.nodes.iter().filter(|node| node.has_role(role)).count());
         // The cluster file is about to be written anew, and is the only record of how many nodes such a role has.
         let is_gone = |node: &&Node| node.keeps_data() && !program.roles.iter().any(|role| node.has_role(&role.name));
@@ -41,25 +39,26 @@ impl Sizes {
             let role = node.role.to_lowercase();
             bail!("this folder has the data of a program with the role `{role}`: undo the edit, or use another --dir");
         }
-        let mut sizes = Vec::new();
-        for role in &program.roles {
-            let (name, replicas) = (role.name.to_lowercase(), role.replicas);
-            ensure!(had(&name) != Some(0), "this folder has the data of a program without `{name}`: use another --dir");
-            let count = asked.remove(&name).or(had(&name)).unwrap_or(replicas * cores.div_ceil(CORES_PER_SHARD));
+        let (tiers, mut sizes) = (tiers(program, options, before)?, Vec::new());
+        for tier in &tiers {
+            let (name, replicas) = (tier.name.clone(), tier.replicas);
+            let had = before.map(|cluster| cluster.nodes.iter().filter(|node| tier.includes(&node.role)).count());
+            ensure!(had != Some(0), "this folder has the data of a program without `{name}`: use another --dir");
+            let count = tier.take_count(&mut asked)?.or(had).unwrap_or(replicas * cores.div_ceil(CORES_PER_SHARD));
             let whole_shards = count > 0 && count.is_multiple_of(replicas);
             ensure!(
                 whole_shards,
                 "`{name}` keeps {replicas} replicas, so give it {replicas}, {}, ... nodes",
                 2 * replicas
             );
-            if let Some(had) = had(&name).filter(|&had| had != count) {
+            if let Some(had) = had.filter(|&had| had != count) {
                 bail!("this folder has the data of {had} `{name}` nodes, and not {count}: use another --dir");
             }
             sizes.push((name, count));
         }
         let had_fronts = before.map(fronts_of).filter(|had| *had != Fronts::None || asked.get(GATEWAY) != Some(&0));
-        let chosen = fronts.cloned().or(had_fronts).unwrap_or(Fronts::unless_given(asked.get(GATEWAY).copied()));
-        let fronts = chosen.among(program.roles.iter().map(|role| role.name.as_str()))?;
+        let chosen = options.fronts.clone().or(had_fronts).unwrap_or(Fronts::unless_given(asked.get(GATEWAY).copied()));
+        let fronts = chosen.among(&tiers)?;
         // Gateways take about half of the CPU, and each gets a core to itself.
         let usual = if fronts.is_empty() { (cores / 2).clamp(2, MAX_NODES) } else { 0 };
         let is_as_before = before.is_some_and(|cluster| fronts.is_empty() == (fronts_of(cluster) == Fronts::None));
@@ -74,6 +73,19 @@ impl Sizes {
         ensure!(sizes.iter().all(|(_, count)| *count <= MAX_NODES), "a role may have at most {MAX_NODES} nodes here");
         Ok(Sizes { counts: sizes, fronts })
     }
+}
+
+/// The tiers that there were before, which nothing may change; or else those that were asked for.
+fn tiers(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Vec<Tier>> {
+    let roles: Vec<_> = program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
+    let fewest = if options.combine { Tier::fewest(&roles) } else { Vec::new() };
+    let asked = Tier::all(&roles, options.nodes.iter().map(|(name, _)| name).chain(&fewest).map(String::as_str))?;
+    let Some(before) = before else { return Ok(asked) };
+    let had = Tier::all(&roles, before.nodes.iter().map(|node| node.role.as_str()))?;
+    if let Some(tier) = asked.iter().find(|tier| !had.iter().any(|it| it.includes(&tier.name))) {
+        bail!("this folder has the data of a cluster in which `{}` do not share nodes: use another --dir", tier.name);
+    }
+    Ok(had)
 }
 
 fn fronts_of(cluster: &Cluster) -> Fronts {
@@ -156,7 +168,7 @@ pub fn place(
     let mut first = Some(first.unwrap_or_else(|| addresses.first_free(DEFAULT_LISTEN))?);
     for (role, count) in &sizes.counts {
         let serves_http = role == GATEWAY || sizes.fronts.contains(role);
-        for name in (1..=*count).map(|number| format!("{role}-{number}")) {
+        for name in (1..=*count).map(|number| format!("{}-{number}", node_stem(role))) {
             let host = addresses.host();
             let (peer_port, admin_port) = (addresses.port(host)?.port(), addresses.port(host)?.port());
             let http = serves_http.then(|| first.take().map_or_else(|| addresses.port(host), Ok)).transpose()?;

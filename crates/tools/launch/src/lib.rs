@@ -29,11 +29,12 @@ pub use settings::new_cluster_name;
 pub use up::{Options, up};
 pub use usable::{Values, usable};
 
-/// Emits and compiles a program into `dir`, and gives the binary of each role and then the gateway's.
+/// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
 pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {
-    let becalm_emit::Package { files, mains } = becalm_emit::package(source, earlier);
+    let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
-    let binaries = roles.map(becalm_cluster::binary_name).zip(mains).collect();
+    let binaries = roles.map(becalm_cluster::binary_name).zip(mains);
+    let binaries = binaries.chain(all_roles.map(|main| (becalm_cluster::ALL_ROLES.into(), main))).collect();
     // Each set of passes has a package of its own in the cache, so that going back and forth compiles nothing.
     let off = Pass::ALL.into_iter().filter(|&pass| !source.passes.contains(pass));
     let name = &off.fold(source.name.to_owned(), |name, pass| format!("{name}-no-{}", pass.name()));

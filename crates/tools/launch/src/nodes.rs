@@ -7,7 +7,6 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use becalm_cluster::{Cluster, Node, Storage};
-use becalm_ir::Program;
 use serde::Serialize;
 
 use crate::files;
@@ -32,21 +31,15 @@ struct Listed<'a> {
     log: PathBuf,
 }
 
-/// `binaries` are those of the program's roles and then the gateway's. The processes are in the order of the nodes.
-pub fn start(
-    group: &Group,
-    cluster: &Cluster,
-    program: &Program,
-    binaries: &[PathBuf],
-    dir: &Path,
-) -> Result<Vec<Process>> {
+/// The processes are in the order of the nodes.
+pub fn start(group: &Group, cluster: &Cluster, binaries: &[PathBuf], dir: &Path) -> Result<Vec<Process>> {
     files::write_durably(&dir.join(CLUSTER_FILE), cluster.to_toml().as_bytes(), files::PRIVATE)?;
     let (mut processes, mut listing) = (Vec::new(), Vec::new());
     let becalm = std::env::current_exe().context("cannot find the `becalm` command")?;
     for node in &cluster.nodes {
-        let role = program.roles.iter().position(|role| node.has_role(&role.name)).unwrap_or(program.roles.len());
+        let binary = binaries.iter().find(|path| path.ends_with(node.binary())).expect("each node's binary is built");
         let storage = node.keeps_data().then(|| Storage::under(dir, &node.name));
-        let mut argv = vec![binaries[role].clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
+        let mut argv = vec![binary.clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
         argv.extend(["--name".into(), PathBuf::from(&node.name)]);
         argv.extend(storage.iter().flat_map(Storage::options));
 

@@ -45,6 +45,8 @@ pub struct Options {
     pub nodes: Vec<(String, usize)>,
     pub groups: Option<usize>,
     pub fronts: Option<Fronts>,
+    /// Whether roles share their nodes as far as they can.
+    pub combine: bool,
     pub memory: Option<Size>,
     pub quiet_seconds: Option<std::num::NonZeroU32>,
 }
@@ -54,7 +56,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let _lock = claim(dir)?;
     furnish(dir)?;
     let before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
-    let sizes = Sizes::choose(program, &options.nodes, options.fronts.as_ref(), before.as_ref())?;
+    let sizes = Sizes::choose(program, options, before.as_ref())?;
     let demo = Demo::load(&options.folder)?;
     let past = Past::recall(dir, before.as_ref(), program, &demo, &options.settings)?;
     let mut cluster = without_nodes(source.name, before, options)?;
@@ -90,7 +92,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
     // The whole cluster is in this folder, so a copy of it has no replica that is older than the others.
     cluster.nodes.iter().try_for_each(|node| Storage::under(dir, &node.name).adopt_anchor())?;
-    let nodes = nodes::start(&group, &cluster, program, &binaries, dir)?;
+    let nodes = nodes::start(&group, &cluster, &binaries, dir)?;
     let mut running = Running { group, cluster, settings, nodes, stubs, stop };
     let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
     let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");

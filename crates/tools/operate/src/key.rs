@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 /// Whose key it is, by name.
 pub enum Of<'a> {
     State(&'a str),
+    /// Any one of the roles of the tier with this name.
     Role(&'a str),
 }
 
@@ -50,13 +51,18 @@ pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
 }
 
 fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
-    let role = match of {
-        Of::State(name) => program.states.iter().find(|state| state.name == name)?.role,
-        Of::Role(name) => program.roles.iter().position(|role| role.name.eq_ignore_ascii_case(name))?,
+    let roles = match of {
+        Of::State(name) => vec![&program.roles[program.states.iter().find(|state| state.name == name)?.role]],
+        Of::Role(tier) => program.roles.iter().filter(|role| becalm_cluster::has_role(tier, &role.name)).collect(),
     };
     let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
-    let mut input = bytes.collect::<Option<Vec<_>>>()?.into_iter();
-    value(program, &program.roles[role].key, &mut input).filter(|_| input.next().is_none())
+    let bytes = bytes.collect::<Option<Vec<_>>>()?;
+    let mut readings = roles.into_iter().filter_map(|role| {
+        let mut input = bytes.clone().into_iter();
+        value(program, &role.key, &mut input).filter(|_| input.next().is_none())
+    });
+    // The bytes may be a key of several of a tier's roles. They are shown as a value only if they mean the same to all.
+    readings.next().filter(|first| readings.all(|other| other == *first))
 }
 
 type Input = std::vec::IntoIter<u8>;

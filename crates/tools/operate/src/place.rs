@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, suggested_hubs};
+use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Tier, node_stem, suggested_hubs};
 
 /// A machine's first node takes `first` and `first + 1`, and its first gateway or front takes `http`. Later ones
 /// count up.
@@ -33,22 +33,24 @@ pub fn parse_machines(text: &str) -> Result<Vec<Machine>> {
 }
 
 /// Adds nodes to a cluster that has only machines. `roles` are the program's, each with its number of replicas, and
-/// `counts` says how many nodes each has, and how many gateways and hubs there are.
+/// `counts` says how many nodes each of the `tiers` has, and how many gateways and hubs there are.
 ///
 /// Each replica goes to a zone that its shard lacks, if there is one, and there to the machine with the fewest nodes.
 pub fn place(
     cluster: &mut Cluster,
     roles: &[(&str, usize)],
+    tiers: &[Tier],
     counts: &[(String, usize)],
     fronts: Option<&Fronts>,
     ports: Ports,
 ) -> Result<()> {
     let mut counts: BTreeMap<_, _> = counts.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
     let usual = Fronts::unless_given(counts.get(GATEWAY).copied());
-    let fronts = fronts.unwrap_or(&usual).among(roles.iter().map(|(role, _)| *role))?;
+    let fronts = fronts.unwrap_or(&usual).among(tiers)?;
     let mut load = vec![Load::default(); cluster.machines.len()];
-    for (role, replicas) in roles.iter().map(|&(role, replicas)| (role.to_lowercase(), replicas)) {
-        let count = counts.remove(&role).unwrap_or(replicas);
+    for tier in tiers {
+        let (role, replicas) = (tier.name.clone(), tier.replicas);
+        let count = tier.take_count(&mut counts)?.unwrap_or(replicas);
         ensure!(cluster.machines.len() >= replicas, "`{role}` keeps {replicas} replicas, so it needs as many machines");
         let mut shard: Vec<usize> = Vec::new();
         for number in 0..count {
@@ -104,7 +106,7 @@ impl Load {
         let ip = machine.address.parse().ok().filter(|ip: &IpAddr| ip.is_loopback() || ip.is_ipv6());
         let http = SocketAddr::new(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port(ports.http, self.http_ports)?);
         let node = Node {
-            name: format!("{}-{}", role.replace('_', "-"), number + 1),
+            name: format!("{}-{}", node_stem(role).replace('_', "-"), number + 1),
             role: role.into(),
             machine: machine.name.clone(),
             peer_port: port(ports.first, 2 * self.nodes)?,
@@ -131,7 +133,7 @@ mod tests {
         let machines = parse_machines(&list)?;
         let mut cluster = Cluster { name: "test".into(), machines, trust_network: true, ..Cluster::default() };
         let counts: Vec<_> = ["store", "ledger", GATEWAY].map(String::from).into_iter().zip(counts).collect();
-        place(&mut cluster, &ROLES, &counts, None, Ports { first: 7000, http: 8080 })?;
+        place(&mut cluster, &ROLES, &Tier::all(&ROLES, [])?, &counts, None, Ports { first: 7000, http: 8080 })?;
         Ok(cluster)
     }
 
@@ -141,7 +143,7 @@ mod tests {
             [(600, 3, [300, 120, 150]), (3, 3, [6, 3, 3]), (12, 4, [6, 3, 3]), (5, 5, [6, 6, 3])]
         {
             let cluster = placed(machines, zones, counts).unwrap();
-            for shard in cluster.layout(&ROLES).unwrap().roles.concat() {
+            for shard in cluster.layout(&ROLES).unwrap().tiers.concat() {
                 let zone = |&id: &u32| &cluster.machine_of(&cluster.nodes[id as usize]).zone;
                 assert_eq!(shard.iter().map(zone).collect::<HashSet<_>>().len(), 3);
             }

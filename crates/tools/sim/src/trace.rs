@@ -11,16 +11,17 @@ const LONGEST_LINE: usize = 400;
 pub fn name(run: Run) -> String {
     match run {
         Run::Request(attempt) => format!("attempt {attempt}"),
-        Run::Workflow { shard, number } => format!("workflow {}.{}.{number:x}", shard.role, shard.index),
+        Run::Workflow { shard, number } => format!("workflow {}.{}.{number:x}", shard.tier, shard.index),
     }
 }
 
 pub fn render(under_test: &ProgramUnderTest, scenario: &Scenario, history: &History) -> String {
-    let roles = scenario.variant.program.roles.iter().zip(&scenario.layout.roles);
-    let line = |((role, shards), ranges): ((&becalm_ir::Role, &Vec<_>), &Vec<_>)| {
-        format!("{}: {shards:?}, groups in each: {}", role.name, ranges.len() / shards.len())
+    let (layout, roles) = (&scenario.layout, &scenario.variant.program.roles);
+    let line = |((tier, shards), ranges): ((_, &Vec<_>), &Vec<_>)| {
+        let names: Vec<_> = layout.roles_in(tier).map(|role| roles[usize::from(role)].name.as_str()).collect();
+        format!("{}: {shards:?}, groups in each: {}", names.join("+"), ranges.len() / shards.len())
     };
-    let mut lines: Vec<_> = roles.zip(&scenario.layout.ranges).map(line).collect();
+    let mut lines: Vec<_> = (0..).zip(&layout.tiers).zip(&layout.ranges).map(line).collect();
     lines.push(format!(
         "serving HTTP: {:?}\nbuilds: {:?}\n{:?}\n{:?}\n",
         scenario.http_nodes, scenario.builds, scenario.tuning, scenario.fault_phase.profile

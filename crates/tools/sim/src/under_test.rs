@@ -33,6 +33,8 @@ pub struct Variant {
     pub schema: &'static Schema,
     pub optimised: Emitted<'static>,
     pub unoptimised: Emitted<'static>,
+    /// The binaries with all roles: without the optimiser's passes, and with them.
+    pub all_roles: [&'static Program; 2],
     /// A gateway that reads any key that it is asked for.
     pub inspector: &'static Program,
     /// The first settings and the changed ones, each as text and as values.
@@ -89,6 +91,10 @@ impl ProgramUnderTest {
         !program.requests.is_empty() && !program.roles.is_empty()
     }
 
+    pub(crate) fn has_several_roles(&self) -> bool {
+        self.variants[0].program.roles.len() > 1
+    }
+
     /// Whether every role's keys are many. With few, each grows throughout a run, and so no capacity holds for long.
     pub(crate) fn has_many_keys(&self) -> bool {
         let is_wide = |role: &ir::Role| match role.key {
@@ -122,6 +128,11 @@ impl Emitted<'_> {
         Emitted { gateway: copy(self.gateway), roles: Vec::from_iter(self.roles.iter().map(|role| copy(role))).leak() }
     }
 
+    fn all_roles(self, earlier: &[&'static Program]) -> &'static Program {
+        let parts = Vec::from_iter(self.roles.iter().map(|role| role.part)).leak();
+        leak(Program { schema: self.gateway.schema, part: Part::AllRoles(parts), earlier: earlier.to_vec().leak() })
+    }
+
     fn carrying(self, earlier: Emitted<'static>) -> Emitted<'static> {
         let both = |own: &Program, earlier| leak(Program { earlier: vec![earlier].leak(), ..*own });
         let roles = self.roles.iter().zip(earlier.roles).map(|(own, earlier)| both(own, *earlier));
@@ -144,7 +155,8 @@ impl Variant {
         let (optimised, unoptimised) = (optimised.with_limit(most), unoptimised.with_limit(most));
         let (settings, schema) = (settings(&program, &program), optimised.gateway.schema);
         let inspector = leak(Program { schema, part: Part::Gateway { route: inspection_route }, earlier: &[] });
-        Variant { program, schema, optimised, unoptimised, inspector, settings, edit: None }
+        let all_roles = [unoptimised, optimised].map(|build| build.all_roles(&[]));
+        Variant { program, schema, optimised, unoptimised, all_roles, inspector, settings, edit: None }
     }
 
     fn with_edit(&self, mut alone: Variant) -> Variant {
@@ -153,6 +165,10 @@ impl Variant {
         let keeping_the_first = Variant {
             optimised: alone.optimised.carrying(self.optimised),
             unoptimised: alone.unoptimised.carrying(self.unoptimised),
+            all_roles: [
+                alone.unoptimised.all_roles(&self.all_roles[..1]),
+                alone.optimised.all_roles(&self.all_roles[1..]),
+            ],
             ..alone.clone()
         };
         Variant { edit: Some(Box::new(Edit { alone, keeping_the_first })), ..self.clone() }

@@ -8,6 +8,8 @@ use crate::RoleId;
 use crate::stored::frozen::hash_key;
 
 pub type NodeId = u32;
+/// Indexes [`Layout::tiers`].
+pub type TierId = u16;
 
 /// Keys hash to this many partitions, whatever the size of the cluster.
 pub const PARTITIONS: usize = 1 << 14;
@@ -18,7 +20,7 @@ pub const MAX_GROUPS: usize = 8;
 
 /// The map from keys to nodes.
 ///
-/// A role's nodes form *shards*: 3 (or 5) nodes that hold the same run of partitions, and share none with any other
+/// A *tier* is one role, or several that share their nodes. Its nodes form *shards*: 3 (or 5) nodes that hold the same run of partitions, and share none with any other
 /// node. So a node has two peers however large the cluster is, and everything that it replicates goes in one batch.
 /// A shard's partitions are split among its Raft *groups*, so that each of its nodes can lead a share of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,10 +30,12 @@ pub struct Layout {
     /// The seed of the hashes that place keys. It is a secret, so that no client can aim its keys at one shard or
     /// bucket.
     pub seed: u64,
-    /// The replicas of each shard, by role and then by shard. Every role has a shard, and a node is in at most one. The
+    /// The replicas of each shard, by tier and then by shard. Every tier has a shard, and a node is in at most one. The
     /// rest are gateways.
-    pub roles: Vec<Vec<Vec<NodeId>>>,
-    /// The ranges of each role's partitions, in ascending order: where each begins, and the group that owns it. A
+    pub tiers: Vec<Vec<Vec<NodeId>>>,
+    /// The tier of each role.
+    pub tier_of: Vec<TierId>,
+    /// The ranges of each tier's partitions, in ascending order: where each begins, and the group that owns it. A
     /// shard's groups are next to each other, in the order of their indexes.
     pub ranges: Vec<Vec<(Partition, GroupId)>>,
     /// The number of nodes. Their ids run from 0 to one less than this.
@@ -40,11 +44,13 @@ pub struct Layout {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard {
-    pub role: RoleId,
+    /// Data folders have a digest of the layout in JSON, with this name in it.
+    #[serde(rename = "role")]
+    pub tier: TierId,
     pub index: u16,
 }
 
-/// One of a shard's Raft groups. A role with only lattices runs no Raft, so its groups are only ranges of keys.
+/// One of a shard's Raft groups. A tier with only lattices runs no Raft, so its groups are only ranges of keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId {
     pub shard: Shard,
@@ -52,27 +58,47 @@ pub struct GroupId {
 }
 
 impl Layout {
-    /// Splits each role's partitions evenly among its shards, and each shard's among as many groups as `groups` says
-    /// for the role.
+    /// Splits each tier's partitions evenly among its shards, and each shard's among as many groups as `groups` says
+    /// for the tier. Each role has the tier with its own number.
     pub fn new(
         version: u64,
         seed: u64,
-        roles: Vec<Vec<Vec<NodeId>>>,
+        tiers: Vec<Vec<Vec<NodeId>>>,
         nodes: usize,
-        groups: impl Fn(RoleId) -> usize,
+        groups: impl Fn(TierId) -> usize,
     ) -> Layout {
-        let ranges = roles.iter().zip(0..).map(|(shards, role)| {
-            let (groups, all) = (groups(role), shards.len() * groups(role));
+        let ranges = tiers.iter().zip(0..).map(|(shards, tier)| {
+            let (groups, all) = (groups(tier), shards.len() * groups(tier));
             assert!((1..=MAX_GROUPS).contains(&groups) && all <= PARTITIONS, "every group needs a partition");
             let id =
-                |at: usize| GroupId { shard: Shard { role, index: (at / groups) as u16 }, index: (at % groups) as u8 };
+                |at: usize| GroupId { shard: Shard { tier, index: (at / groups) as u16 }, index: (at % groups) as u8 };
             (0..all).map(|at| ((at * PARTITIONS).div_ceil(all) as Partition, id(at))).collect()
         });
-        Layout { version, seed, ranges: ranges.collect(), roles, nodes }
+        Layout { version, seed, ranges: ranges.collect(), tier_of: (0..).take(tiers.len()).collect(), tiers, nodes }
+    }
+
+    /// Puts each role in the tier that `tier_of` gives for it.
+    pub fn with_roles_in(self, tier_of: Vec<TierId>) -> Layout {
+        let used = std::collections::BTreeSet::from_iter(tier_of.iter().map(|&tier| usize::from(tier)));
+        assert!(used.into_iter().eq(0..self.tiers.len()), "every role has a tier, and every tier a role");
+        Layout { tier_of, ..self }
+    }
+
+    /// Whether this shard's nodes do the work of this role, which need not be one of the program's.
+    pub fn hosts(&self, shard: Shard, role: RoleId) -> bool {
+        self.tier_of.get(usize::from(role)) == Some(&shard.tier)
+    }
+
+    pub fn roles_in(&self, tier: TierId) -> impl Iterator<Item = RoleId> {
+        self.tier_of.iter().zip(0..).filter(move |&(&own, _)| own == tier).map(|(_, role)| role)
     }
 
     pub fn group_of(&self, role: RoleId, key: &[u8]) -> GroupId {
-        let ranges = &self.ranges[role as usize];
+        self.group_in(self.tier_of[usize::from(role)], key)
+    }
+
+    pub fn group_in(&self, tier: TierId, key: &[u8]) -> GroupId {
+        let ranges = &self.ranges[usize::from(tier)];
         if let [(_, only)] = ranges[..] {
             return only;
         }
@@ -86,7 +112,7 @@ impl Layout {
 
     /// A shard's groups, in the order of their indexes, each with its partitions.
     pub fn groups(&self, shard: Shard) -> impl Iterator<Item = (GroupId, Range<Partition>)> {
-        let ranges = self.ranges.get(shard.role as usize).map_or(&[][..], Vec::as_slice);
+        let ranges = self.ranges.get(shard.tier as usize).map_or(&[][..], Vec::as_slice);
         let ranges = &ranges[ranges.partition_point(|range| range.1.shard < shard)..];
         let ends = ranges.iter().skip(1).map(|range| range.0).chain([PARTITIONS as Partition]);
         let own = ranges.iter().take_while(move |range| range.1.shard == shard);
@@ -94,7 +120,7 @@ impl Layout {
     }
 
     pub fn replicas(&self, shard: Shard) -> &[NodeId] {
-        &self.roles[shard.role as usize][shard.index as usize]
+        &self.tiers[shard.tier as usize][shard.index as usize]
     }
 
     pub fn has(&self, group: GroupId) -> bool {
@@ -102,8 +128,8 @@ impl Layout {
     }
 
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
-        let roles = self.roles.iter().zip(0..);
-        roles.flat_map(|(shards, role)| (0..shards.len() as u16).map(move |index| Shard { role, index }))
+        let tiers = self.tiers.iter().zip(0..);
+        tiers.flat_map(|(shards, tier)| (0..shards.len() as u16).map(move |index| Shard { tier, index }))
     }
 
     /// A node's shard, and its replica index there; `None` for a gateway.

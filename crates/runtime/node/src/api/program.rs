@@ -3,7 +3,7 @@
 use std::pin::Pin;
 
 use crate::sim_hooks::{Bug, planted};
-use crate::{Bytes, Cx, Facts, Reply};
+use crate::{Bytes, Cx, Facts, Layout, NodeId, Reply};
 
 /// Indexes [`Schema::roles`].
 pub type RoleId = u16;
@@ -29,6 +29,11 @@ pub struct Schema {
 }
 
 impl Schema {
+    /// Whether the shards of a tier with these roles run Raft groups.
+    pub fn is_any_coordinated(&self, mut roles: impl Iterator<Item = RoleId>) -> bool {
+        roles.any(|role| self.roles[usize::from(role)].coordinated)
+    }
+
     /// Finds the state with this id. A program has few states, so this looks at each in turn.
     pub fn table(&self, id: TableId) -> Option<&'static Table> {
         self.tables.iter().find(|table| table.id == id)
@@ -100,11 +105,11 @@ pub enum TableKind {
     Ordered,
 }
 
-/// The program of one role: the shared schema, and that role's part of the code.
+/// The program of one binary: the shared schema, and that binary's part of the code.
 pub struct Program {
     pub schema: &'static Schema,
     pub part: Part,
-    /// The same role of earlier programs with this fingerprint, for the workflows whose code has since been edited.
+    /// The same part of earlier programs with this fingerprint, for the workflows whose code has since been edited.
     pub earlier: &'static [&'static Program],
 }
 
@@ -114,23 +119,27 @@ impl Program {
         std::iter::once(self).chain(self.earlier.iter().copied())
     }
 
-    pub(crate) fn has_workflows(&self) -> bool {
-        matches!(self.part, Part::Role { workflows: [_, ..], .. })
+    /// Whether any role that this node has in the layout has a `once`.
+    pub fn has_workflows_at(&self, layout: &Layout, node: NodeId) -> bool {
+        let is_own = |role| layout.shard_and_index(node).is_some_and(|(shard, _)| layout.hosts(shard, role));
+        self.part.roles().any(|part| matches!(*part, Part::Role { role, workflows: [_, ..], .. } if is_own(role)))
     }
 
     /// Finds exactly this version of a workflow, and the index in [`Program::versions`] of the program that has it.
     pub(crate) fn workflow(&self, once: StepId, version: Version) -> Option<(usize, WorkflowFn)> {
-        self.versions().enumerate().find_map(|(index, program)| match program.part {
+        let mut parts =
+            self.versions().enumerate().flat_map(|(index, it)| it.part.roles().map(move |part| (index, part)));
+        parts.find_map(|(index, part)| match part {
             Part::Role { workflows, .. } => Some((index, find(workflows, once, version)?)),
-            Part::Gateway { .. } => None,
+            _ => None,
         })
     }
 
     /// Finds the update of a `fold`, as exactly this version of its workflow has it.
     pub(crate) fn fold(&self, step: StepId, version: Version) -> Option<FoldFn> {
-        self.versions().find_map(|program| match program.part {
+        self.versions().flat_map(|program| program.part.roles()).find_map(|part| match part {
             Part::Role { folds, .. } => find(folds, step, version),
-            Part::Gateway { .. } => None,
+            _ => None,
         })
     }
 }
@@ -155,6 +164,34 @@ pub enum Part {
         /// Each `watch` on this role's state.
         rules: &'static [Rule],
     },
+    /// The [`Part::Role`] of every role, for nodes that several share. Each node runs those of its own tier.
+    AllRoles(&'static [Part]),
+}
+
+impl Part {
+    /// The [`Part::Role`] of each role whose code this has.
+    fn roles(&self) -> std::slice::Iter<'_, Part> {
+        match self {
+            Part::Gateway { .. } => [].iter(),
+            Part::Role { .. } => std::slice::from_ref(self).iter(),
+            Part::AllRoles(parts) => parts.iter(),
+        }
+    }
+
+    pub(crate) fn route(&self) -> RouteFn {
+        match *self {
+            Part::Gateway { route } | Part::Role { route, .. } => route,
+            Part::AllRoles(parts) => parts[0].route(),
+        }
+    }
+
+    /// The rules of a role, or `None` if this lacks the role's code.
+    pub(crate) fn rules_of(&self, wanted: RoleId) -> Option<&'static [Rule]> {
+        self.roles().find_map(|part| match *part {
+            Part::Role { role, rules, .. } if role == wanted => Some(rules),
+            _ => None,
+        })
+    }
 }
 
 /// One `watch` of the program.

@@ -31,7 +31,7 @@ pub struct Status {
     pub another_history: bool,
     /// The nonce of the forced recovery by which this replica's shard is held, until an operator resumes it.
     pub held: Option<u64>,
-    /// Whether this replica's role has a `once`.
+    /// Whether any of this replica's roles has a `once`.
     pub runs_workflows: bool,
     /// Whether the replica was found to have been rolled back after it had served, and no operator has acknowledged that.
     pub served_after_rollback: bool,

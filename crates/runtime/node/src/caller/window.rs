@@ -66,12 +66,12 @@ impl Windows {
             Window { size: greatest, greatest, twins, ..Window::default() }
         };
         let shard = |_| std::array::from_fn(window);
-        let all = env.config.layout.roles.iter().map(|shards| (0..shards.len()).map(shard).collect()).collect();
+        let all = env.config.layout.tiers.iter().map(|shards| (0..shards.len()).map(shard).collect()).collect();
         Windows { all, backlogged: Vec::new() }
     }
 
     pub fn of(&mut self, (shard, need): Target) -> &mut Window {
-        &mut self.all[shard.role as usize][shard.index as usize][index(need)]
+        &mut self.all[shard.tier as usize][shard.index as usize][index(need)]
     }
 
     pub fn enqueue(&mut self, now: Time, target: Target, class: usize, rank: Option<usize>, id: CorrelationId) {
@@ -92,7 +92,7 @@ impl Windows {
         let windows = self
             .backlogged
             .iter()
-            .map(|(shard, need)| &self.all[shard.role as usize][shard.index as usize][index(*need)]);
+            .map(|(shard, need)| &self.all[shard.tier as usize][shard.index as usize][index(*need)]);
         windows.map(Window::next_timer).fold(Time::MAX, Time::min)
     }
 }

@@ -47,7 +47,7 @@ impl Subscriptions {
     pub fn wake(&mut self, key: &[u8]) {
         for generation in self.generations.iter_mut().filter(|it| !it.is_empty()) {
             let hash = xxh3_64(key);
-            let least = (hash, (Shard { role: 0, index: 0 }, WorkflowId(0)));
+            let least = (hash, (Shard { tier: 0, index: 0 }, WorkflowId(0)));
             while let Some(&subscription) = generation.range(least..).next().filter(|it| it.0 == hash) {
                 generation.remove(&subscription);
                 self.woken.insert(subscription.1);

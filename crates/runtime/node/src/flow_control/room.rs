@@ -2,7 +2,7 @@
 //!
 //! A short request can have a long answer, so only this bounds what answers take. No node may have more of the room than
 //! it leaves free (dynamic thresholds, as in Choudhury and Hahne, 1998), so one that is greedy or has stalled keeps no other
-//! out. For each role, and for the gateways, one message at a time may do without room. So none is too long to be sent, a
+//! out. For each tier, and for the gateways, one message at a time may do without room. So none is too long to be sent, a
 //! huge one keeps no shorter one out, and what clients read keeps out nothing that a workflow needs.
 
 use std::cell::RefCell;
@@ -21,9 +21,9 @@ struct Shares {
     size: usize,
     by_node: Vec<usize>,
     total: usize,
-    /// The role of each node, where the gateways' comes after the last.
-    roles: Vec<usize>,
-    /// By role, the length of the message that is doing without room, or 0.
+    /// The tier of each node, where the gateways' comes after the last.
+    tiers: Vec<usize>,
+    /// By tier, the length of the message that is doing without room, or 0.
     exempt: Vec<usize>,
 }
 
@@ -37,12 +37,12 @@ pub struct Charge {
 
 impl Room {
     pub fn new(layout: &Layout, size: usize) -> Room {
-        let mut roles = vec![layout.roles.len(); layout.nodes];
-        for (role, shards) in layout.roles.iter().enumerate() {
-            shards.iter().flatten().for_each(|&node| roles[node as usize] = role);
+        let mut tiers = vec![layout.tiers.len(); layout.nodes];
+        for (tier, shards) in layout.tiers.iter().enumerate() {
+            shards.iter().flatten().for_each(|&node| tiers[node as usize] = tier);
         }
-        let (by_node, exempt) = (vec![0; layout.nodes], vec![0; layout.roles.len() + 1]);
-        Room(Rc::new(RefCell::new(Shares { size, by_node, total: 0, roles, exempt })))
+        let (by_node, exempt) = (vec![0; layout.nodes], vec![0; layout.tiers.len() + 1]);
+        Room(Rc::new(RefCell::new(Shares { size, by_node, total: 0, tiers, exempt })))
     }
 
     pub fn resize(&self, size: usize) {
@@ -62,9 +62,9 @@ impl Room {
             drop(shares);
             return Some(self.force(node, bytes));
         }
-        let role = shares.roles[node as usize];
-        (shares.exempt[role] == 0).then(|| {
-            shares.exempt[role] = bytes;
+        let tier = shares.tiers[node as usize];
+        (shares.exempt[tier] == 0).then(|| {
+            shares.exempt[tier] = bytes;
             Charge { room: self.clone(), node, bytes: None }
         })
     }
@@ -86,7 +86,7 @@ impl Drop for Charge {
                 shares.by_node[node] -= bytes;
                 shares.total -= bytes;
             }
-            None => shares.exempt[shares.roles[node]] = 0,
+            None => shares.exempt[shares.tiers[node]] = 0,
         }
     }
 }
@@ -111,7 +111,7 @@ mod tests {
     }
 
     #[test]
-    fn one_message_of_any_length_for_each_role_has_room_and_takes_none_from_the_others() {
+    fn one_message_of_any_length_for_each_tier_has_room_and_takes_none_from_the_others() {
         let room = room();
         let huge = room.take(0, 5000);
         assert!(huge.is_some() && room.take(1, 5000).is_none());

@@ -19,7 +19,7 @@ pub struct Isolation {
 impl Isolation {
     /// Notes that a request has come. If the program has no roles, there is nobody to be cut off from.
     pub fn asked(&mut self, env: &Env) {
-        if self.asked_at.is_none() && !env.config.layout.roles.is_empty() {
+        if self.asked_at.is_none() && !env.config.layout.tiers.is_empty() {
             (self.asked_at, self.ping_at) = (Some(env.now), env.now + SILENCE);
         }
     }

@@ -18,8 +18,8 @@ use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
-    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Part, Program, Reply, Request, RequestId, RouteFn,
-    Run, SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
+    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Program, Reply, Request, RequestId, RouteFn, Run,
+    SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
 };
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
@@ -84,14 +84,12 @@ impl Gateway {
         let is_selected =
             |program: &Program| env.config.version.is_none_or(|version| version == program.schema.version);
         let selected = program.versions().zip(&env.settings).find(|(program, _)| is_selected(program));
-        let Some((&Program { schema, part: Part::Gateway { route } | Part::Role { route, .. }, .. }, settings)) =
-            selected
-        else {
+        let Some((Program { schema, part, .. }, settings)) = selected else {
             panic!("the host selects only a version that the gateway carries")
         };
         Gateway {
             version: schema.version,
-            route,
+            route: part.route(),
             settings: settings.clone(),
             tasks: env.new_map(),
             probing: Vec::new(),

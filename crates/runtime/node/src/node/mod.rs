@@ -43,14 +43,16 @@ impl Node {
         let mut env = Env::new(now, program.schema, config);
         env.credentials = Credentials::new(&env.config, program);
         env.settings = env.credentials.settings_of_flows(&env.config, program);
-        let placed = env.shard_and_index(env.config.node).map(|(shard, _)| shard.role);
+        let placed = env.shard_and_index(env.config.node).map(|(shard, _)| shard.tier);
         let mut rollback_detector = RollbackDetector::new(env.config.node, env.config.layout.nodes);
-        let storage_node = match (&program.part, disk) {
-            (Part::Gateway { .. }, None) if placed.is_none() => None,
-            (&Part::Role { role, rules, .. }, Some(disk)) if placed == Some(role) => {
+        let storage_node = match (&program.part, placed, disk) {
+            (Part::Gateway { .. }, None, None) => None,
+            (part, Some(tier), Some(disk)) => {
+                let rules_of = |role| part.rules_of(role).expect("a node's program has every role of its tier");
+                let rules = &Vec::from_iter(env.config.layout.roles_in(tier).flat_map(rules_of));
                 Some(Box::new(StorageNode::recover(&mut env, program, rules, disk, &mut rollback_detector)))
             }
-            _ => panic!("a node's program, its disk and its place in the layout must be for one role"),
+            _ => panic!("a node has a disk and a role's program exactly if the layout puts it in a shard"),
         };
         let gateway = (storage_node.is_none() || env.config.front).then(|| Gateway::new(&env, program));
         Node {

@@ -163,7 +163,7 @@ impl Cluster {
 
     fn founded(self) -> Cluster {
         let mut cluster = self;
-        cluster.layout().roles.into_iter().flatten().for_each(|shard| cluster.found(shard[0]));
+        cluster.layout().tiers.into_iter().flatten().for_each(|shard| cluster.found(shard[0]));
         cluster.quiesce();
         cluster
     }
@@ -188,14 +188,14 @@ impl Cluster {
     /// Gives the command once, and does not wait for what comes of it.
     pub fn ask_to_found(&mut self, node: NodeId) {
         let after_term = self.nodes.keys().map(|&node| self.status(node).highest_term).max().unwrap();
-        let shard = self.layout().roles.into_iter().flatten().find(|shard| shard.contains(&node)).unwrap();
+        let shard = self.layout().tiers.into_iter().flatten().find(|shard| shard.contains(&node)).unwrap();
         let is_new = self.nodes.keys().flat_map(|&other| self.status(other).remembers).all(|it| !shard.contains(&it));
         self.input(node, Input::Found { after_term, is_new });
     }
 
     pub fn start(&mut self, node: NodeId) {
         let layout = self.layout();
-        let role = layout.shard_and_index(node).map_or(ROLES.len(), |(shard, _)| shard.role as usize);
+        let role = layout.shard_and_index(node).map_or(ROLES.len(), |(shard, _)| shard.tier as usize);
         let tuning =
             Tuning { log_bytes: 500, retained_bytes: 1000, bucket_bits: 4, chunk_bytes: 50, ..Tuning::default() };
         let tuning = Tuning { coordinator_from_shards: if self.coordinators { 1 } else { 2 }, ..tuning };

@@ -120,7 +120,7 @@ impl Run {
         self.cluster.answer_calls();
         for _ in 0..3 {
             self.cluster.wait(5 * SECOND);
-            for node in self.cluster.layout().roles[1][0].clone() {
+            for node in self.cluster.layout().tiers[1][0].clone() {
                 let listed = if self.cluster.status(node).leader { self.cluster.workflows(node) } else { Vec::new() };
                 for row in listed {
                     match row.stuck_call {

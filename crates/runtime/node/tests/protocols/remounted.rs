@@ -67,7 +67,7 @@ fn a_volume_that_comes_back_does_not_bring_a_refused_reservation() {
 
 /// Only these replicas store the merges, of which the gateway gives up. They are left cut off from the other replicas.
 pub fn store_only_at(cluster: &mut Cluster, replicas: &[NodeId], requests: &[&str]) {
-    let mut others = cluster.layout().roles[0][0].clone();
+    let mut others = cluster.layout().tiers[0][0].clone();
     others.retain(|node| !replicas.contains(node));
     cluster.disconnect(replicas, &others);
     cluster.disconnect(&[GATE], &others);

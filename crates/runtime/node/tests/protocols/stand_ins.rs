@@ -13,7 +13,7 @@ use crate::stocked;
 
 pub fn force_recovery(cluster: &mut Cluster) {
     cluster.wait(3 * SECOND);
-    let mut founders = cluster.layout().roles[0][0].clone();
+    let mut founders = cluster.layout().tiers[0][0].clone();
     founders.retain(|&node| cluster.status(node).needs_founding);
     assert_eq!(founders.len(), 1);
     cluster.found(founders[0]);

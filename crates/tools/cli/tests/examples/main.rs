@@ -36,6 +36,8 @@ mod several_keys;
 #[cfg(target_os = "linux")]
 mod starting;
 #[cfg(target_os = "linux")]
+mod tiers;
+#[cfg(target_os = "linux")]
 mod upgrades;
 
 use std::net::TcpListener;
@@ -115,6 +117,11 @@ mod on_a_cluster {
     #[test]
     fn quillmart_conforms_with_fronts_and_several_groups() {
         quillmart(Service::up_with_fronts);
+    }
+
+    #[test]
+    fn quillmart_conforms_on_nodes_that_all_roles_share() {
+        quillmart(Service::up_combined);
     }
 
     #[test]

@@ -42,6 +42,10 @@ impl Service {
         Service::up_with(name, settings, &["--fronts", "--groups=4"])
     }
 
+    pub fn up_combined(name: &str, settings: &[String]) -> Service {
+        Service::up_with(name, settings, &["--combine", "--groups=3"])
+    }
+
     fn up_with(name: &str, settings: &[String], options: &[&str]) -> Service {
         let dir = tempfile::tempdir().unwrap();
         let cluster = Cluster::up_with(&example(name), dir.path(), settings, options);

@@ -51,8 +51,9 @@ pub fn files(given: &Cluster, program: &Program, options: &Options) -> Result<Ve
             manifests += &fill(include_str!("group.yaml"), &[("group", &group)]);
         }
     }
-    let binaries: Vec<_> =
-        roles.iter().map(|(role, _)| *role).chain([GATEWAY]).map(becalm_cluster::binary_name).collect();
+    let binaries: Vec<_> = cluster.nodes.iter().map(Node::binary).chain([GATEWAY.into()]).collect();
+    let mut seen = BTreeSet::new();
+    let binaries: Vec<_> = binaries.into_iter().filter(|name| seen.insert(name.clone())).collect();
     Ok(vec![
         ("manifests.yaml".into(), manifests),
         ("Containerfile".into(), fill(include_str!("Containerfile"), &[("binaries", &binaries.join(" "))])),
@@ -167,7 +168,7 @@ fn setting_file(name: &str) -> String {
 
 /// Converts a name to the form that Kubernetes requires.
 fn label(name: &str) -> String {
-    name.to_lowercase().replace('_', "-")
+    name.to_lowercase().replace(' ', "").replace(['_', '+'], "-")
 }
 
 fn quantity(size: Size) -> String {

@@ -296,7 +296,7 @@ mod tests {
 
     use super::*;
 
-    const RUN: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 1 };
+    const RUN: Run = Run::Workflow { shard: Shard { tier: 0, index: 0 }, number: 1 };
 
     const FENCED_AT_ONCE: TableId = 1;
 
@@ -370,7 +370,7 @@ mod tests {
 
     #[test]
     fn a_workflow_that_is_not_admitted_may_find_a_key_sealed_only_behind_another() {
-        const OTHER: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 2 };
+        const OTHER: Run = Run::Workflow { shard: Shard { tier: 0, index: 0 }, number: 2 };
         let begin = |run| Trace::Began { run, step: 1, op: Op::Seal { table: 0, key: Bytes::default() } };
         let end = |run| Trace::Ended { run, step: 1, outcome: Outcome::Sealed };
         let passes = |traces: [Trace; 4]| {

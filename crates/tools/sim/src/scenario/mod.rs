@@ -95,7 +95,7 @@ impl<'s> Scenario<'s> {
         }
         let random = &mut Random::of(&[seed]);
         let variant = &under_test.variants[if options.calm { 0 } else { random.below(under_test.variants.len()) }];
-        let shape = Shape::draw(seed, variant.program.roles.len(), options);
+        let shape = Shape::draw(seed, &variant.program.roles, options);
         let (layout, http_nodes) = layout(random, shape, variant, options);
         let (tuning, profile) =
             if options.calm { (Tuning::default(), FaultProfile::CALM) } else { (tuning(random), profile(random)) };
@@ -287,14 +287,19 @@ fn tuning(random: &mut Random) -> Tuning {
 fn layout(random: &mut Random, mut shape: Shape, variant: &Variant, options: &Options) -> (Layout, Vec<NodeId>) {
     let asked = |name: &str| options.nodes.iter().find(|(role, _)| role.eq_ignore_ascii_case(name)).map(|(_, n)| *n);
     let mut ids = 0..;
-    let mut roles = Vec::new();
-    for role in &variant.program.roles {
+    let mut tiers = Vec::new();
+    for (role, &tier) in variant.program.roles.iter().zip(&shape.tier_of) {
+        // A tier's first role says how many nodes it has.
+        if usize::from(tier) < tiers.len() {
+            continue;
+        }
         let shards = asked(&role.name).map_or(random.pick(&[1, 1, 2]), |nodes| nodes.div_ceil(role.replicas).max(1));
-        roles.push((0..shards).map(|_| ids.by_ref().take(role.replicas).collect()).collect());
+        tiers.push((0..shards).map(|_| ids.by_ref().take(role.replicas).collect()).collect());
     }
     let (mut http_nodes, gateways) = (shape.fronts(ids.start), asked("gateway").unwrap_or(1 + random.below(3)).max(1));
     if shape.has_gateways() || asked("gateway").is_some() {
         http_nodes.extend(ids.by_ref().take(gateways));
     }
-    (Layout::new(1, 0, roles, ids.start as usize, |role| shape.groups[usize::from(role)]), http_nodes)
+    let layout = Layout::new(1, 0, tiers, ids.start as usize, |tier| shape.groups[usize::from(tier)]);
+    (layout.with_roles_in(shape.tier_of), http_nodes)
 }

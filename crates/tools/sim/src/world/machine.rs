@@ -122,8 +122,14 @@ impl World<'_> {
         let is_optimised = self.choose_build(id);
         let version = self.scenario.variant.build(self.machines[id as usize].release);
         let code = if is_optimised { version.optimised } else { version.unoptimised };
-        let role = self.scenario.layout.shard_and_index(id).map(|(shard, _)| code.roles[usize::from(shard.role)]);
-        self.start_with(id, role.unwrap_or(code.gateway));
+        let layout = &self.scenario.layout;
+        let roles = layout.shard_and_index(id).into_iter().flat_map(|(shard, _)| layout.roles_in(shard.tier));
+        let program = match Vec::from_iter(roles)[..] {
+            [] => code.gateway,
+            [role] => code.roles[usize::from(role)],
+            _ => version.all_roles[usize::from(is_optimised)],
+        };
+        self.start_with(id, program);
     }
 
     pub(super) fn start_with(&mut self, id: NodeId, program: &'static Program) {

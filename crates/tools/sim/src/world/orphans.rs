@@ -192,7 +192,7 @@ mod tests {
     use super::*;
     use crate::history::Process;
 
-    const RUN: Run = Run::Workflow { shard: Shard { role: 0, index: 0 }, number: 1 };
+    const RUN: Run = Run::Workflow { shard: Shard { tier: 0, index: 0 }, number: 1 };
 
     fn began() -> Trace {
         Trace::Began { run: RUN, step: 1, op: Op::Seal { table: 0, key: Bytes::default() } }

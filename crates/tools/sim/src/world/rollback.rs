@@ -295,7 +295,7 @@ mod tests {
     use crate::history::Process;
 
     fn began(number: u64) -> Trace {
-        Trace::Began { run: Run::Workflow { shard: Shard { role: 0, index: 0 }, number }, step: 0, op: Op::Poll }
+        Trace::Began { run: Run::Workflow { shard: Shard { tier: 0, index: 0 }, number }, step: 0, op: Op::Poll }
     }
 
     #[test]

@@ -64,7 +64,9 @@ impl Spec {
         let mut selected = Vec::new();
         for pattern in &self.nodes {
             let (name, nth) = pattern.split_once('.').map_or((&**pattern, None), |(role, nth)| (role, Some(nth)));
-            let named = |node: &Node| ["all", &node.name, &node.role].iter().any(|it| it.eq_ignore_ascii_case(name));
+            let named = |node: &Node| {
+                ["all", &node.name].into_iter().chain(node.role.split('+')).any(|it| it.eq_ignore_ascii_case(name))
+            };
             let mut places: Vec<usize> = (0..nodes.len()).filter(|&place| named(&nodes[place])).collect();
             if let Some(nth) = nth {
                 places = places.get(nth.parse::<usize>()?).copied().into_iter().collect();

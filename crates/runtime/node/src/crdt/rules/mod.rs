@@ -102,10 +102,10 @@ struct Pass {
 }
 
 impl RuleEvaluator {
-    pub(super) fn recover(env: &Env, disk: &mut Disk, rules: &'static [Rule]) -> RuleEvaluator {
+    pub(super) fn recover(env: &Env, disk: &mut Disk, rules: &[&'static Rule]) -> RuleEvaluator {
         let (listed, [spilled, owing], sweep): (Vec<Bytes>, _, _) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
         let mut evaluator = RuleEvaluator {
-            rules: rules.iter().map(|rule| (rule, (rule.inputs)())).collect(),
+            rules: rules.iter().map(|&rule| (rule, (rule.inputs)())).collect(),
             listed: env.new_map(),
             queue: VecDeque::new(),
             max_listed: env.config.tuning.max_listed_keys,

@@ -30,9 +30,10 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn recover(env: &Env, rules: &[Rule], saved: SavedSweep) -> Sweep {
-        let roles = BTreeSet::from_iter(rules.iter().map(|rule| env.known_table(rule.target).role));
-        let targets = Vec::from_iter(env.config.layout.shards().filter(|shard| roles.contains(&shard.role)));
+    pub fn recover(env: &Env, rules: &[&Rule], saved: SavedSweep) -> Sweep {
+        let is_target =
+            |&shard: &Shard| rules.iter().any(|it| env.config.layout.hosts(shard, env.known_table(it.target).role));
+        let targets = Vec::from_iter(env.config.layout.shards().filter(is_target));
         let others = targets.iter().map(|&shard| env.replicas(shard)).filter(|it| !it.contains(&env.config.node));
         // Each shard has a turn before any has a second.
         let by_index = BTreeSet::from_iter(others.flat_map(|replicas| replicas.iter().copied().enumerate()));

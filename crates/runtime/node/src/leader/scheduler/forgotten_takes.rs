@@ -113,7 +113,7 @@ impl Scheduler {
     /// Audits every group that has counters, since this one has been forced to recover.
     pub(super) fn audit_all_counters(&mut self, env: &Env) {
         let layout = &env.config.layout;
-        let shards = Vec::from_iter(layout.shards().filter(|&shard| has_counters(self.program, shard)));
+        let shards = Vec::from_iter(layout.shards().filter(|&shard| has_counters(env, shard)));
         shards.into_iter().flat_map(|shard| layout.groups(shard)).for_each(|(group, _)| self.audit(group));
     }
 

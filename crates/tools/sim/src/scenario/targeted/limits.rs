@@ -76,7 +76,9 @@ impl Builder<'_> {
 
     fn has_a_limit(&self, shard: Shard) -> bool {
         let mut tables = self.scenario.variant.schema.tables.iter();
-        tables.any(|table| table.role == shard.role && matches!(table.kind, TableKind::Lattice { limit: Some(_) }))
+        tables.any(|table| {
+            self.scenario.layout.hosts(shard, table.role) && matches!(table.kind, TableKind::Lattice { limit: Some(_) })
+        })
     }
 
     /// After each has had its turn, the replicas are together again for a while, and one of them may lose its disk.

@@ -14,7 +14,7 @@ pub fn shards_with(scenario: &Scenario, kind: StepKind) -> Vec<Shard> {
     };
     let flows = scenario.variant.program.requests.iter().map(|request| request.flow.all_steps());
     let steps: Vec<_> = flows.filter(|steps| steps.iter().any(is_of_kind)).flatten().collect();
-    let runs = |shard: &Shard, step: &Step| matches!(step.op, Op::Once { role, .. } if role == usize::from(shard.role));
+    let runs = |shard: &Shard, step: &Step| matches!(step.op, Op::Once { role, .. } if scenario.layout.hosts(*shard, role as becalm_node::RoleId));
     scenario.layout.shards().filter(|shard| steps.iter().any(|step| runs(shard, step))).collect()
 }
 
