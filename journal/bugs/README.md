@@ -185,7 +185,7 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 293 | [A blank replica that was started once with the wrong secrets then refused the right ones](293-blank-folder-keeps-the-wrong-identity.md) | Fixed |
 | 294 | [A replica with a slow disk let new lines into a full cart](294-slow-replica-admits-facts.md) | Fixed |
 | 295 | [`resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow](295-broken-attempt-counts-as-over.md) | Fixed |
-| 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | **Open** |
+| 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | Fixed |
 | 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
 | 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
 | 310 | [A workflow's merge into several keys brought facts to a full key that was frozen](310-frozen-full-key-takes-a-workflows-facts.md) | Fixed |

@@ -63,8 +63,10 @@ impl Lifecycle {
             let is_intact = |&(peer, _): &(usize, _)| {
                 self.says_caught_up(env.now, peer) && self.heard[peer].heartbeat.has_been_in_a_majority
             };
-            self.has_intact_data =
-                self.is_caught_up(groups) && self.has_been_in_a_majority || self.peers.iter().any(is_intact);
+            self.has_intact_data = self.is_caught_up(groups) && self.has_been_in_a_majority
+                || self.peers.iter().any(is_intact)
+                || self.has_waited_beside_an_intact_peer;
+            self.has_waited_beside_an_intact_peer = self.has_intact_data && self.is_waiting();
         }
         self.intent.get_or_insert(env.random());
         self.founds_a_new_shard = is_new;

@@ -67,6 +67,9 @@ pub struct Lifecycle {
     has_been_in_a_majority: bool,
     /// Whether some replica was intact when the intent began.
     has_intact_data: bool,
+    /// Whether a peer was intact at an earlier intent, since which this replica has waited and no peer has restarted. That
+    /// intent may have stopped the peer. But a replica that waits logs nothing, so the peer still has all that every replica has.
+    has_waited_beside_an_intact_peer: bool,
     pub is_draining: bool,
 }
 
@@ -112,6 +115,7 @@ impl Lifecycle {
             founds_a_new_shard: false,
             has_been_in_a_majority: false,
             has_intact_data: false,
+            has_waited_beside_an_intact_peer: false,
             is_draining: false,
         };
         // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with
@@ -247,6 +251,7 @@ impl Lifecycle {
         env.outbox.clear();
         self.become_trusted(env, disk);
         (self.begins_at, self.is_anchored, self.intent) = (disk.position(), true, None);
+        self.has_waited_beside_an_intact_peer = false;
     }
 
     /// Records the later incarnations of peers that a peer's header names.
