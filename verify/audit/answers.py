@@ -16,6 +16,8 @@ def form(history):
         status, reply, headers = a["status"], a["reply"], a.get("headers")
         if status in (NEVER_SENT, NO_ANSWER):
             continue
+        if a.get("may_be_cached") and history.world.judges_caching:
+            yield Finding("no-store", a["key"], "an answer lacks `Cache-Control: no-store`", a)
         if status not in (503, 504, *([a["expect"]] if "expect" in a else [200, *STATUSES.get(a["op"], ())])):
             yield Finding("form", a["key"], f"the status {status} does not fit the request", a)
         elif status != 200 and not (

@@ -50,6 +50,30 @@ class Backups(Aftermath):
 
         self.visit(work)
 
+    def copied_machine(self) -> None:
+        """Data and anchor come back as copies from a backup, and nobody says so. Every node has restarted, and the one replica
+        that knows better stays off, so only the anchor itself can tell."""
+        c, bad, (behind, witness) = self.cluster, self.bad_disks, self.good_disks()
+        places = [Path(path) for node in map(c.nodes.get, bad) for path in (node.data, node.anchor)]
+        with c.change("a column cut off", 1):
+            c.cut((behind, self.others(behind)))
+        with c.change("a column cut off, and another killed for a backup"):
+            c.kill(bad + behind)
+            for path in places:
+                (shutil.copytree if path.is_dir() else shutil.copy)(path, f"{path}.old")
+        with c.change("a column killed", 4):
+            c.cut()
+            c.revive(bad)
+        self.blackout()
+        with c.change("a machine's backup and a stale replica, the third dead", 5):
+            for path in places:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+                Path(f"{path}.old").rename(path)
+            c.revive(self.others(witness))
+            c.down.update(bad)  # They must count for nothing, so every rule about a lost majority applies.
+        self.expect(not self.raised("becalm_ready", bad), "none counts whose anchor is a copy")
+        c.unsure.update(bad)
+
     def copied_backup(self):
         """A backup is copied over a data folder, whose other files stay. The disk has been replaced since, so its log began again.
         That log has gone past the backup's checkpoint, so the two seem to fit."""
@@ -126,5 +150,5 @@ class Backups(Aftermath):
             c.unsure.update(carts)
             c.revive(list(c.nodes))
 
-    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_backup, after_checkpoints, init_on_bare_mounts]
+    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_machine, copied_backup, after_checkpoints, init_on_bare_mounts]
     NEED_A_SPARE_GATEWAY = {"hang_ups_in_a_throng", "only_a_gateway_remembers"}

@@ -131,6 +131,8 @@ class Client:
                 entry["status"], headers, entry["reply"] = await self.exchange(gateway, entry, encode(op, key, body, token, bearer))
             if entry["status"] >= 400:
                 entry["headers"] = {name: headers.get(name) for name in ("content-type", "retry-after")}
+            if headers.get("cache-control") != "no-store":
+                entry["may_be_cached"] = True
             if session:
                 session.token = headers.get("session-token", token)
         except NeverTaken:

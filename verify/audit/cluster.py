@@ -231,10 +231,10 @@ class Cluster:
             self.notes.append(f"{verb} failed: {done.stderr[-300:]}")
         return done.returncode == 0
 
-    def end(self, row: dict) -> bool:
-        """Cancels what is listed in this row. If it has effects, this names them, and releases each of its takes."""
+    def end(self, row: dict, commits: bool = False) -> bool:
+        """Cancels what is listed in this row. If it has effects, this names them, and releases or `commits` each of its takes."""
         named = ["--abandon", row["effects_digest"]] if row["effects_digest"] else []
-        verdicts = [f"--release={number + 1}" for number in range(len(row["takes"]))] if named else []
+        verdicts = [f"--{'commit' if commits else 'release'}={number + 1}" for number in range(len(row["takes"]))] if named else []
         return self.command("cancel", row["node"], row["workflow"], *named, *verdicts)
 
     def resolve(self, key, ask):

@@ -10,10 +10,14 @@ from timing import dropped, gateway_ran, hung_up, timed
 
 
 def limit(history, cart):
-    """Racing writes may pass the limit, but each replica admits no more than that."""
+    """Racing writes may pass the limit, but each replica admits no more than that, and no later write gets in."""
     most = FULL * (2 * history.world.majority - 1)
     if len(cart.known) > most:
         yield Finding("limit", cart.key, f"it has {len(cart.known)} facts, where its replicas can have admitted {most}", None)
+    if len(cart.known) > FULL:
+        filled = sorted(cart.known.values())[FULL - 1]
+        if late := [fact for fact in cart.known if cart.possible.get(fact, inf) > filled]:
+            yield Finding("stays-full", cart.key, f"it took {late[:3]}, first sent when it was known to be full", None)
 
 
 def held_unpaid(history, cart):

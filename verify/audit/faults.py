@@ -364,12 +364,13 @@ class Faults:
         if c.command("init", "--wait", 5):
             c.troubles.append("init accepted a shard that has had data")
 
-    def found_from(self, survivors):
+    def found_from(self, survivors, leaves_held=False):
         c, deadline = self.cluster, time.monotonic() + 20
         while (survivors := [name for name in survivors if not c.force_recover(name)]) and time.monotonic() < deadline:
             time.sleep(0.2)
         c.troubles += [f"{name} could not be recovered" for name in survivors]
-        self.resume()
+        if not leaves_held:
+            self.resume()
 
     def resume(self):
         """The recovered shards must be held. The operator reconciles nothing, so every later check is of what the nodes alone do."""

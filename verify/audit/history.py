@@ -149,6 +149,7 @@ class World:
         self.starts = [state["from"] for state in self.states]
         self.retry_for, self.polls = timeline.get("retry_for"), timeline.get("polls", [])
         self.judges_full_carts = timeline.get("judges_full_carts")
+        self.judges_caching = timeline.get("judges_caching")  # Not where the first release has given some of the answers.
         self.majority = len(self.shards["cart"][0]) // 2 + 1 if self.shards.get("cart") else 2
 
     def at(self, t):

@@ -66,7 +66,7 @@ class LargeCarts(Courtesy):
             asyncio.run(main(out))
 
     def overfull_carts(self):
-        """Each gateway is left with one replica just as it gets a cartful of the largest lines. The cart is then read and bought."""
+        """Each gateway is left with one replica just as it has found room for a cartful of the largest lines. The cart is then read and bought."""
         c = self.cluster
         if len(c.gateways) != c.replicas or len(c.shards["cart"]) > 1:
             raise SystemExit("overfull_carts needs gateways, and one shard of carts")
@@ -81,9 +81,16 @@ class LargeCarts(Courtesy):
             adds = asyncio.gather(*(send_through(shop, gateway, "add", cart, shop.longest_line(n * len(sides) + place))
                                     for n in range(FULL) for place, (gateway, _) in enumerate(sides)))
             await asyncio.sleep(0.3)
+            with c.change("the cart replicas paused, while every add asks them for room"):
+                c.pause(c.of("cart"))
+            shop.client.gate.set()
+            await asyncio.sleep(0.25)
+            with c.change("the gateways paused, while every add is told that there is room", 0.1):
+                c.pause(c.gateways)
+                c.revive(c.of("cart"))
             with c.change("each gateway has one cart replica, and each of those is alone"):
                 c.cut(*((side, sum(sides[n + 1:], ())) for n, side in enumerate(sides[:-1])))
-            shop.client.gate.set()
+                c.revive(c.gateways)
             await adds
             await asyncio.to_thread(self.heal, 7)
             lines = (await shop.insist(rng, "view", cart, {}))["reply"].get("lines", [])
@@ -98,6 +105,34 @@ class LargeCarts(Courtesy):
         for _ in range(2):
             time.sleep(3)
             self.visit(work, GatedClient)
+
+    def just_filled(self) -> None:
+        """A replica misses a cart's last facts, for too short a time to be missed itself, and no peer can repair it. New lines
+        must get 413 at once: beside that replica, and just as one of the full ones goes silent."""
+        c = self.cluster
+        if not c.gateways or len(c.shards["cart"]) > 1:
+            raise SystemExit("just_filled needs gateways, and one shard of carts")
+
+        async def add(shop, rng, cart, numbers):
+            return outcomes(await asyncio.gather(*(shop.once(rng, "add", cart, shop.longest_line(n)) for n in numbers)))
+
+        async def work(shop, rng):
+            for stale, silent, *_ in (rng.sample(c.shards["cart"][0], c.replicas) for _ in range(4)):
+                cart, peers = shop.new_cart(), [name for name in c.shards["cart"][0] if name != stale]
+                await shop.each(lambda n: shop.insist(rng, "add", cart, shop.longest_line(n)), range(FULL - 10))
+                with c.change("a cart replica cut off for a moment"):
+                    c.cut(([stale], self.others([stale])))
+                self.expect((said := await add(shop, rng, cart, range(FULL - 10, FULL))) == {200: 10}, f"a cart is filled: {said}")
+                with c.change("a cart replica cut off from its peers"):
+                    c.cut(([stale], peers))
+                said = await add(shop, rng, cart, range(FULL, FULL + 20))
+                with c.change("a cart replica cut off from its peers, and one of those paused"):
+                    c.pause([silent])
+                beside_one = await add(shop, rng, cart, range(FULL + 20, FULL + 40))
+                self.expect(said == beside_one == {413: 20}, f"a cart that has just filled says so: {said}, and then {beside_one}")
+                await asyncio.to_thread(self.heal, 3)
+
+        self.visit(work)
 
     def queued_checkouts(self):
         """Thousands of checkouts of one cart at once, with nothing failing: of an empty cart, and of one whose cards are declined."""
@@ -117,4 +152,4 @@ class LargeCarts(Courtesy):
 
         self.visit(work)
 
-    ALL = [*Courtesy.ALL, overfull_carts, queued_checkouts]
+    ALL = [*Courtesy.ALL, overfull_carts, just_filled, queued_checkouts]

@@ -14,6 +14,8 @@ KEY, NEW_KEY = "sk_audit", "sk_audit_new"
 QUIET_SECONDS = 5  # An attempt is decided within 3 s of its arrival.
 REPLAYED = "Idempotent-Replayed: true"
 UNRECORDED = "pm_rush"  # A card that is declined at once, and left out of the ledger.
+UNKNOWN_CARD = "pm_unknown"  # Every attempt gets a 400 with no code.
+NEVER_ANSWERED = "pm_silent"  # Every attempt gets a 502.
 
 
 class Controls:
@@ -26,6 +28,9 @@ class Controls:
         self.share, self.released = multiprocessing.RawValue("d"), multiprocessing.RawValue("d")
         self.spans = multiprocessing.RawArray("d", 3)
         self.delay = multiprocessing.RawValue("d")  # Seconds that are added to every answer.
+        self.refuses_retries = multiprocessing.RawValue("d")  # This share of them get a 400 before their key is looked up.
+        self.refusals_after_a_charge = multiprocessing.RawValue("i")
+        self.has_two_accounts = multiprocessing.RawValue("b")  # Whether each secret has keys of its own.
 
     def withhold(self, share, *spans):
         """This share of new keys get no outcome for one of these spans of seconds. Half are charged all the same."""
@@ -100,6 +105,13 @@ class Provider:
         proper = line.startswith("POST /v1/payment_intents ") and secret in (f"Bearer {KEY}", f"Bearer {NEW_KEY}")
         proper &= self.controls.old_api or any(name.startswith("payment_method_types[") and value == "card" for name, value in form.items())
         self.note("called", key, form, proper=proper, door=door, new_secret=secret == f"Bearer {NEW_KEY}")
+        if form.get("payment_method") in (UNKNOWN_CARD, NEVER_ANSWERED):
+            return 400 if form["payment_method"] == UNKNOWN_CARD else 502, {"error": {"type": "invalid_request_error"}}
+        if self.controls.has_two_accounts.value and secret == f"Bearer {NEW_KEY}":
+            door = door, secret
+        if key in self.books and (share := self.controls.refuses_retries.value) and self.rng.random() < share:
+            self.controls.refusals_after_a_charge.value += (self.books[key][1] or (0, {}))[1].get("status") == "succeeded"
+            return 400, {"error": {"type": "invalid_request_error", **self.rng.choice([{}, {"code": "resource_missing"}])}}
         self.meet(door, key, form)
         luck = self.rng.random()
         await asyncio.sleep(min(self.rng.lognormvariate(-2.5, 1.1), 3) + self.controls.delay.value)

@@ -5,6 +5,7 @@ from math import inf
 from client import NOT_FINAL
 from conduct import called, should_be_well
 from history import fact_of
+from shoppers import FULL
 from timing import quiet_reads
 from unnoticed import SILENCE, after_a_death, after_a_silence, due_at_once, in_drains, payment, shown_while_held, views_during_payments
 
@@ -344,6 +345,21 @@ def view_waits_for_a_payment(history, ledger):
 @violation("drain")
 def refused_in_a_drain(history, ledger):
     next(a for a in in_drains(history) if a["op"] == "item" and a["status"] == 200)["status"] = 503
+    return True
+
+
+@violation("no-store")
+def cacheable_view(history, ledger):
+    next(attempts(history, "view"))[1]["may_be_cached"] = True
+    return history.world.judges_caching
+
+
+@violation("stays-full")
+def late_line_in_a_full_cart(history, ledger):
+    def is_late(cart, a):
+        return fact_of(a) not in cart.possible and sum(t < a["t0"] for t in cart.known.values()) >= FULL
+
+    next(a for cart, a in attempts(history, "add", 413) if is_late(cart, a)).update(status=200, reply={})
     return True
 
 

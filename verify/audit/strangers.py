@@ -6,6 +6,7 @@ import hmac
 import re
 import shutil
 import socket
+import ssl
 import subprocess
 import tomllib
 from http.client import HTTPConnection
@@ -16,7 +17,9 @@ from client import ADMIN_TOKEN
 from commands import Commands
 from provider import KEY
 
-PRIVATE = [("GET", "/status"), ("GET", "/workflows?from=0"), ("POST", "/cancel"), ("POST", "/halt"), ("POST", "/resolve"), ("POST", "/confirm"), ("POST", "/found")]
+PRIVATE = [*(("GET", target) for target in ("/status", "/workflows?from=0", "/findings?of=1")),
+           *(("POST", target) for target in ("/cancel", "/halt", "/resolve", "/confirm", "/found", "/resume", "/corrections",
+                                             "/commit-takes", "/roll-call", "/acknowledge-rollback"))]
 
 
 def ask(node, method, target, **headers):
@@ -56,6 +59,20 @@ class Strangers(Commands):
             first, second = (ask(node, "POST", "/cancel", **command)[0] for _ in range(2))
             self.expect(first != 401 and second == 401, f"{node.name} takes a signed command once: {first}, and then {second}")
         self.expect(not admitted, f"no forged request is admitted: {admitted[:5]}")
+
+    def metrics_over_tls(self) -> None:
+        """Each admin port has its node's certificate, and over TLS shows its metrics to nobody who lacks the token."""
+        c, said = self.cluster, set()
+        trust = ssl.create_default_context(cafile=c.folder / "certificates/ca.pem")
+        trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        for node in c.nodes.values():
+            for target, token in ("/ready", ""), ("/metrics", ""), ("/metrics", self.secrets()["admin_key"]), ("/status", ""):
+                with contextlib.closing(HTTPConnection(urlsplit(node.admin).netloc, timeout=5)) as connection:
+                    connection.connect()
+                    connection.sock = trust.wrap_socket(connection.sock, server_hostname=f"{node.name}.becalm.internal")
+                    connection.request("GET", target, headers={"Authorization": f"Bearer {token}"} if token else {})
+                    said.add((target, connection.getresponse().status))
+        self.expect(said == {("/ready", 200), ("/metrics", 401), ("/status", 401)}, f"over TLS only `/ready` is open: {said}")
 
     def impostors(self):
         """One replica of each shard and a gateway come back with another `peer_key`, and noise is sent to every peer port.
@@ -108,4 +125,4 @@ class Strangers(Commands):
         shared = [str(path) for path in private if path.stat().st_mode & 0o077]
         self.expect(not shared, f"data, logs and secrets are for their owner alone: {shared[:5]}")
 
-    ALL = [*Commands.ALL, forged_commands, impostors, secrets_kept]
+    ALL = [*Commands.ALL, forged_commands, metrics_over_tls, impostors, secrets_kept]
