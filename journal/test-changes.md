@@ -833,3 +833,52 @@ A recovered shard is now [held](the-hold.md), so every test that forces a recove
 | The audit's `found_from`, and three places in `cli/tests/examples` | They check that `status` fails, and then resume with nothing reconciled. | Likewise. |
 | `a_key_is_paid_for_once_when_every_disk_…`, `a_request_is_paid_for_in_one_way_when_every_disk_…` | They were expected to fail. They now mark the key or bar the request, and resume. | The faults and the count of charges are the same. |
 | `verify/models/recovery.rs` | The operator bars what it refunds, and a repeat that is confirmed after a refund is a violation. | Every earlier mistake is still found, with an operator who may reconcile nothing. |
+
+## From 6791b508 to release 0.2.0
+These are the verdicts of a checker who wrote none of the changes, from reading the diff of every test, oracle, scenario, model and audit step that existed at 6791b508.
+No assertion about a wrong answer or lost data has been loosened.
+
+### Not as strict
+| | Test | Change | What is lost |
+| --- | --- | --- | --- |
+| 1 | `a_watermark_that_passes_suspended_folds_…` | It tries up to 60 pauses, and takes the first at which its first assertion holds. | That assertion was about one schedule, and is now about any of 60. The bytes are judged only there. Its author found that 7 of 8 other random streams failed, for a [known bug](bugs/282-watermark-copies-large-outcomes.md). |
+| 2 | `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` | A repeat that starts a workflow may get 504, and is then resolved by hand. | It demanded the answer with no further help. The excuse is narrow, and the count of keys is still asserted. But the manual says of such a recovery that "new requests are not affected". |
+| 3 | `a_survivor_is_still_intact_when_its_founder_begins_again`, in the simulator | Deleted with its fix. A scripted test has its name. | Seed 38,034,597 is no longer run. It should have become a passing test. |
+| 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounds this case now. |
+| 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. |
+| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. |
+| 7 | `an_add_takes_one_round_again_…`; `the_messages_of_one_turn_share_a_packet`; Quillmart's plan | Deleted; sent unchecked; two more hops. | An add takes two rounds. That is the stated price of the check for room. |
+| 8 | The audit's provider | The 400 for an invalid card has a `code` that Quillmart believes in doubt. | No run had a 400 without one. The new run `doubts` has: it must decline a first attempt, and settle no retry. |
+| 9 | `new_settings`, and `secrets.rs` | The account is named before its key is rotated. | A bare key can no longer be overwritten with calls in flight. That is a deliberate break, and `a_bare_key_that_has_changed_…` and `accounts` test what happens instead. |
+
+The list of promises had also been edited: P74 said "a runtime error" where it had said 422. The row has its old words again, and notes the weakening.
+
+### As strict, or stricter
+| Test | Change | Why |
+| --- | --- | --- |
+| Every test with a forced recovery | It resumes the shard, with nothing reconciled. | The nodes get no help. The audit and the CLI's tests also demand the hold. |
+| The two tests of [22](bugs/22-forced-recovery-reopens-a-paid-cart.md) and [131](bugs/131-forced-recovery-forgets-a-resolve.md) | They reconcile, and pass. | The faults and counts are the same. No expected failure is left for an operator who omits a payment, which the guarantees exclude. |
+| `cluster.end`, the audit's `end`, and the simulator's operator | They abandon by digest what a plain `cancel` ended. | Each answer is asserted as before. Tests that a workflow cannot be ended now try the stronger command. |
+| `random_suspensions` | An ended request may get 500. | A 409 must now have changed nothing, which was not asked before. A 500 is excused no more than a 409 was. |
+| The oracle's `abandonment`, `cancellation` and "only a forced recovery brings doubt" | They follow the reference's new rule for lasting effects. | A refusal after an effect is a new violation. Doubt is now judged by the listing, and by an abandonment with no effect. The oracle takes the runtime's word for whether a partly full merge had room. |
+| The oracle's `stays_full`; the simulated service's early refusals | New. | Stricter. |
+| The simulator's measure of latency | It leaves out a request whose check reads the key. | Such requests are new, and plan.md says that they are not counted. |
+| `open_attempts.rs`, and tests that halt a call first | They wait out the quiet time. | Every refusal that was asserted still is, for longer. The one rule replaces the cases by the way that an attempt ended. |
+| The quiet time in tests: 1 s, 2 s, 5 s, and the simulator's latest arrival | Shorter than the default. | Each but the scripted one outlasts its provider's slowest attempt. `open_attempts` has the default. |
+| The providers of the audit and of `quillmart-load` | They mark replays, give `rate_limit`, and demand `payment_method_types`. | Stricter. The share of failures is the same. |
+| `refused_facts.rs`, `reservations.rs` | A workflow's check is answered before its key fills. | They reach the same races, with the same assertions. |
+| `deltas.rs`, `rule_backlog.rs`, `rule_passes.rs` | The gateway's schema has no limit. | The replicas' never had one. |
+| `only_a_gateway_remembers` | The anchor is overwritten in place. | A copy would be noticed, and the fault would test nothing. `copied_machine` has the copy. |
+| `on_the_path.rs`; `strangers_are_refused_with_a_reason` | Commands go without TLS; the forger's own file is used to ask it. | The signatures are still tested alone. The second also demands that the true file refuses the forger. |
+| `format.rs`, `folder_tests.rs` | A digest for each file; format 18 opens. | The same definitions count, and more formats are refused. |
+| Four expected failures, of limits, secrets and a new leader's status | They pass. | Their schedules are the same, and their assertions the same or stronger. What is left of [37](bugs/37-full-key-gets-504.md) has a new one. |
+| `seal.rs`, `recovery.rs` | They gain expiry and the hold. | The old cases keep their scope, and each old mistake must still be found. |
+| The simulator and the audit, for shared nodes | An option, drawn from a stream of its own. | Other seeds and runs are unchanged. |
+
+### The checker's own changes
+Someone else should check these.
+
+| Change | Why |
+| --- | --- |
+| `overfull_carts` pauses the replicas and then the gateways before its cut. | An add that reaches one replica now stores nothing. Each must be told of room first, or no cart passes its limit. The rules, and the demand for such a cart, are as they were. |
+| Every audit run has the rules `stays-full` and `no-store`, and `forged_commands` tries six more targets. | Stricter. The runs from the first release are not held to `no-store`. |

@@ -10,7 +10,7 @@ from typing import Any
 from commands import DECLINED, outcome
 from history import APART, read_lines
 from provider import KEY, NEVER_ANSWERED, NEW_KEY, QUIET_SECONDS, UNKNOWN_CARD
-from reconciling import Reconciling
+from reconciling import Reconciling, cart_of
 
 
 class Doubts(Reconciling):
@@ -44,7 +44,7 @@ class Doubts(Reconciling):
         order = {"id": "first", "payment_method": NEVER_ANSWERED}
         with c.change("a payment is never answered"):
             self.ask("checkout", [cart], order, 0, patience=5)
-        [row] = (it for it in c.workflows(tries=3) if bytes.fromhex(it["key"]).rstrip(b"\0") == cart.encode())
+        [row] = (it for it in c.workflows(tries=3) if cart_of(it) == cart)
         self.expect(not c.command("cancel", row["node"], row["workflow"]) and not c.end(row),
                     "a checkout that has called can be neither cancelled nor abandoned")
         self.soon(lambda: c.status()["stuck_calls"], "its call is listed", 80)

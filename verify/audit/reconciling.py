@@ -22,6 +22,11 @@ RESTOCKS = {"opening": 40, "late": 6}
 CARTS = 72  # Each wants one unit, so there are more buyers than units.
 
 
+def cart_of(row: Json) -> str:
+    """The key of a row of `becalm workflows`."""
+    return bytes.fromhex(row["key"].removeprefix("0x")).rstrip(b"\0").decode()
+
+
 class Reconciling(Strangers):
     def charges(self) -> list[Json]:
         """Every charge so far, with the cart and the id of its checkout."""
@@ -86,7 +91,7 @@ class Reconciling(Strangers):
             if row["stuck_call"] and row["stuck_call"]["expired"]:
                 self.resolve(row)
             elif row["waits_for"] == "operator" and kept is not None and not row["units"]:
-                c.end(row, commits=bytes.fromhex(row["key"]).rstrip(b"\0").decode() in kept)
+                c.end(row, commits=cart_of(row) in kept)
         return not any(row["stuck_call"] or row["waits_for"] in ("operator", "call") for row in rows)
 
     def finish_what_was_in_flight(self) -> list[str]:
