@@ -841,9 +841,9 @@ No assertion about a wrong answer or lost data has been loosened.
 ### Not as strict
 | | Test | Change | What is lost |
 | --- | --- | --- | --- |
-| 1 | `a_watermark_that_passes_suspended_folds_…` | It tries up to 60 pauses, and takes the first at which its first assertion holds. | That assertion was about one schedule, and is now about any of 60. The bytes are judged only there. Its author found that 7 of 8 other random streams failed, for a [known bug](bugs/282-watermark-copies-large-outcomes.md). |
+| 1 | `a_watermark_that_passes_suspended_folds_…` | It tries up to 60 pauses, and takes the first at which its first assertion holds. | That assertion was about one schedule, and is now about any of 60. The bytes are judged only there. Its author found that 7 of 8 other random streams failed, for a [known bug](bugs/282-watermark-copies-large-outcomes.md). **Since pinned** to one moment, with the old assertions. That moment was chosen because it passes. |
 | 2 | `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` | A repeat that starts a workflow may get 504, and is then resolved by hand. | It demanded the answer with no further help. The excuse is narrow, and the count of keys is still asserted. But the manual says of such a recovery that "new requests are not affected". |
-| 3 | `a_survivor_is_still_intact_when_its_founder_begins_again`, in the simulator | Deleted with its fix. A scripted test has its name. | Seed 38,034,597 is no longer run. It should have become a passing test. |
+| 3 | `a_survivor_is_still_intact_when_its_founder_begins_again`, in the simulator | This expected failure was deleted, and a scripted one took its name. | Seed 38,034,597 was no longer run. **Since restored.** |
 | 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounds this case now. |
 | 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. |
 | 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. |

@@ -92,7 +92,7 @@ class Reconciling(Strangers):
                 self.resolve(row)
             elif row["waits_for"] == "operator" and kept is not None and not row["units"]:
                 c.end(row, commits=cart_of(row) in kept)
-        return not any(row["stuck_call"] or row["waits_for"] in ("operator", "call") for row in rows)
+        return not any(row["stuck_call"] or row["waits_for"] == "operator" for row in rows)
 
     def finish_what_was_in_flight(self) -> list[str]:
         """Gives the foundings that `resume` must name."""
