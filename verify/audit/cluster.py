@@ -235,7 +235,7 @@ class Cluster:
         """Cancels what is listed in this row. If it has effects, this names them, and releases or `commits` each of its takes."""
         named = ["--abandon", row["effects_digest"]] if row["effects_digest"] else []
         verdicts = [f"--{'commit' if commits else 'release'}={number + 1}" for number in range(len(row["takes"]))] if named else []
-        return self.command("cancel", row["node"], row["workflow"], *named, *verdicts)
+        return self.command("cancel", row["node"], row["workflow"], *named, *verdicts, *(["--unsold"] if row["units"] else []))
 
     def resolve(self, key, ask):
         """Gives a call the answer that `ask` finds. Until its quiet time is over that is refused, so it asks again."""

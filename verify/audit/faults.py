@@ -421,7 +421,7 @@ class Faults:
                 for row in c.halt_expired(rows) if keeps_at_it else rows:
                     meanwhile(row)
                     if row["waits_for"] == "operator" and not row["identity"]:
-                        c.command("cancel", row["node"], row["workflow"])
+                        c.end(row)
                 if seconds >= 15 and not any(row["workflow"] in inherited for row in rows):
                     return
                 if time.monotonic() > start + 90:

@@ -31,6 +31,9 @@ pub struct Args {
     /// Give the units of the take with this number back
     #[arg(long, value_name = "TAKE", requires = "abandon", value_delimiter = ',')]
     release: Vec<usize>,
+    /// Give back the units of takes that a forced recovery has forgotten, which your own records show were not sold
+    #[arg(long, conflicts_with = "abandon")]
+    unsold: bool,
     /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
@@ -40,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
     let (admin, node) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[cluster.node_id(&args.node)? as usize]);
     match (&args.abandon, &args.workflows[..]) {
-        (None, workflows) => admin.cancel(node, workflows, program.as_ref())?,
+        (None, workflows) => admin.cancel(node, workflows, args.unsold, program.as_ref())?,
         (Some(effects_digest), &[workflow]) => {
             let verdicts = Verdicts { effects_digest, commit: &args.commit, release: &args.release };
             admin.abandon(node, workflow, &verdicts, program.as_ref())?

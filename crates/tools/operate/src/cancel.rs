@@ -25,15 +25,10 @@ pub struct Verdicts<'a> {
 
 impl<'a> Admin<'a> {
     /// Cancels these workflows of the shard that `replica` is in, and waits for them to end. None is cancelled unless
-    /// all may be.
-    pub fn cancel(&self, replica: &Node, numbers: &[u64], program: Option<&Program>) -> Result<()> {
+    /// all may be. A forgotten take may be only if the operator says that its units `are_unsold`.
+    pub fn cancel(&self, replica: &Node, numbers: &[u64], are_unsold: bool, program: Option<&Program>) -> Result<()> {
         let listed = self.find_all(replica, numbers)?;
-        for (number, (_, summary)) in &listed {
-            if summary.may_be_abandoned {
-                bail!("workflow {number} has changed something, so nothing was cancelled.{}", advice(summary, program));
-            }
-            ensure!(summary.may_be_cancelled, "{}", must_go_on(*number));
-        }
+        listed.values().try_for_each(|(_, summary)| check_cancellable(summary, are_unsold, program))?;
         self.end(replica, &listed, None, program)
     }
 
@@ -139,6 +134,21 @@ impl<'a> Admin<'a> {
     }
 }
 
+fn check_cancellable(summary: &WorkflowSummary, are_unsold: bool, program: Option<&Program>) -> Result<()> {
+    let number = summary.workflow;
+    if summary.may_be_abandoned {
+        bail!("workflow {number} has changed something, so nothing was cancelled.{}", advice(summary, program));
+    }
+    ensure!(summary.may_be_cancelled, "{}", must_go_on(number));
+    ensure!(
+        summary.units.is_empty() || are_unsold,
+        "{number} is a take that a forced recovery has forgotten. Its units may have been sold, and would be sold \
+         again, so nothing was cancelled. Count them as sold with `becalm reconcile takes`, or if your own records \
+         show that they were not, add `--unsold`"
+    );
+    Ok(())
+}
+
 fn must_go_on(number: u64) -> String {
     format!("workflow {number} has made an external call and may yet finish, or is not waiting")
 }
@@ -168,4 +178,25 @@ fn advice(summary: &WorkflowSummary, program: Option<&Program>) -> String {
 /// The list also has keys in doubt and forgotten takes, which make no calls and have no answers.
 fn is_a_workflow(listed: &WorkflowSummary) -> bool {
     listed.waits_for != WaitsFor::Operator || !listed.identity.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forgotten_take_is_released_only_if_the_operator_says_that_its_units_are_unsold() {
+        let key_in_doubt = json!({
+            "workflow": 7, "version": 0, "key": "", "identity": "", "waits_for": "operator", "holds": 1, "units": [],
+            "open_takes": [], "suspended": false, "calls": [], "effects": [], "takes": [], "seals": [],
+            "may_be_cancelled": true, "may_be_abandoned": false,
+        });
+        let key_in_doubt: WorkflowSummary = serde_json::from_value(key_in_doubt).unwrap();
+        let take = WorkflowSummary { units: vec![("units".into(), "70656e00".into(), 3)], ..key_in_doubt.clone() };
+
+        let refusal = check_cancellable(&take, false, None).unwrap_err().to_string();
+        assert!(refusal.contains("becalm reconcile takes") && refusal.contains("--unsold"), "{refusal}");
+        check_cancellable(&take, true, None).unwrap();
+        check_cancellable(&key_in_doubt, false, None).unwrap();
+    }
 }
