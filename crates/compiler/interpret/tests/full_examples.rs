@@ -126,7 +126,7 @@ fn with_a_long_list() -> (Machine, Vec<String>) {
     (graph, all)
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "422 out_of_range")]
 fn reach_lists_all_that_a_node_reaches_in_one_reply() {

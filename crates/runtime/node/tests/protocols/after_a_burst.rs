@@ -77,7 +77,7 @@ fn so_is_one_that_shares_its_shard_with_ordinary_keys() {
 }
 
 /// The key needs a third of the least grant, and is served in full if there is no burst.
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a key stays in debt at a shard that is short of time")]
 fn so_is_one_whose_shard_is_short_of_time() {

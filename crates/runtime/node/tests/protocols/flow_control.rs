@@ -252,7 +252,7 @@ fn keys_whose_workflows_were_expensive_take_turns_while_there_are_ordinary_ones(
     pays.into_iter().for_each(|pay| assert_eq!(cluster.answer(pay), "Done"));
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a first wave of expensive keys is admitted all at once")]
 fn so_do_keys_whose_first_workflows_are_expensive() {
@@ -265,7 +265,7 @@ fn so_do_keys_whose_first_workflows_are_expensive() {
     assert!(admitted <= 1, "a first wave of expensive keys is admitted all at once");
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a first wave of large sealed values goes on all at once")]
 fn so_do_keys_whose_first_workflows_seal_large_values() {

@@ -101,7 +101,7 @@ fn a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes() 
     assert!(cluster.ask("hear k") == format!("{:?}", Outcome::Values(vec![Some(last)])), "each fold happens once");
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the outcomes are still stored")]
 fn nor_are_those_outcomes_kept_once_their_workflows_have_ended() {

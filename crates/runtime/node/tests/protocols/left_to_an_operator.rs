@@ -1,5 +1,5 @@
 //! Where going on by itself might pay twice, a workflow waits, although the promises say that it goes on.
-//! Each test asks for the promise, and is expected to fail: see "Known issues" in the README.
+//! Each test asks for the promise, and is expected to fail: see docs/known-issues.md.
 
 use becalm_node::{Micros, SECOND};
 

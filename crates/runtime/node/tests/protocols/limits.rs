@@ -146,7 +146,7 @@ fn a_merge_ends_while_a_replica_is_away_that_nobody_knows_to_be_full() {
     fill_the_key_and_kill_a_replica_that_nobody_knows_to_be_full("pay k 1");
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a majority is enough to end the workflow")]
 fn so_does_a_merge_of_several_facts_into_one_key() {
@@ -313,7 +313,7 @@ fn a_gateway_is_told_full_at_once_when_a_replica_has_just_gone_silent() {
     assert_eq!(cluster.ask("add k d"), "Full", "a majority is enough to say `full`");
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a majority is enough to say `full`")]
 fn an_add_that_loses_the_race_for_the_last_place_is_told_full_as_a_replica_goes_silent() {

@@ -38,7 +38,7 @@ fn workflows_that_keep_coming_for_a_dead_shard_leave_room_for_others() {
     cluster.quiesce();
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "workflows that need no counter are refused")]
 fn workflows_that_keep_coming_for_a_slow_shard_leave_room_for_others() {

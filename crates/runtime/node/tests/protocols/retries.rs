@@ -114,7 +114,7 @@ static LABORIOUS: Program = role(
     })],
 );
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "some calls wait for over a minute")]
 fn every_call_is_retried_within_a_minute_while_its_service_is_down() {

@@ -120,7 +120,7 @@ fn a_new_leader_wakes_one_that_it_has_yet_to_look_at() {
     assert_eq!(suspended(&cluster), 1188, "workflows go on late");
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "workflows go on late")]
 fn they_are_woken_however_little_memory_their_keys_replicas_have() {

@@ -94,7 +94,7 @@ fn and_those_that_come_to_it_because_a_step_has_failed() {
     assert!(begun <= cluster.calls.len() + 2, "units are held for calls that have not begun");
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a request waits for a service that it never calls")]
 fn nor_does_it_hold_back_one_that_chooses_after_a_seal() {

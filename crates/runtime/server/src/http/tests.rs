@@ -254,7 +254,7 @@ fn waits_in_a_pipeline_add_up_and_are_not_charged_to_requests_that_come_later() 
     assert!(waits[3] <= 500 * MILLISECOND);
 }
 
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "its time in the socket was not counted")]
 fn a_request_that_is_sent_while_another_is_served_has_waited_since_then() {

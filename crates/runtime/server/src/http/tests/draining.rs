@@ -51,7 +51,7 @@ fn idle_connections_are_not_closed_in_the_order_of_a_clients_pool() {
 }
 
 /// The client has last looked at its socket just before the close. On a network, it could not have seen the close yet.
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the connection was broken")]
 fn a_request_that_crosses_the_closing_of_an_idle_connection_is_only_delayed() {

@@ -214,7 +214,7 @@ fn a_slow_reader_has_its_chance_however_another_client_times_its_requests() {
 }
 
 /// The greedy client takes as much of each of its answers as the honest one has had time to read.
-// Expected to fail: see "Known issues" in the README.
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "an attempt was cut off")]
 fn a_client_that_begins_many_long_answers_does_not_keep_a_slow_reader_from_its_own() {
