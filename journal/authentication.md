@@ -53,7 +53,7 @@ runtime to know which settings begin an address. The checker instead assumes the
 **Certificates and clocks.** A machine that booted in 1970 refused every peer, because certificates begin in 1975 (D16). An earlier first day
 would not mend those already issued, nor a clock that is far ahead. So they are checked on a fixed date.
 
-**Under load.** Beside 90,000 requests a second, [22,194 forged commands, as many forged peers and as many bare LFs](../bench/README.md#hostile-clients-results)
+**Under load.** Beside 90,000 requests a second, [22,194 forged commands, as many forged peers and as many bare LFs](../bench/README.md#hostile-clients)
 were all refused in 111 s, and shoppers stayed within their limits. That cluster had one shard of each role, so aiming keys was not tried.
 
 **The cost.** The machine had no instruction counters, and a load average of 90 to 180 on 32 cores. So a cluster from before

@@ -31,6 +31,6 @@ These are single runs on a machine with a load average of 75 to 160 on 32 cores,
 the last of them the gateway waited for a core about as long as it ran, and 37% of its CPU went to the kernel's zeroing of pages that
 it touched for the first time.
 
-On a quiet machine, beside 90,000 requests a second, [the limits held](../bench/README.md#hostile-clients-results) through a burst of 4,600
+On a quiet machine, beside 90,000 requests a second, [the limits held](../bench/README.md#hostile-clients) through a burst of 4,600
 stalled uploads every 8 s. Of 64,400, 54,701 were cut for room, and none of 140 honest requests in two packets. The worst p99 was 8.3 ms,
 and the gateway peaked at 322 MiB of its 1,024.

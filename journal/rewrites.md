@@ -75,7 +75,7 @@ Only in the second round did every build pass. **The passes together took 4.6 ms
 Against `fbb993e`, the median is 60% of what it was in the second round, so the aim of a half is **not shown**. Most of that gain is there without the passes.
 The checkout and stock roles use 8 to 19% *more* CPU than they did in the first two rounds, and the aim was half as much.
 
-Of [the other examples](../bench/README.md#every-example-before-and-after), only `seats.book` clearly gains from the passes, by 3 to 4 ms of 12. `reach.link` was also 0.5 to 0.9 ms quicker with them.
+Of [the other examples](benchmark-runs.md#every-example-before-and-after), only `seats.book` clearly gains from the passes, by 3 to 4 ms of 12. `reach.link` was also 0.5 to 0.9 ms quicker with them.
 One noisy run had shown `seats.cancel` at 13 ms with the passes and 5 without. That did not repeat on a quiet host, where it was 7.9 against 7.7, and 8.9 against 8.8.
 
 ## One type for an operation
