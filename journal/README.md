@@ -7,19 +7,13 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 
 | | |
 | --- | --- |
-| The job | [How we know its number](main-job.md) · [the generator](generator.md) · [the worst moments](worst-moments.md) · [where the CPU goes, and what was tried](speed.md) · [sharing eight cores](cores.md) |
+| The job | [How we know its number](main-job.md) · [the generator](generator.md) · [the worst moments](worst-moments.md) · [where the CPU goes, and what was tried](speed.md) · [sharing eight cores](cores.md) · [runs of the benchmarks](benchmark-runs.md) |
 | The language | [Its design](language.md) · [the checker](checker.md) · [stream types](stream-types.md) · [lower bounds](so-far.md) · [coming to rest](coming-to-rest.md) · [what it let through](unmarked.md) · [the front end](front-end.md) · [the reference](reference-interpreter.md) · [steps on several keys](several-keys.md) · [a first use](new-user.md) |
 | The compiler | [Emitted code](emitted-code.md) · [the encoding of values](value-encoding.md) · [settings travel with the event](settings.md) · [edits and versions](versions.md) · [ids that outlast edits](lasting-ids.md) · [the budget](budget.md) · [the size of a step](code-size.md) · [the plan](plan.md) · [rewrites](rewrites.md) · [deltas](deltas.md) · [a fault after a call](after-a-call.md) |
-| The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) · [expiry](expiry.md) |
-| The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) · [pinning a call to its account](pinned-accounts.md) |
-| At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [before hubs](before-hubs.md) · [hubs](hubs.md) · [resends](resends.md) · [real machines](real-machines.md) · [moving and recutting](resharding.md) |
-| The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [the hold after a forced recovery](the-hold.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
-| The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
-| The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [calls in doubt](calls-in-doubt.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) |
-| The protocols | [One lattice](one-lattice.md) · [checking for room](checking-for-room.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) · [naming the effects](naming-the-effects.md) |
+| The protocols | [One lattice](one-lattice.md) · [checking for room](checking-for-room.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [its commands](prepare-and-init.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) |
+| Paying once | [Naming the effects](naming-the-effects.md) · [calls in doubt](calls-in-doubt.md) · [pinning a call to its account](pinned-accounts.md) · [the hold after a forced recovery](the-hold.md) |
+| Stored data | [Formats](formats.md) · [data of earlier releases](fixtures.md) · [a model of expiry](expiry.md) · [a model of resharding](resharding.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
-| The protocols | [One lattice](one-lattice.md) · [large values](big-values.md) · [consensus on changes](replicating-changes.md) · [coming back](coming-back.md) · [starting](starting.md) · [several groups](groups.md) · [changing leaders](failover.md) · [journals](journals.md) · [suspended workflows](suspended-workflows.md) · [long waits and calls](long-waits.md) · [weights](weights.md) · [costly work](costly-work.md) · [wrong clocks](clocks.md) · [who gathers the majority](relays.md) · [reads without a sync](reads.md) · [reading a held key](held-keys.md) · [its commands](prepare-and-init.md) |
-| The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [pinning a call to its account](pinned-accounts.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
 | At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [before hubs](before-hubs.md) · [hubs](hubs.md) · [resends](resends.md) · [real machines](real-machines.md) |
-| Bugs | [One file for each](bugs/README.md): how it showed, its cause, its fix and its test |
-| Testing | [The simulator](simulator.md) · [simulating the rewrites](simulating-rewrites.md) · [simulating overload](simulating-overload.md) · [random programs](random-programs.md) · [fuzzing](fuzzing.md) · [mutation testing](mutation.md) · [bugs found](bugs-found.md) · [changes to tests](test-changes.md) · [operators and clocks in it](sequels.md) · [crashing the disk code](crash-tests.md) · [bugs that no test was written for](planted.md) · [a recorder that stalls](stalled-recorder.md) · [following the manual](following-the-manual.md) · [testers](testers.md) · [formats](formats.md) · [data of earlier releases](fixtures.md) · [the log of runs](runs.md) |
+| Bugs | [One file for each](bugs/README.md): how it showed, its cause, its fix and its test · [the documents' caveats, judged](caveats.md) |
+| Testing | [The simulator](simulator.md) · [simulating the rewrites](simulating-rewrites.md) · [simulating overload](simulating-overload.md) · [random programs](random-programs.md) · [fuzzing](fuzzing.md) · [mutation testing](mutation.md) · [bugs found](bugs-found.md) · [changes to tests](test-changes.md) · [operators and clocks in it](sequels.md) · [crashing the disk code](crash-tests.md) · [bugs that no test was written for](planted.md) · [a recorder that stalls](stalled-recorder.md) · [following the manual](following-the-manual.md) · [testers](testers.md) · [the log of runs](runs.md) |

@@ -1,10 +1,10 @@
 # Bugs
 
 One file for each bug that was known at commit 08985fa, or has been found since: how it showed, its cause, its fix, the test that shows it, what the fix cost, and what an independent review found.
-Those that are still open are also in the README's [known issues](../../README.md#known-issues). [Costs](costs.md) has what was measured for all the fixes together, and
-there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), on [what had only been suspected](suspicions.md), and on [a second examination of the server](edge-review.md). Some numbers above 68 were never used.
+Those that are still open are also among [the known issues](../../docs/known-issues.md). [Costs](costs.md) has what was measured for all the fixes together, and
+there are files too on [two tests that failed by chance](flaky-drain-tests.md), on [other faults of the tests](faults-of-the-tests.md), on [what had only been suspected](suspicions.md), and on [a second examination of the server](edge-review.md). Many numbers above 68 were never used.
 
-The fixes changed what nodes store and send, from format 12 to 18. Each format [refuses the other's data](03-another-format-taken-for-damage.md), and leaves it untouched.
+The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. Each of those formats [refuses the others' data](03-another-format-taken-for-damage.md), and leaves it untouched. Later releases open format 18.
 
 ## Lost data and wrong answers that need no mistake by an operator
 | | Bug | State |
@@ -186,23 +186,34 @@ The fixes changed what nodes store and send, from format 12 to 18. Each format [
 | 294 | [A replica with a slow disk let new lines into a full cart](294-slow-replica-admits-facts.md) | Fixed |
 | 295 | [`resolve` overruled an attempt whose connection had broken, or whose leader's clock was slow](295-broken-attempt-counts-as-over.md) | Fixed |
 | 296 | [A forced recovery that begins twice leaves every call in flight to an operator](296-founder-forgets-an-intact-survivor.md) | Fixed |
-| 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
-| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
+
+## Found since 0.1.0
+| | Bug | State |
+| --- | --- | --- |
+| 300 | [Stored data that did not decode was skipped](300-stored-data-that-does-not-decode-is-skipped.md) | Fixed |
 | 310 | [A workflow's merge into several keys brought facts to a full key that was frozen](310-frozen-full-key-takes-a-workflows-facts.md) | Fixed |
 | 311 | [Repairs copied heavy values into the cache past their room](311-repairs-copy-heavy-values-past-their-room.md) | Fixed |
+| 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
+| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
+| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | **Partly open** |
+| 338 | [After a forced recovery a refused fact appeared, at any later time](338-forgotten-reservation.md) | Fixed |
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
 | 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
 | 342 | [`cancel` abandoned a workflow that had paid since it was listed](342-cancel-ends-what-was-not-listed.md) | Fixed |
-| 300 | [Stored data that did not decode was skipped](300-stored-data-that-does-not-decode-is-skipped.md) | Fixed |
-| 360 | [A secret of another account paid again](360-secret-of-another-account-pays-again.md) | Fixed |
-| 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
-| 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
-| 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
 | 350 | [The refusal of a retry hid a charge](350-refused-retry-hides-a-charge.md) | Fixed |
 | 351 | [`resolve` overruled an attempt that a proxy had failed](351-resolve-overrules-an-attempt-behind-a-proxy.md) | Fixed |
 | 352 | [Stripe's current API would have refused every charge](352-charge-invalid-for-current-stripe.md) | Fixed |
 | 353 | [The manual said to look a payment up by a key that the provider had forgotten](353-runbook-asks-by-a-forgotten-key.md) | Fixed |
-| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | **Partly open** |
-| 338 | [After a forced recovery a refused fact appeared, at any later time](338-forgotten-reservation.md) | Fixed |
+| 360 | [A secret of another account paid again](360-secret-of-another-account-pays-again.md) | Fixed |
+| 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
+| 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
+| 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
+| 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
+| 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
+| 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | **Open** |
+| 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | **Open** |
+| 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | **Open** |
+| 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Open** |
+| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | **Open** |
