@@ -143,3 +143,26 @@ At the two lower rates the p99 is of views, adds, removals and stock reads toget
 Of 32,000 fresh seeds over nine programs, `ledger` 9001383 breaks "a workflow does only what its log accounts for". A leader is resumed from an image of its memory, and begins again an increment that was
 already logged, for two workflows that have since finished. Increments are idempotent, and every answer was given before the fault, so the judgement may be what is wrong. That is not proved.
 [It was the judgement](bugs/faults-of-the-tests.md), though the increments were not the logged ones: they belonged to other events, under numbers that were used again.
+
+## The rules in 0.2.0
+The manual says [what an operator should do](../docs/operations/overload.md). These are the mechanisms behind that, with their constants.
+
+| When | What happens | What you see |
+| --- | --- | --- |
+| A gateway has more requests than its core can serve | The excess stays unread in its sockets. Once that queue has stood for 50 ms, the newest are served first | `becalm_requests_shed_total` rises |
+| A shard has more than it can serve, or is slow or down | Each caller may have only so many *credits* in use there. The shard lowers that number while its loop takes over 8 ms. The excess waits at the callers, and requests for other shards pass it. Each request has a *rank*, which decides its turn at all of its steps, so those that are begun are mostly finished. The rules of all of a shard's replicas count as one caller, so derived facts may lag | `becalm_credits_granted` falls there, and `becalm_queued_total` rises at its callers |
+| One key is very busy, or very expensive | It runs up a *debt*, which halves every second. Keys in debt queue behind the others, and those deep in debt share what is left equally. Expensive requests leave the others at least a quarter of the credits, and so do a busy key's while its shard is short of time or slow to answer. Otherwise they leave a sixteenth, and as many more as the others have lately lacked | Only that key's requests are slow or refused |
+| A node is short of memory | Connections, requests, reads, answers, workflows and rules share one budget. Whichever has more than an equal share gives some back. A gateway drops the requests of the key that holds the most | `becalm_flow_bytes` is at a quarter of `memory` |
+| Clients ask for large keys or large answers | A node makes such an answer only when it has room for it, and its caller otherwise asks again. A message of over 512 KiB travels in *pieces*, at its receiver's pace, and shorter ones pass it | Only those requests are slow or refused |
+| Many workflows seal or read large keys at once | Those that have grown share half of the memory for workflows. The others wait their turn, with their keys frozen, and once they would fill that half again no more are admitted | Those requests are slow or refused, and are not told `unavailable` |
+| An external service has more calls than it can take | A workflow that would hold keys while it queued for the service is not admitted until there will be a place for it. One that chooses its service after a seal, a read, a fold or another call waits for all that it might choose | Its client waits, and may get 504. `becalm_calls_in_flight` is at its limit |
+| A request meets a frozen key, a threshold or a running workflow | It holds no credits and sends nothing, but for one reminder a second, until it is woken | |
+| An answer's JSON is longer than a gateway's buffers may be | It is sent all the same, and has 10 s to be read. Two may be under way. A third cuts one of them off: the one whose client is behind the pace that would finish in time, or else the loser of a draw that is weighted by how much each has read | That client's connection is closed, or its stream is reset |
+| A client hangs up | Its request is forgotten at once. What it had already sent may still take effect. Closing only the sending side of the connection counts as hanging up, as it does for nginx | `becalm_hang_ups_total` rises |
+
+A gateway accepts up to 128 connections in each iteration of its loop, and their requests join the same queue as all others. If connections come faster, and the kernel's backlog is half full, it accepts
+them all and stops listening until it has caught up, for 0.9 s at most. Attempts to connect are then **refused at once**, so nothing was sent and the client can try another gateway.
+Connections that displace other work are rationed by a token bucket: 8,192 at once, then 2,000 a second, and as many as the gateway has idle time for. One that is closed by a client who has had all its answers costs nothing. When that is used up, a backlog of 512 counts as full,
+and the gateway listens again only once it has earned what it took in, or the 0.9 s are up. So a lasting flood takes little from the connections that it has. Those that complete their handshake just as it stops listening are reset.
+A gateway that has as many connections as it may, none of them idle, resets those that have waited in the backlog once the first has for 0.9 s.
+Handshakes of TLS have a queue of their own. They and the open connections each get half of an iteration, and whatever the other leaves.
