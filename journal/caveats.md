@@ -34,7 +34,7 @@ The verdicts come from reading the documents and the code. None of the open faul
 | A forced recovery forgets acknowledged writes, and what the operator leaves out can be paid for or sold again | The only copies are gone | It needs `--accept-loss`. The shard is held, and `status` fails, until `resume` |
 | `cancel` reopens a key in doubt that may have been paid for | Only the provider's records can tell | `status` fails and says to look for a payment. Nothing but an operator reopens it |
 | A disk that is reverted in place, while every witness is away, serves old data | It is just what a power cut leaves | `status` fails when a witness returns. [337](bugs/337-machine-from-a-snapshot.md) has two cases in which it does not, and the first of those could be closed |
-| An unmarked `answer` settles a call in doubt | Only the author knows whether the service refuses before it looks up the key. Doubt by default would send ordinary declines to an operator | **It is not.** `check` could warn of an unmarked 401, 403, 408, 409, 429 or 5xx |
+| An unmarked `answer` settles a call in doubt | Only the author knows whether the service refuses before it looks up the key. Doubt by default would send ordinary declines to an operator | `check` warns of an unmarked 401, 403, 408, 409, 425, 429 or 5xx. It says nothing of a 400, which is also how services refuse a bad body |
 | A service or a proxy that holds a request for longer than the quiet time can contradict a `resolve` | No bound on another system's delay can be observed | `resolve` is refused for five minutes, and the time can be raised |
 | A kept `account=`, a `replaces=`, the response given to `resolve`, and `prepare --moved` are believed | No node can check them | Each must be typed, and none is a default |
 | At the first start after format 18, a bare secret is taken to be for its present address, and an earlier recovery is not held | 0.1.0 stored neither the pairing nor whether anyone had reconciled | The upgrade steps say so |
