@@ -5,17 +5,18 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_cluster::Cluster;
-use becalm_ir::Program;
+use becalm_ir::{Program, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::demo::{Demo, StubService};
 use crate::files;
 use crate::layout::FIRST_PORT;
-use crate::settings::generated_file;
+use crate::nodes::CLUSTER_FILE;
+use crate::settings::{generated_file, secret_file};
 use crate::usable::Values;
 
 const FILE: &str = "up.toml";
@@ -112,6 +113,34 @@ impl Record {
             }
         }
         record
+    }
+}
+
+/// The files in which a folder remembers, as they were before a start. The nodes read some of them, so they are written
+/// before it is known whether the nodes will take the data.
+pub struct Backup(Vec<(PathBuf, Option<Vec<u8>>)>);
+
+impl Backup {
+    pub fn of(dir: &Path, program: &Program) -> Result<Backup> {
+        let secrets = program.settings.iter().filter(|it| it.ty == Type::Secret).map(|it| secret_file(&it.name));
+        let copy = |path: PathBuf| match std::fs::read(&path) {
+            Ok(bytes) => Ok((path, Some(bytes))),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok((path, None)),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        };
+        let files = [CLUSTER_FILE.into(), FILE.into()].into_iter().chain(secrets);
+        Ok(Backup(files.map(|file| copy(dir.join(file))).collect::<Result<_>>()?))
+    }
+
+    pub fn restore(self) -> Result<()> {
+        for (path, bytes) in self.0 {
+            match bytes {
+                Some(bytes) => files::write_durably(&path, &bytes, files::PRIVATE)?,
+                None if path.exists() => std::fs::remove_file(path)?,
+                None => {}
+            }
+        }
+        Ok(())
     }
 }
 

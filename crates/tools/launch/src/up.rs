@@ -19,7 +19,7 @@ use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::layout::{self, Addresses, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE};
-use crate::past::{Past, Record};
+use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
 use crate::usable::Values;
@@ -88,15 +88,26 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     for node in cluster.nodes.iter().filter(|node| is_new && node.keeps_data()) {
         Storage::under(dir, &node.name).prepare()?;
     }
-    cluster.settings = settings.store(program, dir)?;
-    Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
     // The whole cluster is in this folder, so a copy of it has no replica that is older than the others.
     cluster.nodes.iter().try_for_each(|node| Storage::under(dir, &node.name).adopt_anchor())?;
-    let nodes = nodes::start(&group, &cluster, &binaries, dir)?;
-    let mut running = Running { group, cluster, settings, nodes, stubs, stop };
-    let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
-    let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
-    if (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)? {
+    let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
+    let start = || {
+        cluster.settings = settings.store(program, dir)?;
+        Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
+        let nodes = nodes::start(&group, &cluster, &binaries, dir)?;
+        let mut running = Running { group, cluster, settings, nodes, stubs, stop };
+        let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
+        let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
+        let is_up = (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)?;
+        anyhow::Ok(is_up.then_some((running, base)))
+    };
+    let started = start();
+    // Otherwise the next start would serve the data with settings that were meant for another program.
+    if let (Err(_), Some(backup)) = (&started, backup) {
+        backup.restore().context("the cluster cannot start, and its earlier settings cannot be put back")?;
+        eprintln!("The folder keeps the settings that it had before this command.");
+    }
+    if let Some((mut running, base)) = started? {
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;

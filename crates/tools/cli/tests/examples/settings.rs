@@ -164,6 +164,20 @@ fn up_keeps_what_it_was_given_and_no_stub_stands_in_for_a_real_provider() {
 }
 
 #[test]
+fn up_remembers_nothing_of_a_start_that_the_nodes_refuse() {
+    let (shop, live, sandbox) = (Shop::new(), Bank::open(), Bank::open());
+    let [live, sandbox] = [live, sandbox].map(|bank| format!("url={}", bank.url));
+    for (first, paid) in [(&[][..], "stub west"), (&[&live, "key=live"], "live west")] {
+        drop(shop.up(first));
+        shop.write("till.calm", PROGRAM.replace("/pay/", "/buy/"));
+        let said = shop.refusal_of_up(&[&sandbox, "key=sandbox", "region=south"]);
+        assert!(said.contains("incompatible program"), "{said}");
+        shop.write("till.calm", PROGRAM);
+        assert_eq!(pay(&shop.up(&[]), &paid[..4]), paid);
+    }
+}
+
+#[test]
 fn a_call_is_withheld_from_another_account_and_the_operator_is_told_what_to_do() {
     let (shop, bank) = (Shop::new(), Bank::open());
     let url = format!("url={}", bank.url);
