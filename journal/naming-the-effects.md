@@ -20,7 +20,7 @@ These were weighed on paper. None was measured.
 | Tell a workflow what its request merged before the `once` | No. Retries can differ there, and the stored answer is one for all of them. The gateway turns that answer into `partly_done` instead. |
 
 ## The digest
-It covers the workflow's number, the step and operation number of each effect and hold, and whether a recovery may have forgotten more. All of that is in the journal, so it needs no version, and it stays the same while a workflow only reads, waits or is halted.
+It covers the request's key and identity ([412](bugs/412-one-digest-for-two-transfers.md)), the workflow's number, the step and operation number of each effect and hold, and whether a recovery may have forgotten more. All of that is in the journal, so it needs no version, and it stays the same while a workflow only reads, waits or is halted.
 
 ## Old journals
 A journal that had begun to release its holds at a fault has `Began(CLEANUP_STEP, …)`. Replay takes that as the end of the flow, with its 422, whatever the flow would do now. The same rule lets a replay get past a fault of the first run when costs have fallen. A journal with `Cancelled` keeps its 409.

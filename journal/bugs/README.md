@@ -202,6 +202,14 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
 | 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
 | 342 | [`cancel` abandoned a workflow that had paid since it was listed](342-cancel-ends-what-was-not-listed.md) | Fixed |
+| 300 | [Stored data that did not decode was skipped](300-stored-data-that-does-not-decode-is-skipped.md) | Fixed |
+| 360 | [A secret of another account paid again](360-secret-of-another-account-pays-again.md) | Fixed |
+| 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
+| 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
+| 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
+| 410 | [An `up` that failed replaced the provider that its folder remembered](410-refused-up-replaces-the-provider.md) | Fixed |
+| 411 | [The repeat of a forgotten request took any refusal for its answer](411-repeat-of-a-forgotten-call-is-not-in-doubt.md) | Fixed |
+| 412 | [One digest named the effects of four different transfers](412-one-digest-for-two-transfers.md) | Fixed |
 | 350 | [The refusal of a retry hid a charge](350-refused-retry-hides-a-charge.md) | Fixed |
 | 351 | [`resolve` overruled an attempt that a proxy had failed](351-resolve-overrules-an-attempt-behind-a-proxy.md) | Fixed |
 | 352 | [Stripe's current API would have refused every charge](352-charge-invalid-for-current-stripe.md) | Fixed |

@@ -4,6 +4,7 @@
 use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS};
+use crate::steps_after_a_call::recover;
 use crate::stocked;
 
 const REPLAYED: &str = "replayed: true";
@@ -28,7 +29,8 @@ fn is_resolved_by(cluster: &mut Cluster, status: u16, body: &str, headers: &[&'s
     let response = CallResponse { status, headers: headers.to_vec(), body: body.into() };
     cluster.input(leader, Input::Called { id, response: Some(response) });
     cluster.wait(SECOND);
-    cluster.workflows(leader).is_empty()
+    // A forgotten take is listed too.
+    cluster.workflows(leader).iter().all(|it| !it.units.is_empty())
 }
 
 #[test]
@@ -65,6 +67,23 @@ fn a_new_leaders_first_attempt_is_in_doubt() {
     cluster.kill(cluster.leader(FLOWS));
     cluster.hanging.clear();
     assert!(!is_resolved_by(&mut cluster, 200, "refused", &[]));
+    assert!(is_resolved_by(&mut cluster, 200, "refused", &[REPLAYED]));
+}
+
+#[test]
+fn the_first_attempt_of_a_forgotten_requests_repeat_is_in_doubt_if_its_key_was() {
+    let mut cluster = stocked(2);
+    cluster.cut_off.insert(FLOWS[2]);
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    assert_eq!(["add k a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
+    recover(&mut cluster);
+    cluster.hanging.clear();
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    let leader = cluster.leader(FLOWS);
+    let key_in_doubt = cluster.workflows(leader).into_iter().find(|it| it.identity.is_empty() && it.units.is_empty());
+    cluster.end(leader, key_in_doubt.unwrap().workflow);
+    assert!(!is_resolved_by(&mut cluster, 200, "refused", &[]));
+    assert!(matches!(&cluster.calls[..], [first, .., last] if first == last), "{:?}", cluster.calls);
     assert!(is_resolved_by(&mut cluster, 200, "refused", &[REPLAYED]));
 }
 

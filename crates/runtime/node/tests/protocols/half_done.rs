@@ -127,6 +127,19 @@ fn a_plain_cancellation_neither_ends_nor_halts_a_workflow_that_has_changed_somet
 }
 
 #[test]
+fn a_digest_does_not_name_another_request_that_has_the_same_number_elsewhere() {
+    let [(_, meant), (mut elsewhere, other)] = ["1", "2"].map(|id| {
+        let mut cluster = prepared();
+        assert_eq!(cluster.ask(&format!("buy take-credit-fault {id}")), "504");
+        let (_, listed) = only_workflow(&mut cluster);
+        (cluster, listed)
+    });
+    assert_eq!(meant.workflow, other.workflow, "each group numbers its own workflows");
+    abandon(&mut elsewhere, &meant, &[false]);
+    assert_eq!(elsewhere.ask("buy take-credit-fault 2"), "504");
+}
+
+#[test]
 fn effects_and_their_digest_are_listed_alike_when_suspended_and_without_the_version() {
     let mut cluster = prepared();
     assert_eq!(cluster.ask("buy take-credit-+f+a-wait 1"), "504");

@@ -105,7 +105,7 @@ impl Workflow {
         let lacks = env.credentials.authorize(&mut call, &self.secrets).err();
         let may_have_been_decided = self.may_have_forgotten_decisions(shared);
         let is_unsent = matches!(attempt, Attempt::First { .. });
-        let may_have_run_before = self.id.0 < shared.doubted_below.0 || self.obligations.is_readmitted;
+        let may_have_run_before = self.may_have_forgotten_effects(shared);
         Some(Calling {
             call: *call,
             id: shared.call_id(self.id, step),

@@ -120,7 +120,8 @@ impl Workflow {
     pub(super) fn effects_digest(&self, shared: &SchedulerState) -> Option<String> {
         let effects = Vec::from_iter(self.obligations.effects.iter().map(Done::id));
         let holds = Vec::from_iter(self.obligations.hold_ids());
-        let named = (self.id.0, effects, holds, self.may_have_forgotten_effects(shared));
+        // Numbers are unique only within a shard, so the request is named too.
+        let named = (&self.name[..], self.id.0, effects, holds, self.may_have_forgotten_effects(shared));
         self.has_effects(shared).then(|| format!("{:016x}", xxh3_64(&encode(&named))))
     }
 
