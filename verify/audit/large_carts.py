@@ -81,11 +81,14 @@ class LargeCarts(Courtesy):
             adds = asyncio.gather(*(send_through(shop, gateway, "add", cart, shop.longest_line(n * len(sides) + place))
                                     for n in range(FULL) for place, (gateway, _) in enumerate(sides)))
             await asyncio.sleep(0.3)
-            with c.change("the cart replicas paused, while every add asks them for room"):
-                c.pause(c.of("cart"))
+            with c.change("the gateways paused, while the adds arrive"):
+                c.pause(c.gateways)
             shop.client.gate.set()
-            await asyncio.sleep(0.25)
-            with c.change("the gateways paused, while every add is told that there is room", 0.1):
+            await asyncio.sleep(0.4)
+            with c.change("the cart replicas paused, while every add asks them for room", 0.05):
+                c.pause(c.of("cart"))
+                c.revive(c.gateways)
+            with c.change("the gateways paused, while every add is told that there is room", 0.05):
                 c.pause(c.gateways)
                 c.revive(c.of("cart"))
             with c.change("each gateway has one cart replica, and each of those is alone"):
