@@ -40,3 +40,32 @@ They read the code, and showed what they found on real processes, with load and 
 - A fence that is dropped during a checkpoint, and a long request that is dropped from a full queue, get no receipt.
 - A step for one key that is never answered, on a shard that goes on answering others late, waits without a bound.
 - Once each, under a heavy load, a node took 15.9 s to drain, a cart was held for 25 s, and a node with 16 MiB of `memory` took 113.
+
+## Calls in doubt, pinned accounts and named effects
+The fixes of 340 to 342, 350 to 353 and 360 to 363 were read, and then tried on real processes.
+
+**Found, and fixed:** [410](bugs/410-refused-up-replaces-the-provider.md), [411](bugs/411-repeat-of-a-forgotten-call-is-not-in-doubt.md) and [412](bugs/412-one-digest-for-two-transfers.md).
+The manual also had no way out for a call that began with one provider's key and another's address. Both of its remedies left that withheld, so it now says to resolve it.
+
+| Promise | What was tried | Result |
+| --- | --- | --- |
+| One charge for each confirmed checkout, and none for a declined one | The manual's steps to rotate a key, move to another account, and move to another provider: six rolling restarts by SIGKILL under 24 clients. Half of the responses were lost, and a fifth of the attempts got a 400 before their key was looked up. | 757 confirmed with one charge each, in three accounts, and 185 declined with none |
+| A key goes only to its provider, and to no log | The same run. The provider's 401 quotes the key. | Held |
+| `resolve` overrules no attempt | 60 suspended calls behind a proxy that fails at once, while its provider charges up to 4 s later. Each was halted and resolved by the manual, with a quiet time of 5 s, among 12 kills, drains and pauses. | 36 confirmed and charged, 24 declined and not. "Over" came 5.9 s after the last attempt at the soonest |
+| `cancel` makes no money | 60 transfers that stopped after their credit. A `cancel` and two `--abandon`s raced for each, while replicas were killed and paused and 4,242 other transfers ran. | All 60 were told 500, no plain `cancel` succeeded, and the sum was unchanged |
+| Calls of format 18 finish once | 24 calls in flight under `6791b508`, with an address that ended in `/`. Then the upgrade, the corrected Quillmart in two passes, and a new account. | With 24 later ones, 39 confirmed with one charge in the old account, and 9 declined with none |
+| `run` and a cluster agree on a runtime error | 26 requests with an error before and after merges, full keys, folds, takes, commits, calls and a `once`. One secret with two accounts served a route and two services. | The same answers. Two were left waiting by both |
+| No terminal escapes | A payment method with ESC, BEL and U+009B, in `workflows`, `resolve --halt` and the logs | Held. A form's body is percent-encoded, and a JSON body was not tried |
+
+**Found, and not fixed:**
+- **A new disk can leak a bare key.** A new provider's key was written over the old one, and the address was left. Calls were withheld and `status` failed, as intended. Then a replica's disk was replaced, and when it led it sent the new key to the old provider.
+  To close that, a blank replica must learn the pairs from its peers. A first start after format 18 has nobody to ask.
+- **A bare key that is rotated as in release 0.1.0 stops all payments.** `status --ready` passes in every zone, so the rolling restart goes on. Each new checkout then holds its cart and its units. `status` names the remedy.
+  A leader could hold such requests back before they are admitted, as it does for a congested service. It would need a new line in `status` first, or a gateway with a stale secret would fail in silence.
+- A program's own `error 422 "out_of_range"`, after a `once` that follows a merge, is turned into 500 `partly_done`. The runtime knows its own refusal only by that status and code.
+
+**Seen only by reading:**
+- A workflow that has made a call cannot be ended while its version is missing. If that source is lost, its holds stay for ever.
+- A plain `cancel` with another shard's node can meet the same number there. That may be a key in doubt or a forgotten take.
+- `bench/postgres` takes any 402, and any 400 but `rate_limit`, for a decline, even at a retry.
+- A crash between the writes of `up` seems to leave either a refusal that names the secret, or calls to a stub's dead address. It was not tried.
