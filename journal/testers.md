@@ -45,12 +45,12 @@ They read the code, and showed what they found on real processes, with load and 
 The fixes of 340 to 342, 350 to 353 and 360 to 363 were read, and then tried on real processes.
 
 **Found, and fixed:** [410](bugs/410-refused-up-replaces-the-provider.md), [411](bugs/411-repeat-of-a-forgotten-call-is-not-in-doubt.md) and [412](bugs/412-one-digest-for-two-transfers.md).
-The manual also had no way out for a call that began with one provider's key and another's address. Both of its remedies left that withheld, so it now says to resolve it.
+The manual also had no way out for a call that began with one provider's key and another's address. Giving the old provider's key a line again left that withheld, so it now says to resolve it.
 
 | Promise | What was tried | Result |
 | --- | --- | --- |
 | One charge for each confirmed checkout, and none for a declined one | The manual's steps to rotate a key, move to another account, and move to another provider: six rolling restarts by SIGKILL under 24 clients. Half of the responses were lost, and a fifth of the attempts got a 400 before their key was looked up. | 757 confirmed with one charge each, in three accounts, and 185 declined with none |
-| A key goes only to its provider, and to no log | The same run. The provider's 401 quotes the key. | Held |
+| A key goes only to its provider, and to no log | The same run | Held |
 | `resolve` overrules no attempt | 60 suspended calls behind a proxy that fails at once, while its provider charges up to 4 s later. Each was halted and resolved by the manual, with a quiet time of 5 s, among 12 kills, drains and pauses. | 36 confirmed and charged, 24 declined and not. "Over" came 5.9 s after the last attempt at the soonest |
 | `cancel` makes no money | 60 transfers that stopped after their credit. A `cancel` and two `--abandon`s raced for each, while replicas were killed and paused and 4,242 other transfers ran. | All 60 were told 500, no plain `cancel` succeeded, and the sum was unchanged |
 | Calls of format 18 finish once | 24 calls in flight under `6791b508`, with an address that ended in `/`. Then the upgrade, the corrected Quillmart in two passes, and a new account. | With 24 later ones, 39 confirmed with one charge in the old account, and 9 declined with none |
