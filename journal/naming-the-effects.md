@@ -26,7 +26,7 @@ It covers the request's key and identity ([412](bugs/412-one-digest-for-two-tran
 A journal that had begun to release its holds at a fault has `Began(CLEANUP_STEP, …)`. Replay takes that as the end of the flow, with its 422, whatever the flow would do now. The same rule lets a replay get past a fault of the first run when costs have fallen. A journal with `Cancelled` keeps its 409.
 
 ## What it leaves
-A workflow from before a forced recovery that has no effect in its journal, and then has a runtime error, is still told 422. So it is told any `error` of its program.
+A workflow from before a forced recovery that has no effect in its journal, and then has a runtime error, releases its holds, and is told 500 `partly_done` ([422](bugs/422-fault-after-a-recovery-is-a-refusal.md)). It is told any `error` of its program, unless it is barred.
 
 ## A wrong guess
 The simulated operator first tried a plain `cancel` and then abandoned the workflow. The planted `CancelIgnoresChanges` then went uncaught in 20,000 seeds, because a second command replaces one that is still waiting. It now gives them in the other order.

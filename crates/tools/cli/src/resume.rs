@@ -3,6 +3,7 @@
 use crate::cluster::Existing;
 use crate::reconcile::OpenTakes;
 use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::reconcile::Waivers;
 
 #[derive(clap::Args)]
 #[command(
@@ -17,12 +18,19 @@ pub struct Args {
     foundings: Vec<String>,
     #[command(flatten)]
     takes: OpenTakes,
+    /// Go on although places that are reserved in frozen keys have yet to become facts
+    // This lets a recovery end when a key's workflow can neither finish nor be ended while a shard is held. It is off because
+    // the facts of forgotten requests then appear after the reconciliation. There is no gain to measure. See `journal/the-hold.md`.
+    #[arg(long)]
+    keys_stay_frozen: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let resumed = admin.resume(&args.foundings, args.takes.open_takes_are_sold)?;
+    let waivers =
+        Waivers { open_takes: args.takes.open_takes_are_sold, unpromoted_reservations: args.keys_stay_frozen };
+    let resumed = admin.resume(&args.foundings, waivers)?;
     resumed.iter().for_each(|shard| println!("The shard of {} is resumed.", admin.names(&shard.replicas)));
     println!("No shard is held.");
     Ok(())

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use becalm_ir::{Op, Program};
-use becalm_node::{Call, MILLISECOND, Micros, NodeId, Outcome, Reply, RequestId, Run, SECOND, StepId, Trace};
+use becalm_node::{Call, MILLISECOND, Micros, NodeId, Outcome, Reply, RequestId, Run, SECOND, Shard, StepId, Trace};
 
 use crate::release::Release;
 use crate::scenario::{Client, Http};
@@ -50,6 +50,10 @@ pub enum Entry<'s> {
         status: u16,
         body: Vec<u8>,
     },
+    /// The shard has been founded, so the workflows that it had begun may have done more than their journals say.
+    Founded(Shard),
+    /// The workflow's seal has met a key in doubt, so it may repeat a request that was forgotten.
+    MetDoubt(Run),
     /// Every node says that nothing is in flight, so no finished workflow still holds anything.
     Quiescent,
     /// The liveness phase begins. From here until any targeted scenario, a majority of every shard is in good health.

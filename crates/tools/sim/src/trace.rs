@@ -78,6 +78,8 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
         Entry::Served { key, call, status, body } => {
             format!("the service acts on {key}: {call:?} -> {status} {}", String::from_utf8_lossy(body))
         }
+        Entry::Founded(shard) => format!("{shard:?} is founded"),
+        Entry::MetDoubt(run) => format!("{} has met a key in doubt", name(*run)),
         Entry::Quiescent => "all is quiescent".to_owned(),
         Entry::LivenessPhase => "the liveness phase begins".to_owned(),
         Entry::TargetedScenario => "the targeted scenario begins".to_owned(),

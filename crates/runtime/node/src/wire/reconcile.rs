@@ -67,4 +67,6 @@ pub enum Finding {
         workflow: u64,
     },
     Forgotten,
+    /// The counter's shard is held, and remembers the take.
+    Remembered,
 }

@@ -48,6 +48,10 @@ fn lowering(to: u64) -> Correction {
     Correction::Lower { table: 1, key: b"u"[..].into(), to }
 }
 
+pub fn lower(cluster: &mut Cluster, to: u64) -> Finding {
+    reconcile(cluster, lowering(to))
+}
+
 fn charges(cluster: &Cluster) -> usize {
     BTreeSet::from_iter(&cluster.calls).len()
 }
@@ -294,7 +298,7 @@ fn a_take_that_its_counter_has_forgotten_is_told_from_one_that_it_remembers() {
         listed.sort_by_key(|it| it.workflow);
         let takes = listed.into_iter().flat_map(|it| it.open_takes);
         let found = Vec::from_iter(takes.map(|take| reconcile(&mut cluster, Correction::LookFor(take))));
-        assert_eq!(found, [Finding::NothingForgotten, Finding::Forgotten]);
+        assert_eq!(found, [Finding::Remembered, Finding::Forgotten]);
         assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::TooManyHeld { held: 1 });
         assert_eq!(cluster.ask("count u"), "Units([0])");
     }
@@ -325,7 +329,7 @@ fn with_a_key_in_doubt() -> Cluster {
     cluster
 }
 
-fn reopen_the_key_in_doubt(cluster: &mut Cluster) {
+pub fn reopen_the_key_in_doubt(cluster: &mut Cluster) {
     let leader = cluster.leader(FLOWS);
     let listed = cluster.workflows(leader).into_iter().find(|it| it.key == "6b" && it.identity.is_empty());
     cluster.input(leader, Input::Cancel { workflow: listed.unwrap().workflow });

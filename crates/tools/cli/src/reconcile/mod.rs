@@ -8,7 +8,7 @@ use crate::load::{Loaded, load};
 use crate::terminal::printable;
 use anyhow::{Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::reconcile::{Correction, Finding};
+use becalm_operate::reconcile::{Correction, Finding, Waivers};
 use becalm_operate::{founding, key};
 use corrections::Line;
 use std::collections::BTreeMap;
@@ -49,9 +49,9 @@ enum Command {
 
 #[derive(clap::Args, Default)]
 pub struct OpenTakes {
-    /// Go on although workflows hold takes that their counters have forgotten, since you have counted their units as sold
+    /// Go on although workflows hold takes of held counters, since you have counted their units as sold
     // This lets a recovery end when such a workflow can neither finish nor be cancelled while a shard is held. It is off
-    // because its commit takes nothing from the counter, so its units are sold twice unless the recount has left them out.
+    // because its commit may take nothing from the counter, so its units are sold twice unless the recount has left them out.
     // There is no gain to measure. See `journal/the-hold.md`.
     #[arg(long)]
     pub open_takes_are_sold: bool,
@@ -132,8 +132,10 @@ fn correct(
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
     let mut held = Vec::new();
     if let Some(Correction::Lower { .. }) = corrections.first() {
-        let obstacles = admin.obstacles()?.but_for_takes(takes.open_takes_are_sold);
-        obstacles.refuse("nothing was lowered, since more units may yet be sold or given back")?;
+        // A fact takes nothing from a counter.
+        let waivers = Waivers { open_takes: takes.open_takes_are_sold, unpromoted_reservations: true };
+        let obstacles = admin.obstacles()?.but_for(waivers);
+        obstacles.refuse("nothing was lowered. More units may yet be sold or given back, so count again afterwards")?;
         held = obstacles.held;
     }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
@@ -159,7 +161,7 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::AlreadyDone, Correction::Bar { .. }) => ("barred", "it had been barred before".into()),
         (Finding::Done, _) => ("marked", "it will not be sealed again".into()),
         (Finding::AlreadyDone, _) => ("known", "it had been sealed or marked before".into()),
-        (Finding::NothingForgotten | Finding::Forgotten, _) => {
+        (Finding::NothingForgotten | Finding::Forgotten | Finding::Remembered, _) => {
             ("unchanged", "the shard that decides this was never recovered, so it has forgotten nothing".into())
         }
         (Finding::Answered { status, body }, _) => ("answered", format!("it keeps its answer: {status} {body}")),
@@ -171,9 +173,10 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("grown", format!("it has {units}, since it has been added to after this line was carried out"))
         }
         (Finding::NotLowered { units }, _) => ("unchanged", format!("it has {units}")),
-        (Finding::TooManyHeld { held }, _) => {
-            ("too_many_held", format!("workflows hold {held}, and nothing else is left: end some, and run this again"))
-        }
+        (Finding::TooManyHeld { held }, _) => (
+            "too_many_held",
+            format!("workflows hold {held}, and nothing else is left: end or bar some, and run this again"),
+        ),
         (Finding::NotHeld, _) => ("not_held", "its shard is not held, and only a held counter can be lowered".into()),
     }
 }

@@ -84,6 +84,14 @@ impl Fleet {
         fleet
     }
 
+    /// For the program with this name beside the tests, which has no settings.
+    pub fn plan_named(name: &str) -> Fleet {
+        let program = format!("{}/tests/examples/{name}.calm", env!("CARGO_MANIFEST_DIR"));
+        let fleet = Fleet::plan_with_settings(&program, "--nodes gateway=3");
+        std::os::unix::fs::symlink(build(&program, name), fleet.path("bin")).unwrap();
+        fleet
+    }
+
     fn plan_for(program: &str, options: &str) -> Fleet {
         let settings = "--set mail_url=http://127.0.0.1:1 --set-file admin_token=token --set-env mail_key=KEY";
         Fleet::plan_with_settings(program, &format!("{options} {settings}"))

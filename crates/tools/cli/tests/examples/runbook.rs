@@ -1,4 +1,4 @@
-//! The manual's steps for two lost replicas, followed to the end with Quillmart.
+//! The manual's steps for two lost replicas, followed on real processes.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,8 +6,10 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
+use serde_json::Value;
+
 use crate::fleet::{Fleet, MACHINES};
-use crate::operations::wait_for;
+use crate::operations::{send, wait_for};
 
 /// The cart and the checkout of each charge, by its idempotency key.
 type Charges = Arc<Mutex<BTreeMap<String, String>>>;
@@ -112,4 +114,61 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
     carts.sort();
     assert_eq!(carts, ["a", "b", "early", "kept", "refunded"], "five units are sold, each for one charge");
     assert!(fleet.fails("reconcile lower . units counts.csv").contains("not_held"));
+}
+
+/// Loses the data of these roles on the first two machines, and forces the recovery of their shards.
+fn lose_and_recover(fleet: &Fleet, roles: &[&str]) {
+    for machine in [1, 2] {
+        fleet.stop(machine);
+        let lose = |role| fs::remove_dir_all(fleet.path(&format!("m{machine}/data/{role}-{machine}"))).unwrap();
+        roles.iter().for_each(lose);
+    }
+    [1, 2].into_iter().for_each(|machine| fleet.start_prepared(machine));
+    let founder = |status: Value| {
+        status["shards"].as_array()?.iter().find_map(|it| it["recover_from"].as_str().map(String::from))
+    };
+    for _ in roles {
+        fleet.ok(&format!("force-recover cluster.toml {} --accept-loss", wait_for(|| founder(fleet.status()))));
+    }
+    fleet.ok("status cluster.toml --ready --wait 600");
+}
+
+#[test]
+fn a_counter_is_not_recounted_while_a_payment_for_its_units_is_open() {
+    let charges = Charges::default();
+    let fleet = Fleet::plan_quillmart(&provider(charges.clone()));
+    fleet.launch();
+    let shop = fleet.client(3);
+    shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
+    shop.ok(r#"POST /items/vase/restocks {"id": "first", "qty": 3}"#);
+    shop.ok(r#"POST /carts/slow/lines {"id": "a", "sku": "vase", "qty": 1}"#);
+    let stalled_provider = charges.lock().unwrap();
+    shop.assert_waits(&checkout("slow", "1"));
+    lose_and_recover(&fleet, &["stock"]);
+
+    fs::write(fleet.path("counts.csv"), "sku,unsold\nvase,3\n").unwrap();
+    for command in ["list cluster.toml", "lower cluster.toml units counts.csv --program program.calm"] {
+        assert!(fleet.fails(&format!("reconcile {command}")).contains("may yet sell units of a held counter"));
+    }
+    drop(stalled_provider);
+    assert_eq!(send(&fleet, &checkout("slow", "1"))["status"], "confirmed");
+    fleet.ok("reconcile list cluster.toml");
+}
+
+#[test]
+fn a_shard_can_be_resumed_although_a_key_with_a_reservation_is_frozen_until_then() {
+    let fleet = Fleet::plan_named("frozen_lot");
+    fleet.launch();
+    lose_and_recover(&fleet, &["clerk"]);
+    fleet.client(3).assert_waits("POST /lots/a/close");
+    fleet.client(3).assert_waits(r#"POST /lots/a/bids {"id": "late", "other": "b"}"#);
+    lose_and_recover(&fleet, &["clerk"]);
+
+    let founding =
+        |status: Value| status["shards"].as_array()?.iter().find_map(|it| it["held"].as_str().map(String::from));
+    let resume = format!("resume cluster.toml {}", founding(fleet.status()).unwrap());
+    assert!(fleet.fails(&resume).contains("`--keys-stay-frozen`"));
+    fleet.ok(&format!("{resume} --keys-stay-frozen"));
+    assert_eq!(send(&fleet, "POST /lots/a/close"), 1);
+    fleet.await_health();
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
 pub use becalm_node::{Correction, Finding};
 use becalm_node::{Corrections, MAX_BODY, NodeId, Version};
-pub use obstacles::{Obstacle, Obstacles};
+pub use obstacles::{Obstacle, Obstacles, Waivers};
 
 use crate::admin::{Admin, Answer};
 use crate::founding;
@@ -117,7 +117,7 @@ impl Admin<'_> {
     ///
     /// Those with workflows come last. Otherwise a request that has paid, and is sent again, could be told for ever that
     /// another shard was unavailable.
-    pub fn resume(&self, foundings: &[String], open_takes_are_sold: bool) -> Result<Vec<HeldShard>> {
+    pub fn resume(&self, foundings: &[String], waivers: Waivers) -> Result<Vec<HeldShard>> {
         let mut held = held_shards(&self.ask_all());
         let is_named = |shard: &&HeldShard| foundings.contains(&founding::name(shard.founding));
         if let Some(shard) = held.iter().find(|shard| !is_named(shard)) {
@@ -128,9 +128,9 @@ impl Admin<'_> {
                 founding::name(shard.founding)
             );
         }
-        let mut obstacles = self.obstacles()?.but_for_takes(open_takes_are_sold);
-        // Their units stay held, and cannot be sold again until an operator says so.
-        obstacles.all.retain(|it| !matches!(it, Obstacle::ForgottenTakes { .. }));
+        let mut obstacles = self.obstacles()?.but_for(waivers);
+        // Their counters hold these units, which cannot be sold again meanwhile.
+        obstacles.all.retain(|it| !matches!(it, Obstacle::ForgottenTakes { .. } | Obstacle::SaleUnderWay { .. }));
         obstacles.refuse("nothing was resumed")?;
         held.sort_by_key(|shard| shard.runs_workflows);
         for HeldShard { replicas, founding, .. } in &held {

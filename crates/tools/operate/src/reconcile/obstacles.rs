@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use becalm_node::{Correction, Finding, WaitsFor};
+use becalm_node::{Correction, Finding, NodeId, WaitsFor};
 
 use super::{HeldShard, held_shards};
 use crate::admin::{Admin, Answer, TIMEOUT};
@@ -14,8 +14,6 @@ use crate::status::{Report, await_roll_call};
 /// How long to wait for what passes by itself.
 const PATIENCE: Duration = Duration::from_secs(15);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
-/// While a node has one of these problems, the cluster has yet to show all that it will.
-const PASSING_PROBLEMS: [&str; 2] = ["workflows_unexamined", "unpromoted_reservations"];
 
 pub struct Obstacles {
     pub held: Vec<HeldShard>,
@@ -26,6 +24,8 @@ pub enum Obstacle {
     NotReady,
     /// A problem that passes by itself, by its title.
     Passing(&'static str),
+    /// Reserved places have yet to become facts. That needs their keys to be open, which may need a shard to be resumed.
+    UnpromotedReservations(&'static str),
     /// So many takes of this leader's hold units, and have no workflow.
     ForgottenTakes {
         leader: String,
@@ -37,6 +37,20 @@ pub enum Obstacle {
         workflow: u64,
         waits_for: WaitsFor,
     },
+    /// The workflow may commit a take of a held counter at any moment. A count from before that would put its units on sale.
+    SaleUnderWay {
+        leader: String,
+        workflow: u64,
+        waits_for: WaitsFor,
+    },
+}
+
+/// What an operator accepts, because it cannot end until a held shard is resumed.
+#[derive(Clone, Copy)]
+pub struct Waivers {
+    /// The units of all open takes have been counted as sold.
+    pub open_takes: bool,
+    pub unpromoted_reservations: bool,
 }
 
 impl Display for Obstacle {
@@ -46,25 +60,39 @@ impl Display for Obstacle {
                 write!(out, "Every replica must be ready, and every group have a leader: see `becalm status --ready`.")
             }
             Obstacle::Passing(title) => write!(out, "{title}: wait, and see `becalm status`."),
+            Obstacle::UnpromotedReservations(title) => write!(
+                out,
+                "{title}: wait, or end the workflows that keep their keys frozen, or else see `--keys-stay-frozen`."
+            ),
             Obstacle::ForgottenTakes { leader, count } => {
                 write!(out, "{leader} lists takes that have no workflow ({count}): run `becalm reconcile takes`.")
             }
             Obstacle::UncountedTake { leader, workflow, waits_for } => {
-                let advice = match waits_for {
-                    WaitsFor::Call => "let its call finish, or `becalm resolve` it",
-                    _ => "let it finish, or `becalm cancel` it, or else see `--open-takes-are-sold`",
-                };
+                let advice = advice(*waits_for);
                 write!(out, "Workflow {workflow} at {leader} holds a take that its counter has forgotten: {advice}.")
+            }
+            Obstacle::SaleUnderWay { leader, workflow, waits_for } => {
+                let advice = advice(*waits_for);
+                write!(out, "Workflow {workflow} at {leader} may yet sell units of a held counter: {advice}.")
             }
         }
     }
 }
 
+fn advice(waits_for: WaitsFor) -> &'static str {
+    match waits_for {
+        WaitsFor::Call => "let its call finish, or `becalm resolve` it",
+        _ => "let it finish, or `becalm cancel` it, or else see `--open-takes-are-sold`",
+    }
+}
+
 impl Obstacles {
-    /// Passes over the takes that counters have forgotten, if the operator has counted their units as sold. A workflow may
-    /// be unable to finish until a held shard is resumed.
-    pub fn but_for_takes(mut self, are_counted_as_sold: bool) -> Obstacles {
-        self.all.retain(|it| !(are_counted_as_sold && matches!(it, Obstacle::UncountedTake { .. })));
+    pub fn but_for(mut self, waivers: Waivers) -> Obstacles {
+        self.all.retain(|it| match it {
+            Obstacle::UncountedTake { .. } | Obstacle::SaleUnderWay { .. } => !waivers.open_takes,
+            Obstacle::UnpromotedReservations(_) => !waivers.unpromoted_reservations,
+            Obstacle::NotReady | Obstacle::Passing(_) | Obstacle::ForgottenTakes { .. } => true,
+        });
         self
     }
 
@@ -92,7 +120,7 @@ impl Admin<'_> {
             std::thread::sleep(BETWEEN_LOOKS);
         };
         let held = held_shards(&answers);
-        if all.is_empty() && !held.is_empty() {
+        if all.iter().all(|it| matches!(it, Obstacle::UnpromotedReservations(_))) && !held.is_empty() {
             for (leader, status) in
                 self.cluster.nodes.iter().zip(&answers).filter_map(|it| Some((it.0, it.1.as_ref().ok()?)))
             {
@@ -101,7 +129,7 @@ impl Admin<'_> {
             }
             // A recovered shard's founder hands its groups back just now, which spoils a listing.
             all.extend(loop {
-                match self.uncounted_takes(&held) {
+                match self.open_takes(&held) {
                     Err(_) if Instant::now() < deadline => std::thread::sleep(BETWEEN_LOOKS),
                     found => break found?,
                 }
@@ -119,37 +147,43 @@ impl Admin<'_> {
         };
         let is_ready = (0..answers.len()).filter(|&id| is_replica(id)).all(is_ready)
             && report.shards.iter().all(|shard| !shard.leaders.contains(&None));
-        let passing = report.problems.iter().filter(|it| PASSING_PROBLEMS.contains(&it.name));
-        (!is_ready)
-            .then_some(Obstacle::NotReady)
-            .into_iter()
-            .chain(passing.map(|it| Obstacle::Passing(it.title)))
-            .collect()
+        let passing = report.problems.iter().filter_map(|it| match it.name {
+            "workflows_unexamined" => Some(Obstacle::Passing(it.title)),
+            "unpromoted_reservations" => Some(Obstacle::UnpromotedReservations(it.title)),
+            _ => None,
+        });
+        (!is_ready).then_some(Obstacle::NotReady).into_iter().chain(passing).collect()
     }
 
     /// A held shard gives no new take, so these only grow fewer.
-    fn uncounted_takes(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
+    fn open_takes(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
         let (leaders, mut takers) = (self.leaders(), BTreeMap::new());
         ensure!(leaders.leaderless.is_empty(), "{}", Obstacle::NotReady);
         // A list misses a workflow that is suspended between two of its pages.
         for (leader, groups) in leaders.nodes.iter().chain(&leaders.nodes) {
-            let listed = self.workflows(leader, groups)?.into_values().filter(|it| !it.open_takes.is_empty());
-            takers.extend(listed.map(|it| ((&leader.name, it.workflow), (it.waits_for, it.open_takes))));
+            let is_leader = |&id: &NodeId| self.cluster.nodes[id as usize].name == leader.name;
+            let is_held = held.iter().any(|shard| shard.replicas.iter().any(is_leader));
+            for it in self.workflows(leader, groups)?.into_values().filter(|it| !it.open_takes.is_empty()) {
+                // A held shard commits only what a call has paid for.
+                let may_commit = it.waits_for != WaitsFor::Operator && !(is_held && it.calls.is_empty());
+                takers.insert((&leader.name, it.workflow), (it.waits_for, may_commit, it.open_takes));
+            }
         }
-        let takes = takers.iter().flat_map(|(&taker, (waits_for, takes))| {
-            takes.iter().map(move |take| ((taker, *waits_for), Correction::LookFor(take.clone())))
-        });
-        let (owners, questions): (Vec<_>, Vec<_>) = takes.unzip();
+        let takes = takers.iter().flat_map(|(&taker, (.., takes))| takes.iter().map(move |take| (taker, take)));
+        let (owners, questions): (Vec<_>, Vec<_>) = takes.map(|it| (it.0, Correction::LookFor(it.1.clone()))).unzip();
         let mut found = BTreeMap::new();
         self.correct(held, &questions, |index, finding| {
-            found.extend((finding == Finding::Forgotten).then_some(owners[index]));
+            let (owner, (waits_for, may_commit, _)) = (owners[index], &takers[&owners[index]]);
+            let (leader, workflow, waits_for) = (owner.0.clone(), owner.1, *waits_for);
+            match finding {
+                Finding::Forgotten => _ = found.insert(owner, Obstacle::UncountedTake { leader, workflow, waits_for }),
+                Finding::Remembered if *may_commit => {
+                    found.entry(owner).or_insert(Obstacle::SaleUnderWay { leader, workflow, waits_for });
+                }
+                _ => {}
+            }
             Ok(())
         })?;
-        let obstacle = |((leader, workflow), waits_for): ((&String, u64), _)| Obstacle::UncountedTake {
-            leader: leader.clone(),
-            workflow,
-            waits_for,
-        };
-        Ok(found.into_iter().map(obstacle).collect())
+        Ok(found.into_values().collect())
     }
 }

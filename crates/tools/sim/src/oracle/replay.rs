@@ -52,7 +52,14 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
     }
     let mut answers = BTreeMap::new();
     for (run, workflow) in &runs.workflows {
-        let answer = replay.workflow(*run, workflow).map_err(|violation| violation.at(name(*run)))?;
+        let mut answer = replay.workflow(*run, workflow).map_err(|violation| violation.at(name(*run)))?;
+        // Unless it had answered before the recovery, its runtime error is no refusal.
+        if runs.in_doubt.contains(run) && answer.as_ref().is_some_and(is_fault) {
+            let told = replay.told.iter().find(|it| it.1.identity() == workflow.admission.identity());
+            if told.is_some_and(|it| it.2.status == 500) {
+                answer = Some(Answer::partly_done());
+            }
+        }
         if let Some((first, _)) = answers.insert(workflow.admission.identity(), (*run, answer)) {
             return Err(Violation::new(
                 "one workflow for each identity",

@@ -3,7 +3,7 @@
 //! An attempt does each step once. A workflow's step may be begun by several leaders, and an outcome counts only if
 //! it reached the log. Its steps here are those that did, each spanning every leader's go at it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use becalm_node::{Bytes, CLEANUP_STEP, Op, Outcome, Reply, RequestId, Run, StepId, TableId, Trace, Version};
@@ -19,6 +19,8 @@ use crate::trace::name;
 pub struct Runs<'h> {
     pub attempts: BTreeMap<RequestId, Attempt<'h>>,
     pub workflows: BTreeMap<Run, Workflow<'h>>,
+    /// The workflows that may have had effects which a forced recovery forgot.
+    pub in_doubt: BTreeSet<Run>,
     pub settled: Vec<Moment>,
     pub liveness_requests: Range<Moment>,
     pub end: Moment,
@@ -132,8 +134,9 @@ impl<'h> Performed<'h> {
 impl<'h> Runs<'h> {
     /// A seal of a state that is `fenced_at_once` may be carried out though its intent is never committed.
     pub fn of(history: &'h History, fenced_at_once: &[TableId]) -> Result<Runs<'h>, Violation> {
-        let (attempts, workflows, settled) = Default::default();
-        let mut runs = Runs { attempts, workflows, settled, liveness_requests: NEVER..NEVER, end: history.len() };
+        let (attempts, workflows, in_doubt, settled) = Default::default();
+        let mut runs =
+            Runs { attempts, workflows, in_doubt, settled, liveness_requests: NEVER..NEVER, end: history.len() };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
         let mut last_found_sealed = BTreeMap::new();
@@ -187,6 +190,11 @@ impl<'h> Runs<'h> {
                 Entry::EndedAgain { process, run, step, outcome } => {
                     second_ends.entry(*run).or_default().push(SecondEnd { process: *process, step: *step, outcome })
                 }
+                Entry::Founded(founded) => {
+                    let is_there = |run: &&Run| matches!(run, Run::Workflow { shard, .. } if shard == founded);
+                    runs.in_doubt.extend(performed.keys().filter(is_there))
+                }
+                Entry::MetDoubt(run) => _ = runs.in_doubt.insert(*run),
                 Entry::Quiescent => runs.settled.push(moment),
                 Entry::LivenessPhase => runs.liveness_requests.start = moment,
                 Entry::TargetedScenario => runs.liveness_requests.end = moment,

@@ -9,7 +9,7 @@ use becalm_node::{Bytes, MILLISECOND, Micros, NodeId, Op, Run, Shard, StepId, Ta
 
 use super::World;
 use crate::Violation;
-use crate::history::Process;
+use crate::history::{Entry, Process};
 
 /// Time enough for two replicas that have ended their probation to exchange heartbeats.
 const TIME_TO_MEET: Micros = 500 * MILLISECOND;
@@ -155,6 +155,7 @@ impl World<'_> {
                 && doubts.met_doubt.insert(run)
             {
                 self.counts.add("world: seals that met a key in doubt", 1);
+                self.history.push((self.now, Entry::MetDoubt(run)));
             }
         }
     }

@@ -349,6 +349,7 @@ impl World<'_> {
                 let founded = self.scenario.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
                 founded.into_iter().for_each(|(shard, _)| self.flows.limits.note_founding(shard));
                 founded.into_iter().for_each(|(shard, _)| self.doubts.note_founding(shard));
+                founded.into_iter().for_each(|(shard, _)| self.record(Entry::Founded(shard)));
                 self.remark(format!("node {id} says: {notice}"))
             }
             Effect::Trace(trace) if let Err(violation) = self.doubts.follow(&trace) => self.violation = Some(violation),

@@ -5,10 +5,12 @@
 //! have barred the request, or marked its key as sealed, and it is then left for an operator to cancel.
 //!
 //! A held shard also gives no workflow a seal, a take, a fold or a read. A step that may give up does so at once, so that
-//! its own holds are not kept for hours. But one whose request may have paid already must not say that it has not.
+//! its own holds are not kept for hours. But one whose request may have paid already must not say that it has not, so
+//! it waits until it is barred, or the shard is resumed.
 
 use std::collections::BTreeMap;
 
+use super::steps::GIVE_UP;
 use super::{SchedulerState, State, Workflow, was_sealed};
 use crate::bytes::encode;
 use crate::caller::{WAIT_LEASE, WhenHeld};
@@ -20,7 +22,7 @@ use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
 use crate::wire::OperationId;
-use crate::{GroupId, Next, Op, OpenTake, StepId, Verdict};
+use crate::{GroupId, Next, Op, OpenTake, Reply, StepId, Verdict};
 
 /// Whether an operator has barred the request whose answer would be stored under this name.
 pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
@@ -87,6 +89,28 @@ impl Workflow {
         match self.obligations.unsent.is_empty() {
             true => self.perform(cx, shared, Some(Next::Perform(step, *op))),
             false => self.state = State::Held { step, op, until: cx.env.now + WAIT_LEASE },
+        }
+    }
+
+    /// What the client is told where the body says `reply`. A request that may have paid in what was forgotten is not told
+    /// that it has done nothing, unless the program says so, and one that is barred not even then.
+    pub(super) fn allowed_answer(&self, cx: &Context, shared: &SchedulerState, reply: Reply) -> Reply {
+        if !self.has_called() && is_barred(cx, shared, &self.name) {
+            Reply::abandoned()
+        } else if self.may_have_forgotten_effects(shared) && reply.denies_effects() && !self.obligations.is_cancelled {
+            Reply::partly_done()
+        } else {
+            reply
+        }
+    }
+
+    /// Handles the timer of a step that may give up, and that waits for a held shard. A barred request's answer is settled,
+    /// and what its step has taken must be given back before the counter is recounted.
+    pub(super) fn wait_on_unless_barred(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        if is_barred(cx, shared, &self.name) {
+            self.give_up(cx, shared);
+        } else if let State::Working { give_up_at, .. } = &mut self.state {
+            *give_up_at = Some(cx.env.now + GIVE_UP);
         }
     }
 
