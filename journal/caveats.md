@@ -4,7 +4,7 @@ A warning in a manual can hide a bug: "do not do X, or a card is charged twice" 
 So every warning and caveat in `README.md`, `docs/` and `examples/` was read again, for 0.2.0. These are the ones that describe a wrong result, a loss or a leak.
 Those that cost only time or availability are in [the known issues](../docs/known-issues.md) and [the limits](../docs/limits.md).
 
-The verdicts come from reading the documents and the code. None of the open faults was reproduced on real processes.
+The verdicts come from reading the documents and the code. Of the open faults, only 433 has been reproduced on real processes.
 
 ## Real faults
 | Caveat | Where | Verdict |
@@ -15,6 +15,7 @@ The verdicts come from reading the documents and the code. None of the open faul
 | A replica with a new disk does not know which address a bare secret is for | `secrets.md` | Open: [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md) |
 | `becalm up` believes the anchors in a copy of its folder | `disks.md` | Open: [434](bugs/434-up-believes-an-old-copy.md) |
 | A setting that is used before `once` can store a second fact at a retry, or refuse a retry that has taken effect | `language.md` | Open: [435](bugs/435-setting-before-once.md) |
+| `reconcile lower` takes away what is added between the count and the command | `recovery.md` | Open: [the hold](the-hold.md#what-is-left) |
 | Any user of a node's machine can read its metrics | `security.md` | Open: [436](bugs/436-local-users-read-metrics.md) |
 
 ## Fixed in 0.2.0, and no longer in the documents

@@ -1,7 +1,7 @@
 # 433. A replica with a new disk can send a bare secret to another provider
 
 ## How it showed
-By reading. An operator changes a service's address without its bare secret, or the reverse. Replicas that have run with the old pair withhold new calls, and `status` fails.
+By reading, and then [on real processes](../testers.md#calls-in-doubt-pinned-accounts-and-named-effects). An operator changes a service's address without its bare secret, or the reverse. Replicas that have run with the old pair withhold new calls, and `status` fails.
 One that starts on a new disk takes the new pair to be right, and sends the key if it leads. So does one that cannot read its file `pairings`.
 
 ## Cause

@@ -202,14 +202,6 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
 | 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
 | 342 | [`cancel` abandoned a workflow that had paid since it was listed](342-cancel-ends-what-was-not-listed.md) | Fixed |
-| 300 | [Stored data that did not decode was skipped](300-stored-data-that-does-not-decode-is-skipped.md) | Fixed |
-| 360 | [A secret of another account paid again](360-secret-of-another-account-pays-again.md) | Fixed |
-| 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
-| 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
-| 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
-| 410 | [An `up` that failed replaced the provider that its folder remembered](410-refused-up-replaces-the-provider.md) | Fixed |
-| 411 | [The repeat of a forgotten request took any refusal for its answer](411-repeat-of-a-forgotten-call-is-not-in-doubt.md) | Fixed |
-| 412 | [One digest named the effects of four different transfers](412-one-digest-for-two-transfers.md) | Fixed |
 | 350 | [The refusal of a retry hid a charge](350-refused-retry-hides-a-charge.md) | Fixed |
 | 351 | [`resolve` overruled an attempt that a proxy had failed](351-resolve-overrules-an-attempt-behind-a-proxy.md) | Fixed |
 | 352 | [Stripe's current API would have refused every charge](352-charge-invalid-for-current-stripe.md) | Fixed |
@@ -218,6 +210,13 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
 | 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
 | 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
+| 410 | [An `up` that failed replaced the provider that its folder remembered](410-refused-up-replaces-the-provider.md) | Fixed |
+| 411 | [The repeat of a forgotten request took any refusal for its answer](411-repeat-of-a-forgotten-call-is-not-in-doubt.md) | Fixed |
+| 412 | [One digest named the effects of four different transfers](412-one-digest-for-two-transfers.md) | Fixed |
+| 420 | [A barred request was told that it was rejected, and its pending take was sold twice](420-barred-request-is-refused.md) | Fixed |
+| 421 | [A sale between the count and `lower` put a sold unit back on sale](421-sale-between-count-and-lower.md) | Fixed |
+| 422 | [A workflow that may have paid in what was forgotten was refused by a runtime error](422-fault-after-a-recovery-is-a-refusal.md) | Fixed |
+| 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
 | 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | **Open** |
@@ -225,9 +224,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | **Open** |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Open** |
 | 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | **Open** |
-| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | **Partly open** |
-| 338 | [After a forced recovery a refused fact appeared, at any later time](338-forgotten-reservation.md) | Fixed |
-| 420 | [A barred request was told that it was rejected, and its pending take was sold twice](420-barred-request-is-refused.md) | Fixed |
-| 421 | [A sale between the count and `lower` put a sold unit back on sale](421-sale-between-count-and-lower.md) | Fixed |
-| 422 | [A workflow that may have paid in what was forgotten was refused by a runtime error](422-fault-after-a-recovery-is-a-refusal.md) | Fixed |
-| 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
+| 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | **Open** |
