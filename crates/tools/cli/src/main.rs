@@ -73,7 +73,7 @@ enum Command {
     Status(status::Args),
     /// List the requests that are past their `once` and have no answer yet
     Workflows(workflows::Args),
-    /// End workflows that are waiting and have made no external call, or that have errored after one
+    /// End workflows that are waiting. One that has changed something must be abandoned
     Cancel(cancel::Args),
     /// Say what a stuck call to an external service came to
     Resolve(resolve::Args),
