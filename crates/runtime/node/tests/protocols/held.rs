@@ -40,6 +40,16 @@ fn pay(cluster: &mut Cluster, buy: RequestId) -> String {
 }
 
 #[test]
+fn an_add_that_checks_for_room_at_a_held_key_is_acknowledged_only_if_the_key_has_its_facts() {
+    let mut cluster = stocked(1);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let buy = hold(&mut cluster);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    assert_eq!([cluster.ask("add k b"), cluster.ask("add k a,b"), cluster.ask("read k")], ["504", "504", "open a"]);
+    assert_eq!([pay(&mut cluster, buy), cluster.ask("read k")], ["sealed a"; 2]);
+}
+
+#[test]
 fn a_held_key_shows_and_acknowledges_what_it_has_and_nothing_else() {
     let mut cluster = stocked(1);
     assert_eq!(cluster.ask_checked("add k a"), "Done");

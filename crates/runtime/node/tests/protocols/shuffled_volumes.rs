@@ -11,6 +11,9 @@ use crate::history::{Volume, mount};
 /// Adds, each with its key and its fact.
 type Adds = BTreeSet<(usize, char)>;
 
+/// From this seed on, an add checks for room first. Below it, the merge goes out as if that check had just passed.
+const WHOLE_ADDS: u64 = 1000;
+
 struct Schedule {
     cluster: Cluster,
     replicas: Vec<NodeId>,
@@ -22,6 +25,7 @@ struct Schedule {
     /// Each add that has been answered: its key, its fact and the answer.
     answers: Vec<(usize, char, String)>,
     random: u64,
+    ask: fn(&mut Cluster, &str) -> String,
 }
 
 impl Schedule {
@@ -29,7 +33,8 @@ impl Schedule {
         let roles = [replicas.into(), FLOWS.into(), UNITS.into()];
         let cluster = Cluster::with_shards(1, roles.map(|shard| vec![shard]).into());
         let (volumes, acknowledged, answers) = Default::default();
-        Schedule { cluster, replicas: replicas.into(), keys, volumes, acknowledged, answers, random: seed }
+        let ask = if seed >= WHOLE_ADDS { Cluster::ask } else { Cluster::ask_checked };
+        Schedule { cluster, replicas: replicas.into(), keys, volumes, acknowledged, answers, random: seed, ask }
     }
 
     fn below(&mut self, count: usize) -> usize {
@@ -47,7 +52,7 @@ impl Schedule {
         let key = self.below(self.keys);
         let others = Vec::from_iter(self.replicas.iter().copied().filter(|node| !reached.contains(node)));
         self.cluster.disconnect(&[GATE], &others);
-        let answer = self.cluster.ask_checked(&format!("add k{key} {fact}"));
+        let answer = (self.ask)(&mut self.cluster, &format!("add k{key} {fact}"));
         if answer == "Done" && others.len() == self.replicas.len() / 2 {
             reached.iter().for_each(|&node| _ = self.acknowledged.entry(node).or_default().insert((key, fact)));
         }
@@ -98,7 +103,7 @@ impl Schedule {
 
 #[test]
 fn no_change_of_a_minority_of_volumes_loses_an_add_or_brings_one_that_was_refused() {
-    for seed in 0..60 {
+    for seed in (0..60).chain(WHOLE_ADDS..WHOLE_ADDS + 60) {
         let mut schedule = Schedule::new(if seed % 2 == 0 { &[0, 1, 2] } else { &[0, 1, 2, 10, 11] }, 4, seed);
         ('a'..='z').chain('A'..='Z').chain('α'..='ω').for_each(|fact| schedule.step(fact));
         let Schedule { mut cluster, replicas, answers, .. } = schedule;
@@ -118,7 +123,7 @@ fn no_change_of_a_minority_of_volumes_loses_an_add_or_brings_one_that_was_refuse
 
 #[test]
 fn a_forced_recovery_from_any_of_the_volumes_keeps_all_that_those_have_acknowledged() {
-    for seed in 0..200 {
+    for seed in (0..200).chain(WHOLE_ADDS..WHOLE_ADDS + 200) {
         let mut schedule = Schedule::new(if seed % 2 == 0 { &[0, 1, 2] } else { &[0, 1, 2, 10, 11] }, 20, seed);
         let replicas = schedule.replicas.clone();
         for (fact, other) in ('a'..='z').zip('A'..='Z') {
