@@ -29,6 +29,7 @@ Each of these is reasoned, and only the chosen one was built.
 - Waiting for every forgotten take can be a deadlock: its workflow may wait for a fold at the held shard, and a pending fold cannot be cancelled. `--open-takes-are-sold` is the way out.
 - A bar at first stopped only a workflow's next effect, so one whose pending take fell short told a payer that nothing was in stock ([420](bugs/420-barred-request-is-refused.md)).
 - Takes that the counter remembers were thought harmless, since `lower` counts held units as unsold. But one can be committed between the count and the command ([421](bugs/421-sale-between-count-and-lower.md)).
+- Only seals were confirmed, so a workflow could commit a take that it had released ([424](bugs/424-released-take-is-committed.md)).
 - Waiting for reservations can be a deadlock too, and `--keys-stay-frozen` is the way out ([423](bugs/423-frozen-key-keeps-a-shard-held.md)).
 - The model first let the operator pass over a request that had an answer. It then found a second charge: an inherited workflow that had paid in what was forgotten released its key, and answered that it had not. So `bar` shows each answer, and the manual says to refund those.
 - With an operator who reconciles everything, the model no longer needed a workflow to confirm its seal before a call. That rule stays for what the operator misses, so the cases that keep the key's replicas let the operator resume at any time.
@@ -44,4 +45,4 @@ Each of these is reasoned, and only the chosen one was built.
 - No command corrects an `Ordered` value, or seals a marked key with a note, so such a key reads as open.
 - A take that is still pending is not among the open takes. It matters only if a workflow from before one recovery waits at one held shard, while another shard that has granted its part is recovered too.
 - `lower` takes away whatever was added between the operator's count and the command, and only the manual prevents that. In `seats` and `ledger` it is clients' requests that add. A column for the value that was seen before the count would let `lower` refuse.
-- An inherited workflow does not confirm its takes, as it does its seals. If it had released one in what was forgotten, and now commits it, the counter gives nothing, and if that counter's shard is not held, nothing lists it. That needs a program that decides by something other than a call's answer. This was read, and not run.
+- A commit of a take that only a deposed leader had logged is not confirmed, since its counter cannot tell an earlier copy of that commit from a release. If the real leader had released the take, its units are sold twice. This was read, and not run.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::stored::OperationId;
 use crate::stored::journal::SecretDigest;
-use crate::{Bytes, Correction, Op, StepId, TableId, Version, WorkflowId};
+use crate::{Bytes, Correction, Op, OpenTake, StepId, TableId, Version, WorkflowId};
 
 /// The indexes of a group of the sender's shard, and of one of the receiver's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub enum LeaderRequest {
     Inquire { step: StepId, key: Bytes, identity: Bytes },
     /// An operator's correction, with the founding by which the operator takes the shard to be held.
     Reconcile { correction: Correction, founding: Option<u64> },
+    /// Asks whether a take still holds its units. Gives `Done`, or else `HoldLost`.
+    Confirm(OpenTake),
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

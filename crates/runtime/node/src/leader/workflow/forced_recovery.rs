@@ -1,8 +1,11 @@
-//! What a workflow does about seals from before a forced recovery, which may have forgotten the end of any journal.
+//! What a workflow does about holds from before a forced recovery, which may have forgotten the end of any journal.
 //!
 //! A workflow that was inherited with a seal may since have paid for the key, or have released it. So its release waits
 //! for an operator to reopen the key, and it confirms that it still holds the key before it commits the seal. It confirms
 //! before a call too, unless only services' answers have led it on since its first, for those are given again.
+//!
+//! It confirms its takes at the same points, if a step since has had an outcome that may have been another the first time.
+//! That may have led it to release them, and their units may have been sold since.
 //!
 //! Nor does it release a key that it finds sealed by that very hold, since its answer would say that nothing was done.
 //!
@@ -104,6 +107,21 @@ impl Workflow {
     pub(super) fn must_confirm_holds_before(&self, shared: &SchedulerState, op: &Op) -> bool {
         let must_ask = self.relies_on_holds(op) || self.may_contradict_a_commit(op);
         must_ask && !self.has_confirmed_holds && self.doubted_holds(shared).next().is_some()
+            || self.must_confirm_takes_before(shared, op)
+    }
+
+    fn must_confirm_takes_before(&self, shared: &SchedulerState, op: &Op) -> bool {
+        let obligations = &self.obligations;
+        let relies_on_takes = || match op {
+            Op::Settle { holds } => holds.iter().any(|it| it.1 != Verdict::Release && !obligations.is_seal(it.0)),
+            op => matches!(op, Op::Call { .. }),
+        };
+        obligations.has_stepped_with_a_take
+            && obligations.numbered_takes().any(|(number, ..)| number.0 < shared.doubted_below.0)
+            && !self.has_confirmed_takes
+            && obligations.pending.is_none()
+            && !obligations.is_led_by_calls()
+            && relies_on_takes()
     }
 
     /// Whether this releases a seal that the workflow may have committed, in what was forgotten.
@@ -134,7 +152,10 @@ impl Workflow {
             let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below };
             (fence.table, fence.key.clone(), probe)
         };
-        let work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
+        let mut work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
+        if op.is_some_and(|op| self.must_confirm_takes_before(shared, op)) {
+            work = work.and_confirm(cx.env, self.open_takes(cx.env));
+        }
         cx.caller.begin(cx.env, Owner::Step(self.id), work)
     }
 
@@ -173,6 +194,7 @@ impl Workflow {
             unreachable!("only a workflow that has asked is answered")
         };
         let is_pending = self.obligations.pending.is_some();
+        self.has_confirmed_takes |= outcome == Outcome::Done && self.must_confirm_takes_before(shared, &op);
         let only_releases = matches!(*op, Op::Settle { .. }) && !self.relies_on_holds(&op);
         if only_releases && outcome != Outcome::Sealed {
             (self.has_no_forgotten_commit, self.has_forced_intent) = (true, false);
