@@ -9,7 +9,7 @@ A committed seal needs a note, which only the program can compute. `becalm recon
 
 ## Why it is open
 No fix has been tried. `--abandon` could ask for a verdict on the seal, as it does on each take, and store that mark. That changes the operator's decision, which is journalled.
-Meanwhile the manual says to refund such a payment.
+Meanwhile the manual says to refund such a payment, and so does the refusal of a plain `cancel`, which is where the operator gets the digest.
 
 ## Test
 None yet.

@@ -164,6 +164,12 @@ fn advice(summary: &WorkflowSummary, program: Option<&Program>) -> String {
              for, since released units can be taken again"
         }
     };
+    let reopening = match summary.seals.is_empty() || summary.calls.is_empty() {
+        true => "",
+        false => {
+            ". Its sealed keys then reopen, and another request can make the same calls for them, so undo its calls first"
+        }
+    };
     let remedy = match summary.waits_for {
         WaitsFor::Operator => "It will never go on",
         WaitsFor::Program => "It finishes by itself if its version is brought back",
@@ -171,7 +177,7 @@ fn advice(summary: &WorkflowSummary, program: Option<&Program>) -> String {
     };
     format!(
         " It:{lines}\n{remedy}. To end it, undo or accept what it has done, and then run this command for it alone with \
-         `--abandon {digest}`{verdicts}"
+         `--abandon {digest}`{verdicts}{reopening}"
     )
 }
 
@@ -198,5 +204,17 @@ mod tests {
         assert!(refusal.contains("becalm reconcile takes") && refusal.contains("--unsold"), "{refusal}");
         check_cancellable(&take, true, None).unwrap();
         check_cancellable(&key_in_doubt, false, None).unwrap();
+    }
+
+    #[test]
+    fn an_operator_is_told_that_abandoning_reopens_a_key_for_which_a_call_was_made() {
+        let paid = json!({
+            "workflow": 7, "version": 0, "key": "", "identity": "00", "waits_for": "operator", "holds": 1, "units": [],
+            "open_takes": [], "suspended": false, "calls": ["k"], "effects": [], "takes": [],
+            "seals": [{"state": "lines", "keys": [], "more": 1}], "may_be_cancelled": false, "may_be_abandoned": true,
+        });
+        let paid: WorkflowSummary = serde_json::from_value(paid).unwrap();
+        assert!(advice(&paid, None).contains("then reopen"));
+        assert!(!advice(&WorkflowSummary { calls: Vec::new(), ..paid }, None).contains("then reopen"));
     }
 }
