@@ -7,7 +7,7 @@ Two rounds of fixes had added hints about which replicas were behind. Each hint 
 ## The rule
 Every fact that was acknowledged or read is at one replica of any majority. So a merge under a `limit` is sent only once the union of a majority's facts is known to have room for it.
 
-1. The caller asks a majority, and no more, for their counts. The replies wait for no sync, since a count that is too high lets nothing in. If one is 4 ms late, it asks the others, as a read does.
+1. The caller asks a majority for their counts, and the other replicas too unless each of that majority has been heard from in the last 4 ms ([bug 380](bugs/380-check-waits-for-a-silent-replica.md)). The replies wait for no sync, since a count that is too high lets nothing in. If one is 4 ms late, it asks the others, as a read does.
 2. If the sum leaves room, or some replica has all of the paths already, the merge is sent.
 3. If a majority has no room for one fact, the answer is `full`, with nothing sent. Those replies are durable.
 4. Otherwise the key is read. If the union has room, the merge is sent, with no read repair. If not, the union is written back, and the answer is `full`.

@@ -847,6 +847,9 @@ No assertion about a wrong answer or lost data has been loosened.
 | 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounds this case now. |
 | 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. **Since** `limits` runs 450 seeds, and not 300. |
 | 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. **Since** `shuffled_volumes.rs` runs as many seeds again with the whole add, and `held.rs` has a test of it. |
+| 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounded this case. [Bug 380](bugs/380-check-waits-for-a-silent-replica.md) has put the test back as it was. |
+| 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. |
+| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. |
 | 7 | `an_add_takes_one_round_again_…`; `the_messages_of_one_turn_share_a_packet`; Quillmart's plan | Deleted; sent unchecked; two more hops. | An add takes two rounds. That is the stated price of the check for room. |
 | 8 | The audit's provider | The 400 for an invalid card has a `code` that Quillmart believes in doubt. | No run had a 400 without one. The new run `doubts` has: it must decline a first attempt, and settle no retry. |
 | 9 | `new_settings`, and `secrets.rs` | The account is named before its key is rotated. | A bare key can no longer be overwritten with calls in flight. That is a deliberate break, and `a_bare_key_that_has_changed_…` and `accounts` test what happens instead. |

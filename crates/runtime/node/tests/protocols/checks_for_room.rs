@@ -161,6 +161,7 @@ static WIDE_TABLES: [Table; 3] = [
     Table { ..GATEWAY.schema.tables[2] },
 ];
 static WIDE_SETS: Program = Program { schema: &Schema { tables: &WIDE_TABLES, ..*ROLES[0].schema }, ..ROLES[0] };
+static WIDE_FLOWS: Program = Program { schema: &Schema { tables: &WIDE_TABLES, ..*ROLES[1].schema }, ..ROLES[1] };
 static WIDE_GATEWAY: Program = Program { schema: &Schema { tables: &WIDE_TABLES, ..*GATEWAY.schema }, ..GATEWAY };
 
 fn with_a_wide_limit(coordinators: bool) -> Cluster {
@@ -198,5 +199,22 @@ fn a_key_takes_exactly_its_limit_although_a_replica_that_was_read_is_lost_or_cut
             false => _ = cluster.cut_off.insert(node),
         }
         assert_eq!(fill(&mut cluster, "y"), WIDE_LIMIT - 700);
+    }
+}
+
+#[test]
+fn a_merge_into_a_key_over_half_full_does_not_wait_for_a_replica_that_has_just_gone_silent() {
+    for (silent, request) in SETS.into_iter().flat_map(|node| [(node, "add k y"), (node, "pay k 1")]) {
+        let mut cluster = with_a_wide_limit(false);
+        cluster.edited = Some(&WIDE_FLOWS);
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+        cluster.quiesce();
+        (0..600).for_each(|n| assert_eq!(cluster.ask(&format!("add k x{n}")), "Done"));
+        assert_eq!(cluster.ask("pay k 0"), "Done");
+        cluster.cut_off.insert(silent);
+        let began = cluster.now;
+        assert_eq!(cluster.ask(request), "Done");
+        let took = cluster.now - began;
+        assert!(took <= 10 * MILLISECOND, "`{request}` took {took} µs without node {silent}");
     }
 }

@@ -128,7 +128,6 @@ fn a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_that_needs_i
         cluster.disconnect(&FLOWS, &[frozen]);
         assert!(cluster.answer(buy).starts_with("Short"));
         cluster.kill(dead);
-        cluster.input(GATE, becalm_node::Input::Disconnected { peer: dead });
         let began = cluster.now;
         assert_eq!(cluster.ask("add k b"), "Done");
         assert!(cluster.now - began < MILLISECOND);

@@ -8,6 +8,7 @@
 //! is needed. Otherwise the key is [read](super::rereading), and its [overlap](crate::caller::overlaps) tightens the bound
 //! for later checks. `verify/models/limit.rs` has this rule.
 
+use super::judging::HEDGE;
 use super::{Quorum, Stage};
 use crate::caller::overlaps::{Overlap, Overlaps};
 use crate::caller::{Merger, Peers, SubRequestStatus};
@@ -39,7 +40,10 @@ impl Quorum {
         match self.tally.awaited {
             // A workflow's merge leaves out the replicas that have not answered its check.
             _ if self.merger.is_none() => u8::MAX,
-            0 => peers.readers(env, self.shard, correlation_id.rpc as usize),
+            // To ask only a majority saves messages where they are many. Where they are few, it could only cost time.
+            0 => Some(peers.readers(env, self.shard, correlation_id.rpc as usize))
+                .filter(|&readers| peers.are_heard_within(env, self.shard, readers, HEDGE))
+                .unwrap_or(u8::MAX),
             awaited => awaited,
         }
     }

@@ -10,7 +10,7 @@ use crate::wire::{CorrelationId, Phase, SealPayload, ToReplica};
 use crate::{Bytes, FactsRef, FencingToken, MILLISECOND, Micros, Outcome};
 
 /// How long a read or a check waits for the rest of its majority, once one has answered, before it asks the other replicas.
-const HEDGE: Micros = 4 * MILLISECOND;
+pub(super) const HEDGE: Micros = 4 * MILLISECOND;
 
 impl Quorum {
     /// Ends the exchange if a majority has voted. Otherwise it begins a repair if one is needed, or goes on waiting.
@@ -125,7 +125,8 @@ impl Quorum {
             Stage::Read | Stage::Sealed { .. } if self.asked.trailing_ones() < replicas => {
                 SubRequestStatus::RetryIn(HEDGE)
             }
-            Stage::Check { .. } if self.asked.trailing_ones() < replicas && self.tally.awaited == 0 => {
+            // A check that has a majority is waiting for the replicas of its overlap, which only spare it a read.
+            Stage::Check { .. } if self.asked.trailing_ones() < replicas || self.has_majority_with(env, 0) => {
                 SubRequestStatus::RetryIn(HEDGE)
             }
             _ => SubRequestStatus::Waiting,
