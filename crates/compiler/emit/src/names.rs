@@ -92,7 +92,7 @@ pub struct Globals {
 
 impl Globals {
     pub fn new(program: &Program, names: &mut Namespace) -> Globals {
-        let modules = ["gateway", "shared", "becalm_node"];
+        let modules = ["gateway", "shared", "std", "becalm_node", "becalm_server"];
         let mut modules = Namespace(modules.map(String::from).into());
         let answers = program.services.iter().map(|service| format!("{} answer", service.name));
         Globals {

@@ -98,7 +98,8 @@ fn awkward_and_random_programs_compile_without_a_warning() {
 #[test]
 fn each_role_is_built_under_the_name_that_its_nodes_look_for() {
     let dir = tempdir().unwrap();
-    let roles = ["FrontDesk", "Shared", "Back_Office"].map(|role| format!("role {role} by key: Text, replicas 3\n"));
+    let roles = ["FrontDesk", "Shared", "Back_Office", "Std", "BecalmServer"];
+    let roles = roles.map(|role| format!("role {role} by key: Text, replicas 3\n"));
     std::fs::write(dir.path().join("names.calm"), roles.concat()).unwrap();
     std::fs::write(dir.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
     for words in ["build . --dir .", "cluster . --machines machines"] {
