@@ -2,7 +2,7 @@
 
 ## How it showed
 By reading, and then [on real processes](../testers.md#calls-in-doubt-pinned-accounts-and-named-effects). An operator changes a service's address without its bare secret, or the reverse. Replicas that have run with the old pair withhold new calls, and `status` fails.
-One that starts on a new disk takes the new pair to be right, and sends the key if it leads. So does one that cannot read its file `pairings`.
+One that starts on a new disk takes the new pair to be right, and sends the key if it leads. So did one that could not read its file `pairings` ([382](382-unreadable-pairings-trust-any-address.md)).
 
 ## Cause
 Each replica remembers its pairs by itself, and they are not among the data that it copies from its peers.

@@ -210,6 +210,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 361 | [A stray byte in a secret's file froze every cart that checked out](361-secret-file-as-saved.md) | Fixed |
 | 362 | [An address that could not be sent was accepted at the start](362-address-that-cannot-be-sent.md) | Fixed |
 | 363 | [`up` forgot its provider, and the stand-in confirmed orders](363-up-forgets-its-provider.md) | Fixed |
+| 380 | [A check for room waited for a replica that had gone silent](380-check-waits-for-a-silent-replica.md) | Fixed |
+| 381 | [A program with a role named `Std` no longer built](381-role-hides-a-crate.md) | Fixed |
+| 382 | [A replica that could not read `pairings` sent a bare key to any address](382-unreadable-pairings-trust-any-address.md) | Fixed |
 | 410 | [An `up` that failed replaced the provider that its folder remembered](410-refused-up-replaces-the-provider.md) | Fixed |
 | 411 | [The repeat of a forgotten request took any refusal for its answer](411-repeat-of-a-forgotten-call-is-not-in-doubt.md) | Fixed |
 | 412 | [One digest named the effects of four different transfers](412-one-digest-for-two-transfers.md) | Fixed |

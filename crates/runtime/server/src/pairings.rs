@@ -27,10 +27,10 @@ struct Pairing {
 /// bare secret, the addresses that it is for.
 pub fn bare_addresses(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> BTreeMap<String, Vec<String>> {
     let path = folder.join(FILE);
-    let before = read(&path).unwrap_or_else(|error| {
-        tracing::warn!(%error, "cannot read {}, so each secret is taken to be for its present address", path.display());
-        BTreeSet::new()
-    });
+    let before = match read(&path) {
+        Ok(before) => before,
+        Err(error) => return without_addresses(endpoints, &path, &error),
+    };
     let (mut known, mut bare) = (before.clone(), BTreeMap::new());
     for endpoint in endpoints {
         let Some((setting, text)) = endpoint.secret else { continue };
@@ -67,6 +67,18 @@ pub fn bare_addresses(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> BTree
     bare
 }
 
+/// A node that cannot tell what it had remembered sends no bare key anywhere, and leaves the file for an operator.
+fn without_addresses(endpoints: &[Endpoint], path: &Path, error: &io::Error) -> BTreeMap<String, Vec<String>> {
+    tracing::error!(
+        %error,
+        "cannot read {}, so new calls with a bare secret are withheld. If each such secret is for its service's present \
+         address, delete that file and restart this node",
+        path.display()
+    );
+    let is_bare = |(_, text)| Secret::parse(text).expect("settings are checked at start-up").is_bare();
+    endpoints.iter().filter(|it| it.secret.is_some_and(is_bare)).map(|it| (it.service.into(), Vec::new())).collect()
+}
+
 fn read(path: &Path) -> io::Result<BTreeSet<Pairing>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
@@ -87,15 +99,20 @@ fn write(path: &Path, pairings: &BTreeSet<Pairing>) -> io::Result<()> {
 mod tests {
     use super::*;
 
+    fn start(folder: &Path, url: &str, secret: &str) -> BTreeMap<String, Vec<String>> {
+        let (address, settings) = (Some(format!("{url}/charges")), vec![("url", url)]);
+        let endpoint = Endpoint { service: "charge", address, settings, secret: Some(("key", secret)) };
+        bare_addresses(folder, 1, &[endpoint])
+    }
+
     /// Starts a node with each address and secret in turn, and gives the addresses of the last, which is bare.
     fn addresses_after(starts: &[(&str, &str)]) -> Vec<String> {
         let folder = tempfile::tempdir().unwrap();
-        let start = |&(url, secret): &(&str, &str)| {
-            let (address, settings) = (Some(format!("{url}/charges")), vec![("url", url)]);
-            let endpoint = Endpoint { service: "charge", address, settings, secret: Some(("key", secret)) };
-            bare_addresses(folder.path(), 1, &[endpoint])
-        };
-        Vec::from_iter(starts.iter().map(start)).pop().unwrap().remove("charge").unwrap()
+        Vec::from_iter(starts.iter().map(|(url, secret)| start(folder.path(), url, secret)))
+            .pop()
+            .unwrap()
+            .remove("charge")
+            .unwrap()
     }
 
     #[test]
@@ -107,6 +124,21 @@ mod tests {
         assert_eq!(addresses_after(&[old, ("http://a", "second"), new]), ["http://a/b"]);
         assert_eq!(addresses_after(&[old, new, ("http://a", "second")]), ["http://a/b"]);
         assert_eq!(addresses_after(&[old, new, old]), ["http://a"]);
+    }
+
+    #[test]
+    fn a_bare_secret_is_for_no_address_while_the_file_cannot_be_read() {
+        let folder = tempfile::tempdir().unwrap();
+        start(folder.path(), "http://a", "first");
+        let (path, whole) = (folder.path().join(FILE), fs::read(folder.path().join(FILE)).unwrap());
+        for damaged in [&whole[..whole.len() - 1], &[]] {
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(start(folder.path(), "http://b", "first")["charge"], [""; 0]);
+            assert!(start(folder.path(), "http://b", "address=http://b key=second").is_empty());
+            assert_eq!(fs::read(&path).unwrap(), damaged);
+        }
+        fs::remove_file(path).unwrap();
+        assert_eq!(start(folder.path(), "http://a", "first")["charge"], ["http://a"]);
     }
 
     #[test]
