@@ -93,9 +93,10 @@ impl Display for Report {
 impl Report {
     fn write_roles(&self, out: &mut Formatter) -> Result {
         let cpu = if self.seconds.is_some() { "cores" } else { "CPU s" };
+        let width = self.roles.iter().map(|role| role.name.len()).fold(14, usize::max);
         writeln!(
             out,
-            "{:<14}{:>9}{:>9}{:>15}{:>15}{:>15}",
+            "{:<width$}{:>9}{:>9}{:>15}{:>15}{:>15}",
             "mean/most", "ready", "leaders", "connections", "peak MiB", cpu
         )?;
         for role in &self.roles {
@@ -112,7 +113,7 @@ impl Report {
             let memory = spread(&|node| get(&node.gauges, "peak_memory_bytes") / f64::from(1 << 20), 0);
             let cpu = spread(&|node| get(&node.counters, "cpu_microseconds") / 1e6 / self.seconds.unwrap_or(1.0), 3);
             let ready = format!("{}/{}", role.ready, role.nodes);
-            writeln!(out, "{:<14}{ready:>9}{:>9}{links:>15}{memory:>15}{cpu:>15}", role.name, role.leaders)?;
+            writeln!(out, "{:<width$}{ready:>9}{:>9}{links:>15}{memory:>15}{cpu:>15}", role.name, role.leaders)?;
         }
         Ok(())
     }
