@@ -85,3 +85,26 @@ All of this ran on real processes, from `83d1d85e` on. The first row's program h
 | A key goes only to its provider | The file `pairings`, by reading | [382](bugs/382-unreadable-pairings-trust-any-address.md) |
 | Tiers change no answer | The commands in six examples' READMEs, with and without `--combine`, before and after a restart without it. Only `auction` and `seats` have several roles. `status`, `workflows` and `resolve` on Quillmart in one tier. | The same answers. `--combine` on the data of separate roles is refused. A tier's name was too wide for its column in `status` |
 | Any program builds | 22 awkward names for a role | [381](bugs/381-role-hides-a-crate.md) |
+## The hold after a forced recovery
+The tester read the code for suspects, and then had a script follow [the manual](../docs/operations/recovery.md#when-two-replicas-are-lost) on real processes. In each run of Quillmart, 40 clients bought from 450 units. One replica was killed or paused
+after a third of the sales, and the others later lost their disks. Payments were kept, or half of them refunded. After `resume`, every request was repeated, each cart was checked out again, and new carts bought what was left.
+
+**Found, and fixed:** [420](bugs/420-barred-request-is-refused.md), [421](bugs/421-sale-between-count-and-lower.md), [423](bugs/423-frozen-key-keeps-a-shard-held.md), [424](bugs/424-released-take-is-committed.md) and
+[425](bugs/425-held-units-are-added-again.md) on real processes, and [422](bugs/422-fault-after-a-recovery-is-a-refusal.md) in a scripted test. Four of them sold a unit twice. No run charged a cart twice, or confirmed an order with no money.
+
+| What was tried, once each | Result |
+| --- | --- |
+| Before the fixes: only Checkout; only Stock, in two shards; Cart with Checkout; all three | Exactly 450 were sold, except with all three (453). Barred requests were refused in the last two |
+| After them: only Cart; all three; five replicas; one tier, with and without fronts | Exactly 450 were sold, and no request whose payment was kept was refused |
+| `seats`, with 600 seats, after losing Booking, and both shards | Exactly 600 were sold. One workflow waited for an operator after `resume` |
+| A cluster of `6791b508` that had been recovered, then copied with its anchors, and upgraded with a call in flight. Then copied again, with `prepare --moved`, and recovered. Then recovered once more while held, from a backup | Held. The first `resume` command was refused |
+| Identities that are variants and records with sets and maps; keys with NUL, commas, quotes, line ends and none; seals that are decided at one constant key | Every bar, mark and count met its request or key |
+| Files of 20,000 and 80,000 lines, with a debug build on a busy machine | 1.1 to 1.2 s, and 3.4 to 4.1 s, for each command |
+| Replicas killed during `bar`; all nodes killed while held, and just after `resume` | No bar was lost, and the hold was as before. `bar` fails, and says to run it again, if the replica that it talks to dies |
+
+**Found, and not fixed:**
+- [426](bugs/426-recount-races-with-requests.md), by reading.
+- If only the workflows' shard is recovered, a workflow whose seal was pending finishes before it can be barred. It finds the key sealed by its own forgotten commit, and answers 409 `cart_sealed` for ever. Step 10 of the manual then keeps the payment.
+- `resume` does not refuse after `lower` has said `too_many_held`.
+
+**Not tried:** `ledger` and `auction`, hubs, clients' traffic during the steps, a kill during `resume`, and a replica that is away across it.

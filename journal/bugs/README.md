@@ -235,3 +235,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 422 | [A workflow that may have paid in what was forgotten was refused by a runtime error](422-fault-after-a-recovery-is-a-refusal.md) | Fixed |
 | 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
 | 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
+| 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
+| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | **Open** |

@@ -43,8 +43,11 @@ pub enum Finding {
     AlreadyDone,
     /// The shard has forgotten nothing of this, and nothing was changed.
     NothingForgotten,
-    /// The counter's shard is not held, or not by the founding that was named, and nothing was changed.
-    NotHeld,
+    /// The counter's shard is not held, or not by the founding that was named, and nothing was changed. It has so many
+    /// units, among which are those that takes hold.
+    NotHeld {
+        units: u64,
+    },
     /// The counter had so many units.
     Lowered {
         from: u64,

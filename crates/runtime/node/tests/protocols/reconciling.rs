@@ -111,7 +111,7 @@ fn commands_that_name_an_earlier_founding_do_nothing_to_the_next_hold() {
     resume(&mut cluster);
     recover_and_hold(&mut cluster, &[UNITS]);
     earlier.iter().for_each(|&(node, founding)| cluster.input(node, Input::Resume { founding }));
-    assert_eq!(cluster.reconcile(GATE, &earlier, lowering(0)), Finding::NotHeld);
+    assert_eq!(cluster.reconcile(GATE, &earlier, lowering(0)), Finding::NotHeld { units: 3 });
     assert_eq!((holds(&cluster).len(), cluster.ask("count u")), (3, "Units([3])".into()));
 }
 
@@ -277,9 +277,18 @@ fn a_counter_is_lowered_once_for_each_line_and_only_while_it_is_held() {
     assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::NotLowered { units: 1 });
     let held = holds(&cluster);
     resume(&mut cluster);
-    assert_eq!(cluster.reconcile(GATE, &held, lowering(0)), Finding::NotHeld);
+    assert_eq!(cluster.reconcile(GATE, &held, lowering(0)), Finding::NotHeld { units: 1 });
     assert_eq!(cluster.ask("buy c 1"), "sealed ");
     assert!(cluster.ask("buy d 1").starts_with("Short"), "a unit is sold twice");
+}
+
+#[test]
+fn a_counter_that_is_not_held_is_shown_with_the_units_that_takes_hold() {
+    let mut cluster = stocked(3);
+    cluster.stuck = Some("k");
+    assert_eq!(cluster.ask("buy k 1"), "504");
+    recover_and_hold(&mut cluster, &[FLOWS]);
+    assert_eq!((lower(&mut cluster, 3), cluster.ask("count u")), (Finding::NotHeld { units: 3 }, "Units([2])".into()));
 }
 
 #[test]

@@ -142,8 +142,10 @@ fn correct(
     writeln!(out, "line\tvalues\tresult\tdetail")?;
     admin.correct(&held, &corrections, |index, finding| {
         let Line { number, shown, correction } = &lines[index];
-        failed +=
-            usize::from(matches!(finding, Finding::TooManyHeld { .. } | Finding::HasCalled { .. } | Finding::NotHeld));
+        failed += usize::from(matches!(
+            finding,
+            Finding::TooManyHeld { .. } | Finding::HasCalled { .. } | Finding::NotHeld { .. }
+        ));
         let (result, detail) = describe(correction, finding);
         *totals.entry(result).or_default() += 1;
         Ok(writeln!(out, "{number}\t{}\t{result}\t{}", printable(shown), printable(&detail))?)
@@ -177,6 +179,8 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             "too_many_held",
             format!("workflows hold {held}, and nothing else is left: end or bar some, and run this again"),
         ),
-        (Finding::NotHeld, _) => ("not_held", "its shard is not held, and only a held counter can be lowered".into()),
+        (Finding::NotHeld { units }, _) => {
+            ("not_held", format!("it has {units}, and only a held counter can be lowered"))
+        }
     }
 }
