@@ -75,14 +75,15 @@ All of this ran on real processes, from `83d1d85e` on. The first row's program h
 
 | Promise | What was tried | Result |
 | --- | --- | --- |
-| A full key takes no new fact, and loses none | Six runs with 197,704 requests on 2,025 keys, of which 1,621 filled: one shard, four shards, and fronts in a tier. Replicas were paused, killed and emptied, all of a role were killed at once, and so were gateways. | No fact came with a merge that did not fit beside what was known. No view or seal lacked an acknowledged fact, and nothing that was refused appeared |
-| A repeat of an acknowledged add gets 200 | About 28,000 in those runs, of one to three facts | None got 413 or 409 |
+| A full key takes no new fact, and loses none | Seven runs with 232,410 requests on 2,430 keys, of which 1,975 filled: one shard, four shards, five replicas, and fronts in a tier. Replicas were paused, killed and emptied, all of a role were killed at once, and so were gateways. | No fact came with a merge that did not fit beside what was known. No view or seal lacked an acknowledged fact, and nothing that was refused appeared |
+| A repeat of an acknowledged add gets 200 | About 33,000 in those runs, of one to three facts | None got 413 or 409 |
 | An add does not wait for a paused replica | 60 keys, empty or over half full, beside `6791b508` | [380](bugs/380-check-waits-for-a-silent-replica.md). With four shards, a paused coordinator costs 100 ms in both releases |
 | Data of format 18 opens whole | An `up` folder of Quillmart, with carts of 1,020, 1,024 and 1,231 lines, a call in flight, and one replica of each role long behind. It was killed, and upgraded with no option. | The first cart took 4 more lines and the others none. The largest was bought, and the call kept its key |
+| A cluster file of 0.1.0 still works | `verify/upgrade/run cluster-file`, with 40,009 attempts | No wrong answer |
 | Releases may be mixed in a folder | The old release on the upgraded folder. Then, at one replica of each role, the old identity, log, store, anchor or whole folder beside the rest of the new. | The old release refused. Each mixture became ready, with the same answers |
 | Old settings still work | With a call in flight: a key with a blank and CRLF after it, with a byte order mark, or beginning with `#` or `key=`, and an address that ends in `/` | The last two stop the start and name the setting. The call with the mark, which 0.1.0 could not send, is withheld, and `status` gives the remedy. The rest went on |
 | No request or packet stops a node | Each fatal decoding was read against what writes or validates its bytes. No malformed packet was sent. | Nothing found, and no node panicked in any run |
-| A key goes only to its provider | The file `pairings`, by reading | [382](bugs/382-unreadable-pairings-trust-any-address.md) |
+| A key goes only to its provider | The file `pairings`, by reading. After the fix, a cut file at every replica, beside a changed bare key. | [382](bugs/382-unreadable-pairings-trust-any-address.md) |
 | Tiers change no answer | The commands in six examples' READMEs, with and without `--combine`, before and after a restart without it. Only `auction` and `seats` have several roles. `status`, `workflows` and `resolve` on Quillmart in one tier. | The same answers. `--combine` on the data of separate roles is refused. A tier's name was too wide for its column in `status` |
 | Any program builds | 22 awkward names for a role | [381](bugs/381-role-hides-a-crate.md) |
 ## The hold after a forced recovery
