@@ -11,6 +11,9 @@ mod cluster;
 #[path = "../../../crates/runtime/node/tests/protocols/program.rs"]
 #[allow(dead_code)]
 mod program;
+#[allow(dead_code)]
+#[path = "../../../crates/runtime/node/tests/protocols/resolving.rs"]
+mod resolving;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 

@@ -4,15 +4,9 @@
 use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS};
+use crate::program::REPLAYED;
 use crate::steps_after_a_call::recover;
 use crate::stocked;
-
-const REPLAYED: &str = "replayed: true";
-pub const PROVISOS: Provisos = Provisos {
-    is_excluded: |(_, body)| body == b"too busy",
-    headers: &[REPLAYED],
-    header_needed: |(_, body)| (body == b"refused").then_some(REPLAYED),
-};
 
 fn with_a_first_attempt_open() -> Cluster {
     let mut cluster = stocked(1);

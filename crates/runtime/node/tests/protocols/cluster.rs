@@ -394,10 +394,12 @@ impl Cluster {
 
     /// Sends a merge as if its check had found room earlier, and it had been delayed until now. So it may race with the
     /// merges that have filled its key, or reach fewer replicas than a check needs.
+    #[cfg(feature = "sim")]
     pub fn send_checked(&mut self, target: &str) -> RequestId {
         sim_hooks::with_planted(sim_hooks::Bug::NoCheckForRoom, || self.send(target))
     }
 
+    #[cfg(feature = "sim")]
     pub fn ask_checked(&mut self, target: &str) -> String {
         let id = self.send_checked(target);
         self.answer(id)
