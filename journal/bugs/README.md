@@ -237,3 +237,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
 | 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
 | 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | **Open** |
+| 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |

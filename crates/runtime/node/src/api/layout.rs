@@ -102,8 +102,12 @@ impl Layout {
         if let [(_, only)] = ranges[..] {
             return only;
         }
-        let partition = partition_of_hash(hash_key(self.seed, key));
+        let partition = self.partition(key);
         ranges[ranges.partition_point(|range| range.0 <= partition) - 1].1
+    }
+
+    pub fn partition(&self, key: &[u8]) -> Partition {
+        partition_of_hash(hash_key(self.seed, key))
     }
 
     pub fn shard_of(&self, role: RoleId, key: &[u8]) -> Shard {

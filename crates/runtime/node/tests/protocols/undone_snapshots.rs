@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Layout, NodeId, Part, Program, SECOND};
+use becalm_node::{Correction, Finding, Layout, NodeId, Op, Part, Program, SECOND};
 
 use crate::cluster::{Cluster, Data, UNITS};
 use crate::program::role;
@@ -147,6 +147,45 @@ fn a_founder_with_no_log_has_the_holds_on_the_counters_that_it_keeps() {
         assert_eq!(cluster.ask("count u"), if was_kept { "Units([11])" } else { "Units([12])" }, "{when}");
     });
     assert!(was_kept);
+}
+
+/// Takes a unit of each counter that its key names, and waits for ever.
+static TAKES_EACH: Program = crate::program::role(
+    1,
+    &[(0, 1, |cx, event| {
+        let amounts = event.split(|&byte| byte == b',').map(|key| (key.into(), 1)).collect();
+        let waited = crate::program::ship(cx.clone(), b"never");
+        Box::pin(async move {
+            cx.perform(1, Op::Take { table: 1, amounts }).await;
+            waited.await
+        })
+    })],
+);
+
+/// A workflow holds units of `u`, and then of a counter that a snapshot has before it.
+fn hold_two(cluster: &mut Cluster) {
+    let (layout, mut keys) = (cluster.layout(), (0..).map(|n| format!("c{n}")));
+    let earlier = keys.find(|key| layout.partition(key.as_bytes()) < layout.partition(b"u")).unwrap();
+    for (key, n) in ["u", &earlier].into_iter().flat_map(|key| (0..12).map(move |n| (key, n))) {
+        assert_eq!(cluster.ask(&format!("increment {key} {n}")), "Done");
+    }
+    crate::edits::run(cluster, Some(&TAKES_EACH));
+    cluster.send(&format!("buy u,{earlier} 1"));
+}
+
+#[test]
+fn a_take_is_found_to_be_forgotten_if_the_founder_lacks_any_of_its_counters() {
+    let mut was_partly_kept = false;
+    let stay_held = |cluster: &mut Cluster| cluster.leaves_held = true;
+    at_each_point(Setback::BlankDisk, hold_two, stay_held, |mut cluster, when| {
+        let leader = cluster.leader(crate::cluster::FLOWS);
+        let take = cluster.workflows(leader)[0].open_takes[0].clone();
+        if cluster.ask("count u") == "Units([0])" {
+            was_partly_kept |= cluster.figure(FOUNDER, "dedup_records") == 1;
+            assert_eq!(cluster.reconcile(leader, &[], Correction::LookFor(take)), Finding::Forgotten, "{when}");
+        }
+    });
+    assert!(was_partly_kept);
 }
 
 /// Lets a founder with no log hear so many packets from the leader, and returns whether its snapshot is still not whole.
