@@ -12,4 +12,4 @@ No fix has been tried. The pairs could be kept in the shard's Raft group. To ref
 A secret that [names its address](../../docs/operations/secrets.md#writing-a-secret) is not affected, and nor is `becalm up`, which writes it so.
 
 ## Test
-None yet.
+`a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another`, in the CLI's `rotation.rs`, is expected to fail.

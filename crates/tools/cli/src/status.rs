@@ -40,6 +40,12 @@ pub struct Args {
     // `journal/bugs/211-status-passes-without-a-version.md`.
     #[arg(long, requires = "ready")]
     despite_versions: bool,
+    /// With --ready, pass although a bare secret has changed without its address, as in the restart that corrects it
+    // This lets the restart that corrects such a secret go on. It is off because the restart that spreads it would go on
+    // too. Turn it on only when `status` advises it. There is no gain to measure. See
+    // `journal/bugs/413-overwritten-key-stops-all-calls.md`.
+    #[arg(long, requires = "ready")]
+    despite_secrets: bool,
     /// A node that takes longer to answer is down
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     timeout: u32,
@@ -56,6 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     let report_of = |answers: &[Answer], baseline: Option<&Baseline>, was_roll_called| {
         let report = Report::new(&cluster, answers, baseline, program.as_ref());
         let report = if args.despite_versions { report.despite_versions() } else { report };
+        let report = if args.despite_secrets { report.despite_secrets() } else { report };
         if was_roll_called { report.with_roll_call(answers) } else { report }
     };
     let (asked, mut answers, was_roll_called) = loop {
@@ -65,7 +72,8 @@ pub fn run(args: Args) -> Result<()> {
             let patience = deadline.saturating_duration_since(asked).min(LONGEST_ROLL_CALL).max(seconds(args.timeout));
             (answers, asked) = (await_roll_call(&admin, patience), Instant::now());
         }
-        if passes(&report_of(&answers, None, was_roll_called)) || Instant::now() >= deadline {
+        let report = report_of(&answers, None, was_roll_called);
+        if passes(&report) || args.ready && report.is_stopped_by_a_secret() || Instant::now() >= deadline {
             break (asked, answers, was_roll_called);
         }
         sleep(BETWEEN_TRIES);

@@ -84,6 +84,9 @@ pub struct Status {
     pub stuck_calls: Vec<StuckCall>,
     /// The bare secrets that have changed without their services' addresses, or the reverse. New calls are withheld.
     pub unpaired_secrets: Vec<String>,
+    pub bare_secrets: Vec<BareSecret>,
+    /// Whether this leader has held back a new workflow in the last few seconds, since its call would be withheld.
+    pub lacks_key: bool,
     /// Workflows whose version this leader lacks.
     pub awaiting_version: Vec<u64>,
     /// Workflows that met a runtime error after a lasting effect. Only an operator can end them.
@@ -109,7 +112,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 21] {
+    pub fn problems(&self) -> [(&'static str, u64); 22] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -128,12 +131,21 @@ impl Status {
             ("errored_workflows", self.errored.len() as u64),
             ("forgotten_takes", self.forgotten_takes.len() as u64),
             ("lacks_version", self.lacks_version.is_some().into()),
+            ("lacks_key", self.lacks_key.into()),
             ("unpaired_secrets", self.unpaired_secrets.len() as u64),
             ("rules_stopped", self.rules_stopped.into()),
             ("workflows_unexamined", self.workflows_unexamined.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),
         ]
     }
+}
+
+/// A service's secret that names no address: digests of its key, and of the address that the node has for the service.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BareSecret {
+    pub service: String,
+    pub key: [u8; 8],
+    pub address: [u8; 8],
 }
 
 /// An external call that has gone unresolved for over a minute, or that is not being sent.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use super::secret::{Account, Secret, base_of, is_under, origin_of};
 use crate::stored::frozen::secret_digest;
 pub use crate::stored::journal::SecretDigest;
-use crate::{Call, Config, LackedKey, Program, Settings};
+use crate::{BareSecret, Call, Config, LackedKey, Program, Settings};
 
 /// The secrets of this node, with the addresses of the version that its cluster file serves.
 #[derive(Default)]
@@ -22,6 +22,7 @@ pub struct Credentials {
     pub digests: Vec<SecretDigest>,
     /// The bare secrets that are not known to be for their services' present addresses.
     pub unpaired: Vec<String>,
+    pub bare: Vec<BareSecret>,
 }
 
 struct Keyring {
@@ -62,14 +63,16 @@ impl Credentials {
             let url = (service.address)(settings).unwrap_or_default();
             let base = base_of(&url, service.settings.iter().map(|&index| settings[index].as_str()));
             let present = secret.account_for(&url, base).expect("settings are checked at start-up");
-            credentials.digests.push(digest(&present.key));
+            let (key, address) = (digest(&present.key), digest(&base.to_ascii_lowercase()));
+            credentials.digests.push(key);
             names.push(digest(present.name.as_ref().unwrap_or(&present.key)));
-            bases.push(digest(&base.to_ascii_lowercase()));
+            bases.push(address);
 
             let (is_bare, paired) = (secret.is_bare(), config.bare_addresses.get(service.name));
             if is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
                 credentials.unpaired.push(setting.into());
             }
+            credentials.bare.extend(is_bare.then(|| BareSecret { service: service.name.into(), key, address }));
             let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, paired, digest));
             credentials.keyrings.push(Keyring { service: service.name, setting, present, is_bare, keys });
         }
@@ -92,12 +95,8 @@ impl Credentials {
     /// Gives a call the key of the account that its workflow's gateway `pinned`. If this node has none, it says what it
     /// lacks, and leaves the call with no key.
     pub fn authorize(&self, call: &mut Call, pinned: &[SecretDigest]) -> Result<(), Box<LackedKey>> {
-        let Some(at) = self.keyrings.iter().position(|it| it.service == call.service) else { return Ok(()) };
-        let [by_key, by_name, base] = [0, 1, 2].map(|part| pinned.get(part * self.keyrings.len() + at));
-        let keyring = &self.keyrings[at];
-        // The very key that the gateway had says more than a name, which an operator may have given to another since.
-        let find = |pin| keyring.keys.iter().find(|key| key.pins.contains(pin));
-        let key = by_key.and_then(find).or_else(|| by_name.and_then(find));
+        let Some((keyring, [by_key, by_name, base])) = self.pins_of(call.service, pinned) else { return Ok(()) };
+        let key = keyring.key_of(by_key, by_name);
         // No node remembered addresses in format 18, so all that is known is that a gateway had the two together.
         let is_paired_by_gateway = by_name.is_none() && keyring.is_bare;
         let names_base =
@@ -114,6 +113,31 @@ impl Credentials {
             origin: origin_of(&call.url).into(),
             has_account: key.is_some(),
         }))
+    }
+
+    /// Whether every call to `service` would be withheld from a new workflow whose gateway `pinned` these.
+    pub fn is_sure_to_withhold(&self, service: &str, pinned: &[SecretDigest]) -> bool {
+        let Some((keyring, [by_key, by_name, Some(base)])) = self.pins_of(service, pinned) else { return false };
+        let is_for_base = |addresses: &Vec<Address>| addresses.iter().any(|it| it.bases.contains(base));
+        !keyring.key_of(by_key, by_name).is_some_and(|key| key.addresses.as_ref().is_none_or(is_for_base))
+    }
+
+    /// The keyring of a service that has a secret, with those of the `pinned` digests that are for it: the key's, the
+    /// name's and the base's.
+    fn pins_of<'a>(
+        &self,
+        service: &str,
+        pinned: &'a [SecretDigest],
+    ) -> Option<(&Keyring, [Option<&'a SecretDigest>; 3])> {
+        let at = self.keyrings.iter().position(|it| it.service == service)?;
+        Some((&self.keyrings[at], [0, 1, 2].map(|part| pinned.get(part * self.keyrings.len() + at))))
+    }
+}
+
+impl Keyring {
+    /// The very key that the gateway had says more than a name, which an operator may have given to another since.
+    fn key_of(&self, by_key: Option<&SecretDigest>, by_name: Option<&SecretDigest>) -> Option<&Key> {
+        by_key.into_iter().chain(by_name).find_map(|pin| self.keys.iter().find(|key| key.pins.contains(pin)))
     }
 }
 

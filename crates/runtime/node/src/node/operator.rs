@@ -62,6 +62,7 @@ impl Node {
             status.quiescent &= gateway.requests() == 0;
         }
         status.unpaired_secrets.clone_from(&self.env.credentials.unpaired);
+        status.bare_secrets.clone_from(&self.env.credentials.bare);
         status.disk_failed = self.disk_failed;
         status.draining = self.is_draining;
         status

@@ -23,6 +23,8 @@ static SCHEMA: Schema = Schema {
 static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route }, earlier: &[] };
 static PAYING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, charge)]) };
 
+static HOLDING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, take_and_charge)]) };
+
 /// The event is the address, as the gateway has it.
 fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let (key, event) = (request.target.as_bytes().into(), cx.settings()[ADDRESS].as_bytes().into());
@@ -37,6 +39,16 @@ fn charge(cx: Cx, event: &[u8]) -> Flow {
         cx.perform(1, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status == 200 })
             .await;
         Ok(Reply { status: 200, body: b"paid"[..].into() })
+    })
+}
+
+fn take_and_charge(cx: Cx, event: &[u8]) -> Flow {
+    let charge = charge(cx.clone(), event);
+    Box::pin(async move {
+        cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await;
+        let reply = charge.await;
+        cx.perform(3, Op::Settle { holds: vec![(2, Verdict::Commit { payload: Bytes::default() })] }).await;
+        reply
     })
 }
 
@@ -211,5 +223,26 @@ fn a_key_for_a_host_is_withheld_from_another_providers_path_at_that_host() {
         assert!(withheld(&mut cluster, "two").has_account);
         restart(&mut cluster, &FLOWS, "old", "address=old address=old/other/ key=first");
         assert_eq!(pay(&mut cluster, "two"), ["old/other first"]);
+    }
+}
+
+#[test]
+fn a_leader_that_has_seen_a_call_withheld_admits_no_more_that_would_be_and_goes_on_with_the_others() {
+    for (changed, paired) in [(&[GATE][..], "old"), (&FLOWS, "old"), (&ALL, "elsewhere")] {
+        let mut cluster = crate::stocked(9);
+        (cluster.edited, cluster.edited_gateway) = (Some(&HOLDING), Some(&GATEWAY));
+        restart(&mut cluster, &ALL, "old", "first");
+        assert_eq!(pay(&mut cluster, "before"), ["old first"]);
+        cluster.bare_addresses.insert("bank".into(), vec![paired.into()]);
+        restart(&mut cluster, changed, "old", "second");
+        assert_eq!(["one", "two", "three", "before"].map(|it| cluster.ask(it)), ["504", "504", "504", "paid"]);
+        let leader = cluster.leader(FLOWS);
+        // A new leader learns from the first workflow that this step leads to a call.
+        assert_eq!(cluster.workflows(leader).len(), usize::from(changed != [GATE]));
+        assert!(cluster.status(leader).lacks_key);
+
+        restart(&mut cluster, &ALL, "old", "account=shop address=old key=second replaces=first");
+        assert_eq!(["one", "two", "three"].map(|it| cluster.ask(it)), ["paid"; 3]);
+        assert!(!cluster.status(cluster.leader(FLOWS)).lacks_key);
     }
 }

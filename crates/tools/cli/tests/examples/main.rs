@@ -28,6 +28,7 @@ mod operations;
 mod poll;
 mod reach;
 #[cfg(target_os = "linux")]
+mod rotation;
 mod runbook;
 mod seats;
 mod service;

@@ -4,6 +4,7 @@ mod clocks;
 mod mixtures;
 mod problems;
 mod readiness;
+mod secrets;
 #[cfg(test)]
 pub(crate) mod tests;
 mod text;
@@ -34,11 +35,11 @@ pub struct Report {
     pub cluster: String,
     /// Every node is ready, every Raft group has a leader, no replica lags, each shard has room to write
     /// without any one replica, and all nodes have the same layout and addresses. Every replica that may lead has every version that
-    /// is served. After a roll call, every node must also have answered every replica. It is then safe to stop one replica
+    /// is served, and no bare secret is half changed. After a roll call, every node must also have answered every replica. It is then safe to stop one replica
     /// of each shard.
     pub ready: bool,
     #[serde(skip)]
-    ready_despite_versions: bool,
+    obstacles: Obstacles,
     /// The cluster is `ready`, and there are no `problems`.
     pub healthy: bool,
     pub problems: Vec<Problem>,
@@ -54,6 +55,14 @@ pub struct Report {
     pub hot_keys: Vec<HotKey>,
     pub stuck_calls: Vec<Stuck>,
     pub nodes: Vec<Node>,
+}
+
+/// Why a cluster is not ready.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Obstacles {
+    missing_version: bool,
+    half_changed_secret: bool,
+    other: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -174,16 +183,18 @@ impl Report {
             && shards.iter().all(Shard::is_healthy)
             && mixture.is_none();
         // If another replica were stopped, and lost its disk, it could not catch up from one that cannot be read.
-        let ready_despite_versions = ready && answered().all(|(_, status)| !status.disk_unreadable);
-        let missing_version = versions::find(&nodes, answers);
-        let ready = ready_despite_versions && missing_version.is_none();
+        let other = !ready || answered().any(|(_, status)| status.disk_unreadable);
+        let (missing_version, mixed_secrets) = (versions::find(&nodes, answers), secrets::find(&nodes, answers));
+        let half_changed_secret = mixed_secrets.is_some() || answered().any(|(_, it)| !it.unpaired_secrets.is_empty());
+        let obstacles = Obstacles { missing_version: missing_version.is_some(), half_changed_secret, other };
+        let ready = obstacles == Obstacles::default();
         let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         problems.extend(mixtures::other_releases(&nodes));
-        problems.extend(mixture.into_iter().chain(missing_version));
+        problems.extend(mixture.into_iter().chain(missing_version).chain(mixed_secrets));
         Report {
             cluster: cluster.name.clone(),
             ready,
-            ready_despite_versions,
+            obstacles,
             healthy: ready && problems.is_empty(),
             problems,
             wrong_clocks: clocks::find(&nodes),
@@ -195,6 +206,23 @@ impl Report {
             stuck_calls,
             nodes,
         }
+    }
+
+    /// Lets a missing version pass, since only further restarts can cure that.
+    pub fn despite_versions(self) -> Report {
+        let obstacles = Obstacles { missing_version: false, ..self.obstacles };
+        Report { ready: obstacles == Obstacles::default(), obstacles, ..self }
+    }
+
+    /// Lets a half-changed secret pass, for the restarts that cure it.
+    pub fn despite_secrets(self) -> Report {
+        let obstacles = Obstacles { half_changed_secret: false, ..self.obstacles };
+        Report { ready: obstacles == Obstacles::default(), obstacles, ..self }
+    }
+
+    /// Whether a half-changed secret keeps the cluster from being ready. Calls are withheld until an operator acts.
+    pub fn is_stopped_by_a_secret(&self) -> bool {
+        self.obstacles.half_changed_secret
     }
 }
 

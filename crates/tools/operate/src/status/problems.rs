@@ -108,10 +108,14 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A leader lacks a version that a gateway or a front serves",
             "Give every node a build that has it, or `serve` one that all have. The manual upgrades in two passes.",
         ),
+        "lacks_key" => (
+            "A leader holds back new requests, since it has no key for their gateway's account and address",
+            "Give every node the same secrets and addresses, or finish the rolling restart that does. Those requests get \
+             504 meanwhile, and hold nothing.",
+        ),
         "unpaired_secrets" => (
             "A service's secret has changed without its address, or the reverse, so new calls are withheld",
-            "The node's log names it. Undo the change, or write the secret as `account=NAME address=URL key=KEY`, with \
-             `replaces=OLD_KEY` if the account is the same, and restart the nodes.",
+            super::secrets::ADVICE,
         ),
         "stuck_calls" => (
             "Calls are stuck",
@@ -161,6 +165,7 @@ mod tests {
             (Status { full: true, ..well() }, "more `memory`"),
             (Status { workflows_unexamined: true, ..well() }, "passes by itself"),
             (Status { lacks_version: Some(1), ..well() }, "two passes"),
+            (Status { lacks_key: true, ..well() }, "the same secrets"),
             (Status { unreachable_shards: 1, ..well() }, "mend the network"),
             (Status { unpaired_secrets: vec!["key".into()], ..well() }, "replaces=OLD_KEY"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),

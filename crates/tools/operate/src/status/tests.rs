@@ -182,3 +182,22 @@ fn a_cluster_is_not_ready_while_a_node_of_its_file_misses_the_roll_call() {
     assert!(!cut.ready && cut.to_string().contains("store-3 from store-2"), "{cut}");
     assert!(after_roll_call(3).ready);
 }
+
+#[test]
+fn a_gateway_whose_bare_secret_or_address_has_changed_alone_keeps_the_cluster_from_being_ready() {
+    let with = |key, address| {
+        let bare_secrets =
+            vec![becalm_node::BareSecret { service: "bank".into(), key: [key; 8], address: [address; 8] }];
+        Status { bare_secrets, groups: 0, ..well() }
+    };
+    let of = |changed| {
+        let replica = || Ok(Status { runs_workflows: true, ..with(1, 1) });
+        report([replica(), replica(), Ok(Status { serves: Some(1), ..changed })])
+    };
+    assert!(of(with(1, 1)).ready && of(with(2, 2)).ready);
+    for mixed in [of(with(2, 1)), of(with(1, 2))] {
+        assert!(mixed.problems[0].nodes == [("store-3".into(), 1)], "{mixed}");
+        let mixed = mixed.despite_versions();
+        assert!(!mixed.ready && mixed.despite_secrets().ready);
+    }
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use becalm_node::Status;
 
-use super::{Node, Problem, Report};
+use super::{Node, Problem};
 use crate::admin::Answer;
 
 pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
@@ -20,11 +20,4 @@ pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
                  have. Between those restarts, wait for `becalm status --ready --despite-versions`.",
         nodes,
     })
-}
-
-impl Report {
-    /// Takes the cluster for ready if all that is wrong is a missing version, since only further restarts can cure that.
-    pub fn despite_versions(self) -> Report {
-        Report { ready: self.ready_despite_versions, ..self }
-    }
 }

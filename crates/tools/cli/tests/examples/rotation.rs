@@ -1,0 +1,64 @@
+//! A service's bare key is overwritten in a cluster that runs, with no change of its address.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use crate::fleet::{Fleet, MAIL_KEY};
+
+/// Gives the nodes this secret for `mail` from their next start.
+fn overwrite(fleet: &Fleet, secret: &str) {
+    fs::write(fleet.path("mail_key"), secret).unwrap();
+    let file = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    fs::write(fleet.path("cluster.toml"), file.replace(r#"env = "KEY""#, r#"file = "mail_key""#)).unwrap();
+}
+
+fn restart(fleet: &Fleet, machine: usize) {
+    fleet.stop(machine);
+    assert!(fleet.start(machine).status.success());
+}
+
+#[test]
+fn a_rolling_restart_with_an_overwritten_bare_key_is_stopped_at_once_in_its_first_zone() {
+    let fleet = Fleet::running();
+    overwrite(&fleet, "second");
+    restart(&fleet, 1);
+    let began = Instant::now();
+    let refusal = fleet.fails("status . --ready --wait 600");
+    assert!(refusal.contains("replaces=OLD_KEY") && began.elapsed() < Duration::from_secs(60), "{refusal}");
+    fleet.client(1).ok(r#"POST /desks/front/notes {"number": 1}"#);
+
+    fleet.ok("status . --ready --despite-secrets --wait 60");
+    overwrite(&fleet, &format!("account=mail address=http://127.0.0.1:1 key=second replaces={MAIL_KEY}"));
+    for machine in [1, 2, 3] {
+        restart(&fleet, machine);
+        fleet.ok("status . --ready --wait 60");
+    }
+    fleet.await_health();
+}
+
+#[test]
+#[should_panic(expected = "a call was sent")]
+fn a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another() {
+    let (fleet, provider) = (Fleet::plan_with("--groups 3"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (file, address) = (fs::read_to_string(fleet.path("cluster.toml")).unwrap(), provider.local_addr().unwrap());
+    fs::write(fleet.path("cluster.toml"), file.replace("http://127.0.0.1:1", &format!("http://{address}"))).unwrap();
+    fleet.launch();
+    overwrite(&fleet, "of-another-provider");
+    fleet.stop(1);
+    fs::remove_dir_all(fleet.path("m1")).unwrap();
+    fleet.start_prepared(1);
+    // Each replica comes to lead one of the groups.
+    crate::operations::wait_for(|| {
+        fleet.status()["shards"][0]["leaders"].as_array()?.contains(&"desk-1".into()).then_some(())
+    });
+    let client = fleet.client(1);
+    std::thread::scope(|scope| {
+        for guest in 0..40 {
+            let client = &client;
+            scope.spawn(move || client.attempt(&format!("PUT /invitations/{guest} {{}}")));
+        }
+    });
+    provider.set_nonblocking(true).unwrap();
+    assert!(provider.accept().is_err(), "a call was sent");
+}

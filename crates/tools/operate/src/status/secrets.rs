@@ -1,0 +1,36 @@
+//! Bare secrets that have changed without their services' addresses, or the reverse. New calls are then withheld, and
+//! each further restart adds to them, so the cluster is not ready.
+
+use becalm_node::{BareSecret, Status};
+
+use super::{Node, Problem};
+use crate::admin::Answer;
+
+pub const ADVICE: &str = "Restart no others yet. Write the secret as `account=NAME address=URL key=KEY`, with `replaces=OLD_KEY` \
+                          if the account is the same, and restart the changed nodes first. If they are in several zones, wait \
+                          between those for `becalm status --ready --despite-secrets`.";
+
+/// The nodes that have the key or the address of a replica's sound pair, but not both. A gateway remembers no pairs, and
+/// nor does a new disk, so only this comparison shows their change.
+pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
+    let statuses = || answers.iter().flatten().filter(|it| it.runs_workflows && it.unpaired_secrets.is_empty());
+    let mut sound = Vec::from_iter(statuses().flat_map(|it| &it.bare_secrets));
+    sound.sort();
+    sound.dedup();
+    let is_half_changed =
+        |a: &BareSecret| sound.iter().any(|b| a.service == b.service && (a.key == b.key) != (a.address == b.address));
+    // A node that knows of its own change is named for that.
+    let differs = |it: &Status| {
+        (it.runs_workflows || it.serves.is_some())
+            && it.unpaired_secrets.is_empty()
+            && it.bare_secrets.iter().any(is_half_changed)
+    };
+    let differing = nodes.iter().zip(answers).filter(|(_, answer)| answer.as_ref().is_ok_and(differs));
+    let nodes = Vec::from_iter(differing.map(|(node, _)| (node.name.clone(), 1)));
+    (!nodes.is_empty()).then_some(Problem {
+        name: "mixed_secrets",
+        title: "Nodes differ from a replica in a service's bare secret or in its address, but not in both",
+        advice: ADVICE,
+        nodes,
+    })
+}
